@@ -1,0 +1,267 @@
+//! File access with atomic replacement and injectable faults.
+//!
+//! Every durable write of a node goes through one [`Disk`], so that fault tests can delay or fail
+//! fsync, fill the disk, and drop unsynced writes as a power loss does.
+
+use std::collections::VecDeque;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The faults that a [`Disk`] injects. The default is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskFaults {
+    /// Added to every fsync.
+    pub sync_delay_ms: u64,
+    /// Every fsync fails.
+    pub fail_sync: bool,
+    /// Every write that extends a file fails with [`io::ErrorKind::StorageFull`]. Overwriting
+    /// preallocated space still succeeds.
+    pub is_full: bool,
+}
+
+/// What a power loss restores for one unsynced write or truncation.
+struct UndoRecord {
+    sequence: u64,
+    file: Arc<File>,
+    inode: u64,
+    offset: u64,
+    previous_bytes: Vec<u8>,
+    previous_length: u64,
+}
+
+#[derive(Default)]
+struct FaultState {
+    faults: DiskFaults,
+    has_lost_power: bool,
+    next_sequence: u64,
+    undo_log: VecDeque<UndoRecord>,
+}
+
+impl FaultState {
+    fn check_power(&self) -> io::Result<()> {
+        if self.has_lost_power {
+            return Err(io::Error::other("injected power loss"));
+        }
+        Ok(())
+    }
+}
+
+/// Unsynced writes beyond this count are treated as written back by the kernel, oldest first.
+const MAX_UNDO_RECORDS: usize = 262_144;
+
+/// A handle to a node's disk. Clones share the injected faults.
+#[derive(Clone, Default)]
+pub struct Disk {
+    fault_state: Option<Arc<Mutex<FaultState>>>,
+}
+
+impl std::fmt::Debug for Disk {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Disk").field("faults", &self.get_faults()).finish()
+    }
+}
+
+impl Disk {
+    /// Creates a disk that never injects faults.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Creates a disk that tracks unsynced writes and accepts [`Disk::set_faults`].
+    pub fn with_fault_injection() -> Self {
+        Self { fault_state: Some(Arc::default()) }
+    }
+
+    /// Replaces the injected faults. Has no effect without fault injection.
+    pub fn set_faults(&self, faults: DiskFaults) {
+        if let Some(state) = &self.fault_state {
+            state.lock().faults = faults;
+        }
+    }
+
+    /// Returns the injected faults.
+    pub fn get_faults(&self) -> DiskFaults {
+        self.fault_state.as_ref().map(|state| state.lock().faults).unwrap_or_default()
+    }
+
+    /// Undoes every unsynced change to file contents and fails all later writes and fsyncs. The
+    /// caller then ends the process. Has no effect without fault injection.
+    pub fn simulate_power_loss(&self) -> io::Result<()> {
+        let Some(state) = &self.fault_state else { return Ok(()) };
+        let mut state = state.lock();
+        state.has_lost_power = true;
+        while let Some(record) = state.undo_log.pop_back() {
+            record.file.write_all_at(&record.previous_bytes, record.offset)?;
+            record.file.set_len(record.previous_length)?;
+        }
+        Ok(())
+    }
+
+    /// Opens `path` for reading and writing, creating it if absent. A new file's name is durable
+    /// only after [`Disk::sync_directory`].
+    pub fn open_or_create_file(&self, path: &Path) -> io::Result<DiskFile> {
+        self.open_with_options(path, OpenOptions::new().create(true))
+    }
+
+    /// Opens an existing file for reading and writing.
+    pub fn open_file(&self, path: &Path) -> io::Result<DiskFile> {
+        self.open_with_options(path, &mut OpenOptions::new())
+    }
+
+    /// Creates an empty file at `path`, truncating any existing one.
+    pub fn create_file(&self, path: &Path) -> io::Result<DiskFile> {
+        self.open_with_options(path, OpenOptions::new().create(true).truncate(true))
+    }
+
+    /// Atomically and durably replaces the content of `path`: after a crash it holds either the
+    /// previous or the new content. Makes two fsyncs.
+    pub fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        let file = self.create_file(&temporary_path)?;
+        file.write_all_at(content, 0)?;
+        file.sync()?;
+        self.rename(&temporary_path, path)
+    }
+
+    /// Renames a file or directory and syncs the destination's parent directory.
+    pub fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        self.check_power()?;
+        fs::rename(source, destination)?;
+        let parent = destination.parent().filter(|parent| !parent.as_os_str().is_empty());
+        self.sync_directory(parent.unwrap_or(Path::new(".")))
+    }
+
+    /// Makes file creations, renames and removals in `directory` durable.
+    pub fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.inject_sync_faults()?;
+        File::open(directory)?.sync_all()
+    }
+
+    fn open_with_options(&self, path: &Path, options: &mut OpenOptions) -> io::Result<DiskFile> {
+        self.check_power()?;
+        let file = options.read(true).write(true).open(path).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
+        })?;
+        let inode = if self.fault_state.is_some() { file.metadata()?.ino() } else { 0 };
+        Ok(DiskFile { disk: self.clone(), file: Arc::new(file), inode, path: path.to_owned() })
+    }
+
+    fn check_power(&self) -> io::Result<()> {
+        self.fault_state.as_ref().map_or(Ok(()), |state| state.lock().check_power())
+    }
+
+    fn inject_sync_faults(&self) -> io::Result<()> {
+        let faults = self.get_faults();
+        if faults.sync_delay_ms > 0 {
+            std::thread::sleep(Duration::from_millis(faults.sync_delay_ms));
+        }
+        if faults.fail_sync {
+            return Err(io::Error::other("injected fsync failure"));
+        }
+        self.check_power()
+    }
+}
+
+/// An open file with positional reads and writes. Clones share the descriptor, so one thread can
+/// sync while another writes.
+#[derive(Clone, Debug)]
+pub struct DiskFile {
+    disk: Disk,
+    file: Arc<File>,
+    /// Identifies the file in the undo log. Zero without fault injection.
+    inode: u64,
+    path: PathBuf,
+}
+
+impl DiskFile {
+    /// Returns the path at which the file was opened.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the file's metadata, such as its inode and times.
+    pub fn get_metadata(&self) -> io::Result<fs::Metadata> {
+        self.file.metadata()
+    }
+
+    /// Returns the file's length in bytes.
+    pub fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    /// Fills `buffer` from `offset`.
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    /// Reads exactly `length` bytes from `offset`.
+    pub fn read_range(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; length];
+        self.read_exact_at(&mut buffer, offset)?;
+        Ok(buffer)
+    }
+
+    /// Writes all of `bytes` at `offset`. After an error, any prefix may have been written.
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset + bytes.len() as u64;
+        self.modify_range(offset..end, end, || self.file.write_all_at(bytes, offset))
+    }
+
+    /// Truncates the file or extends it with zeros.
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.modify_range(length..u64::MAX, length, || self.file.set_len(length))
+    }
+
+    /// Makes all earlier writes and the length durable (`fdatasync`). After an error the state of
+    /// those writes is unknown, and a retry proves nothing.
+    pub fn sync(&self) -> io::Result<()> {
+        let Some(state) = &self.disk.fault_state else { return self.file.sync_data() };
+        let sequence_limit = state.lock().next_sequence;
+        self.disk.inject_sync_faults()?;
+        self.file.sync_data()?;
+        let mut state = state.lock();
+        state
+            .undo_log
+            .retain(|record| record.inode != self.inode || record.sequence >= sequence_limit);
+        state.check_power()
+    }
+
+    /// Runs `modify`, which destroys the bytes in `range` and needs `required_length` bytes.
+    fn modify_range(
+        &self,
+        range: std::ops::Range<u64>,
+        required_length: u64,
+        modify: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Some(state) = &self.disk.fault_state else { return modify() };
+        let mut state = state.lock();
+        state.check_power()?;
+        let previous_length = self.get_length()?;
+        if state.faults.is_full && required_length > previous_length {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk"));
+        }
+        let destroyed_length = range.end.min(previous_length).saturating_sub(range.start);
+        let record = UndoRecord {
+            sequence: state.next_sequence,
+            file: Arc::clone(&self.file),
+            inode: self.inode,
+            offset: range.start,
+            previous_bytes: self.read_range(range.start, destroyed_length as usize)?,
+            previous_length,
+        };
+        state.next_sequence += 1;
+        if state.undo_log.len() == MAX_UNDO_RECORDS {
+            state.undo_log.pop_front();
+        }
+        state.undo_log.push_back(record);
+        modify()
+    }
+}

@@ -1,0 +1,48 @@
+//! Injected disk faults.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use realmlog_store::disk::{Disk, DiskFaults};
+
+#[test]
+fn power_loss_undoes_only_unsynced_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("log");
+    let disk = Disk::with_fault_injection();
+    let file = disk.create_file(&path).unwrap();
+    file.write_all_at(b"durable", 0).unwrap();
+    file.sync().unwrap();
+    file.write_all_at(b"overwritten and extended", 3).unwrap();
+    file.set_length(2).unwrap();
+
+    disk.simulate_power_loss().unwrap();
+
+    assert_eq!(fs::read(&path).unwrap(), b"durable");
+    assert!(file.write_all_at(b"late", 0).is_err());
+    assert!(file.sync().is_err());
+}
+
+#[test]
+fn full_disk_refuses_growth_and_allows_overwrites() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Disk::with_fault_injection();
+    let file = disk.create_file(&directory.path().join("log")).unwrap();
+    file.write_all_at(&[0; 8], 0).unwrap();
+    disk.set_faults(DiskFaults { is_full: true, ..DiskFaults::default() });
+
+    file.write_all_at(&[1; 8], 0).unwrap();
+    assert_eq!(file.write_all_at(&[1; 8], 1).unwrap_err().kind(), ErrorKind::StorageFull);
+}
+
+#[test]
+fn failed_replacement_keeps_previous_content() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("manifest");
+    let disk = Disk::with_fault_injection();
+    disk.replace_file(&path, b"first").unwrap();
+    disk.set_faults(DiskFaults { fail_sync: true, ..DiskFaults::default() });
+
+    assert!(disk.replace_file(&path, b"second").is_err());
+    assert_eq!(fs::read(&path).unwrap(), b"first");
+}

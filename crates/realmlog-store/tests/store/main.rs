@@ -1,0 +1,3 @@
+//! Integration tests of the storage layer.
+
+mod disk;
