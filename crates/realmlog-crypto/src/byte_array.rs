@@ -1,0 +1,82 @@
+//! Fixed-length byte arrays that are raw bytes in Borsh and hexadecimal in text.
+
+/// A string is not the hexadecimal form of a fixed-length value.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("expected {digit_count} hexadecimal digits: {reason}")]
+pub struct ParseHexError {
+    digit_count: usize,
+    reason: hex::FromHexError,
+}
+
+pub(crate) fn parse_hex<const LENGTH: usize>(text: &str) -> Result<[u8; LENGTH], ParseHexError> {
+    let mut bytes = [0; LENGTH];
+    hex::decode_to_slice(text, &mut bytes)
+        .map_err(|reason| ParseHexError { digit_count: 2 * LENGTH, reason })?;
+    Ok(bytes)
+}
+
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl $name {
+            /// The value whose bytes are all zero.
+            pub const ZERO: Self = Self([0; $length]);
+
+            /// Borrows the raw bytes.
+            pub const fn as_bytes(&self) -> &[u8; $length] {
+                &self.0
+            }
+        }
+
+        impl Default for $name {
+            fn default() -> Self {
+                Self::ZERO
+            }
+        }
+
+        impl AsRef<[u8]> for $name {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                std::fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::ParseHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                $crate::byte_array::parse_hex(text).map(Self)
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let text = <String as serde::Deserialize>::deserialize(deserializer)?;
+                text.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+
+pub(crate) use define_byte_array;

@@ -1,0 +1,121 @@
+//! Ed25519 keys and signatures. Every signed message is a 32-byte `Hash`.
+
+use std::fmt;
+use std::sync::Arc;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+
+use crate::byte_array::define_byte_array;
+use crate::{BatchItem, Hash, verify_batch};
+
+define_byte_array!(
+    /// An encoded Ed25519 public key. [`VerifyingKey::parse`] validates it.
+    PublicKey,
+    32
+);
+
+define_byte_array!(
+    /// An encoded Ed25519 signature: the point `R`, then the scalar `s`.
+    Signature,
+    64
+);
+
+/// The reason that a [`PublicKey`] is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    /// No curve point has the encoded y coordinate.
+    #[error("public key {0} is not a point on the Ed25519 curve")]
+    NotOnCurve(PublicKey),
+    /// The encoded y coordinate is not reduced modulo 2^255 - 19.
+    #[error("public key {0} is not canonically encoded")]
+    NonCanonical(PublicKey),
+    /// The point's order divides 8, so anyone can sign for it.
+    #[error("public key {0} has small order")]
+    SmallOrder(PublicKey),
+}
+
+/// An Ed25519 private key. Clones share one copy of the secret, and `Debug` omits it.
+#[derive(Clone)]
+pub struct SigningKey(Arc<Secret>);
+
+struct Secret {
+    seed: [u8; 32],
+    key_pair: Ed25519KeyPair,
+}
+
+impl SigningKey {
+    /// Generates a key from the system's secure random number generator.
+    pub fn generate() -> Self {
+        let mut seed = [0; 32];
+        aws_lc_rs::rand::fill(&mut seed).expect("the system random number generator works");
+        Self::from_seed(seed)
+    }
+
+    /// Derives a key from `seed`, the private key of RFC 8032.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let key_pair =
+            Ed25519KeyPair::from_seed_unchecked(&seed).expect("every 32-byte seed is valid");
+        Self(Arc::new(Secret { seed, key_pair }))
+    }
+
+    /// Returns the secret that [`Self::from_seed`] accepts.
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.seed
+    }
+
+    /// Returns the encoded public key.
+    pub fn public_key(&self) -> PublicKey {
+        let bytes = self.0.key_pair.public_key().as_ref();
+        PublicKey(bytes.try_into().expect("an Ed25519 public key has 32 bytes"))
+    }
+
+    /// Signs the 32 bytes of `message`. The signature is deterministic.
+    pub fn sign(&self, message: &Hash) -> Signature {
+        let signature = self.0.key_pair.sign(&message.0);
+        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("SigningKey")
+            .field("public_key", &self.public_key())
+            .finish_non_exhaustive()
+    }
+}
+
+/// A validated public key with its decompressed point. Parse a key once and cache it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifyingKey {
+    public_key: PublicKey,
+    pub(crate) point: EdwardsPoint,
+}
+
+impl VerifyingKey {
+    /// Decompresses `public_key`. Refuses small-order points and non-canonical encodings.
+    pub fn parse(public_key: &PublicKey) -> Result<Self, KeyError> {
+        let public_key = *public_key;
+        let encoding = CompressedEdwardsY(public_key.0);
+        let point = encoding.decompress().ok_or(KeyError::NotOnCurve(public_key))?;
+        if point.compress() != encoding {
+            return Err(KeyError::NonCanonical(public_key));
+        }
+        if point.is_small_order() {
+            return Err(KeyError::SmallOrder(public_key));
+        }
+        Ok(Self { public_key, point })
+    }
+
+    /// Returns the encoded public key.
+    pub fn public_key(&self) -> PublicKey {
+        self.public_key
+    }
+
+    /// Verifies one signature by the ZIP-215 rules. [`verify_batch`] is faster for two or more.
+    #[must_use]
+    pub fn verify(&self, message: &Hash, signature: &Signature) -> bool {
+        verify_batch(&[BatchItem { key: self, message: *message, signature }])[0]
+    }
+}

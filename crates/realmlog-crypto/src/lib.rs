@@ -1,0 +1,18 @@
+//! Hashes, Ed25519 keys, batch signature verification and Merkle structures.
+//!
+//! `docs/merkle.md` specifies the Merkle structures byte for byte.
+
+mod byte_array;
+mod hash;
+mod keys;
+mod merkle;
+mod verify;
+
+pub use byte_array::ParseHexError;
+pub use hash::{Hash, hash_tagged, sha256};
+pub use keys::{KeyError, PublicKey, Signature, SigningKey, VerifyingKey};
+pub use merkle::{
+    MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree, MountainProof,
+    MountainRange,
+};
+pub use verify::{BatchItem, verify_batch};

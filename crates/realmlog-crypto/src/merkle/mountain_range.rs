@@ -1,0 +1,143 @@
+//! The Merkle mountain range: an append-only accumulator of logarithmic size.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{MOUNTAIN_NODE_TAG, compute_path_root, hash_pair};
+use crate::Hash;
+
+/// The peaks of a Merkle mountain range. Each leaf must be a hash with a tag above `0x0f`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MountainRange {
+    leaf_count: u64,
+    /// One peak per set bit of `leaf_count`, oldest first.
+    peaks: Vec<Peak>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Peak {
+    hash: Hash,
+    /// The left fold of all older peaks and this one.
+    prefix_root: Hash,
+}
+
+impl MountainRange {
+    /// Appends `leaf`, at an amortized cost of two hashes.
+    pub fn append(&mut self, leaf: Hash) {
+        self.append_with_observer(leaf, |_, _, _| {});
+    }
+
+    /// Returns the root, or [`Hash::ZERO`] if there are no leaves.
+    pub fn root(&self) -> Hash {
+        self.peaks.last().map_or(Hash::ZERO, |peak| peak.prefix_root)
+    }
+
+    /// Returns the number of leaves.
+    pub fn len(&self) -> u64 {
+        self.leaf_count
+    }
+
+    /// Returns whether there are no leaves.
+    pub fn is_empty(&self) -> bool {
+        self.leaf_count == 0
+    }
+
+    /// Appends `leaf` and calls `on_merge(height, left, right)` for each pair of merged subtrees.
+    fn append_with_observer(&mut self, leaf: Hash, mut on_merge: impl FnMut(u32, Hash, Hash)) {
+        let mut node = leaf;
+        for height in 0..self.leaf_count.trailing_ones() {
+            let left = self.peaks.pop().expect("each set bit of leaf_count has a peak").hash;
+            on_merge(height, left, node);
+            node = hash_pair(MOUNTAIN_NODE_TAG, &left, &node);
+        }
+        self.push_peak(node);
+        self.leaf_count += 1;
+    }
+
+    fn push_peak(&mut self, hash: Hash) {
+        let prefix_root = match self.peaks.last() {
+            Some(previous) => hash_pair(MOUNTAIN_NODE_TAG, &previous.prefix_root, &hash),
+            None => hash,
+        };
+        self.peaks.push(Peak { hash, prefix_root });
+    }
+}
+
+impl BorshSerialize for MountainRange {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.leaf_count, writer)?;
+        self.peaks.iter().try_for_each(|peak| writer.write_all(&peak.hash.0))
+    }
+}
+
+impl BorshDeserialize for MountainRange {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut range = Self { leaf_count: u64::deserialize_reader(reader)?, peaks: Vec::new() };
+        for _ in 0..range.leaf_count.count_ones() {
+            range.push_peak(Hash::deserialize_reader(reader)?);
+        }
+        Ok(range)
+    }
+}
+
+/// A proof that a leaf is in a [`MountainRange`].
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct MountainProof {
+    /// Bit `i` is set if `siblings[i]` is a left child.
+    pub directions: u128,
+    /// Sibling hashes, from the leaf to the root.
+    pub siblings: Vec<Hash>,
+}
+
+impl MountainProof {
+    /// The maximum number of siblings.
+    pub const MAX_LENGTH: usize = 128;
+
+    /// Builds the proof for the leaf at `leaf_index` from all `leaves` of the range, in one pass
+    /// and logarithmic memory. Returns `None` if `leaf_index` is out of range.
+    pub fn build(leaves: impl IntoIterator<Item = Hash>, leaf_index: u64) -> Option<Self> {
+        let mut proof = Self::default();
+        let mut range = MountainRange::default();
+        for leaf in leaves {
+            let differing_bits = range.leaf_count ^ leaf_index;
+            range.append_with_observer(leaf, |height, left, right| {
+                match differing_bits >> height {
+                    0 => proof.push_left_sibling(left),
+                    1 => proof.siblings.push(right),
+                    _ => {}
+                }
+            });
+        }
+        if leaf_index >= range.leaf_count {
+            return None;
+        }
+        let peak_height = proof.siblings.len();
+        let peak_index = (range.leaf_count >> peak_height).count_ones() as usize - 1;
+        if let Some(previous) = range.peaks[..peak_index].last() {
+            proof.push_left_sibling(previous.prefix_root);
+        }
+        proof.siblings.extend(range.peaks[peak_index + 1..].iter().map(|peak| peak.hash));
+        Some(proof)
+    }
+
+    /// Returns the root that this proof implies for `leaf`, or `None` if the proof is too long or
+    /// sets an unused direction bit.
+    pub fn compute_root(&self, leaf: Hash) -> Option<Hash> {
+        compute_path_root(
+            MOUNTAIN_NODE_TAG,
+            leaf,
+            self.directions,
+            &self.siblings,
+            Self::MAX_LENGTH,
+        )
+    }
+
+    fn push_left_sibling(&mut self, sibling: Hash) {
+        self.directions |= 1 << self.siblings.len();
+        self.siblings.push(sibling);
+    }
+}
