@@ -1,0 +1,49 @@
+//! The settings of one replica.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::{Clock, NodeIndex};
+
+/// The settings of one replica. Start from [`ConsensusConfig::new`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ConsensusConfig {
+    /// Holds the write-ahead log and incoming snapshots, and nothing else. It must be on the same
+    /// file system as the state machine's files.
+    pub directory: PathBuf,
+    /// This node's index.
+    pub node_index: NodeIndex,
+    /// This node's wall clock.
+    pub clock: Clock,
+    /// Declares that the disk was restored from a copy (`--restored`), which forces recovery.
+    pub is_restored: bool,
+    /// The interval between a leader's heartbeats.
+    pub heartbeat_interval: Duration,
+    /// The longest time that a follower waits for a silent leader before it starts an election.
+    pub leader_timeout: Duration,
+    /// A checkpoint starts once this many payload bytes were applied since the last one.
+    pub checkpoint_log_bytes: u64,
+    /// A checkpoint starts once an applied entry has been outside any checkpoint for this long.
+    /// An entry leaves the log within twice this interval.
+    pub checkpoint_interval: Duration,
+    /// Free disk space below which only [`Priority::High`](crate::Priority::High) proposals pass.
+    pub reserved_disk_bytes: u64,
+}
+
+impl ConsensusConfig {
+    /// Returns the default settings for the node `node_index` with its log in `directory`.
+    pub fn new(directory: impl Into<PathBuf>, node_index: NodeIndex) -> Self {
+        Self {
+            directory: directory.into(),
+            node_index,
+            clock: Clock::default(),
+            is_restored: false,
+            heartbeat_interval: Duration::from_millis(150),
+            leader_timeout: Duration::from_millis(1100),
+            checkpoint_log_bytes: 256 << 20,
+            checkpoint_interval: Duration::from_secs(300),
+            reserved_disk_bytes: 256 << 20,
+        }
+    }
+}

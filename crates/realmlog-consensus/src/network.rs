@@ -1,0 +1,27 @@
+//! The interface between a replica and the connections to its siblings.
+
+use bytes::Bytes;
+
+use crate::NodeIndex;
+
+/// The scheduling class of a message. Order is required only within one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageClass {
+    /// Votes, heartbeats, acknowledgements and read barriers: small and urgent.
+    Control,
+    /// Log entries.
+    Log,
+    /// Snapshot chunks.
+    Snapshot,
+}
+
+/// Authenticated one-way messages to the other nodes of this organization. The receiving side
+/// passes each message to [`Consensus::handle_message`](crate::Consensus::handle_message).
+pub trait Network: Send + Sync + 'static {
+    /// Queues `message` for `target` without blocking. Returns false if it was certainly dropped.
+    /// Loss, delay and reordering cost time, never safety.
+    fn send_message(&self, target: NodeIndex, class: MessageClass, message: Bytes) -> bool;
+
+    /// Lists the other nodes of this organization that have a known address.
+    fn list_siblings(&self) -> Vec<NodeIndex>;
+}

@@ -1,0 +1,93 @@
+//! The interface between the replicated log and the application.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+
+/// Application state that is a pure function of the log.
+///
+/// After a restart the state must be exactly that of the last durable checkpoint: the replica
+/// applies every later proposal again.
+pub trait StateMachine: Send + 'static {
+    /// Node-local data that travels from `propose` to `apply`, such as the decoded payload.
+    type Context: Send + 'static;
+    /// The result of one proposal, returned to its proposer.
+    type Output: Send + 'static;
+
+    /// Returns the `metadata` of the last durable checkpoint, or `None` if there is none. Returns
+    /// [`StateMachineError::Corrupt`] if the state could not be loaded.
+    fn get_checkpoint_metadata(&mut self) -> Result<Option<Bytes>, StateMachineError>;
+
+    /// Applies committed proposals in order and returns one output for each. The effects must be
+    /// visible to readers on return, and need not be durable.
+    fn apply(
+        &mut self,
+        proposals: Vec<CommittedProposal<Self::Context>>,
+    ) -> impl Future<Output = Result<Vec<Self::Output>, StateMachineError>> + Send;
+
+    /// Captures the current state together with the opaque `metadata`. The returned job makes the
+    /// checkpoint durable on a blocking thread while `apply` continues. Jobs never overlap one
+    /// another, `export_snapshot`, `install_snapshot` or `reset`.
+    fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError>;
+
+    /// Opens the files of the last durable checkpoint, to send them to another replica.
+    fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError>;
+
+    /// Durably replaces the state with another replica's exported snapshot. Its files are in
+    /// `directory`, synced, and may be moved. Called on a blocking thread.
+    fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError>;
+
+    /// Durably discards all state and checkpoints. Called on a blocking thread.
+    fn reset(&mut self) -> Result<(), StateMachineError>;
+}
+
+/// The blocking half of a checkpoint: writes and fsyncs what `begin_checkpoint` captured.
+pub type CheckpointJob = Box<dyn FnOnce() -> Result<(), StateMachineError> + Send>;
+
+/// A proposal that is durable on a majority.
+#[derive(Debug)]
+pub struct CommittedProposal<Context> {
+    /// The Raft log index. It increases, with gaps.
+    pub log_index: u64,
+    /// Station time: equal on every replica, non-decreasing, and reached by a majority of clocks.
+    pub time_ms: u64,
+    /// The proposed bytes.
+    pub payload: Bytes,
+    /// The proposer's context, only on the node that proposed, and only if it has led since.
+    /// The resulting state must not depend on its presence.
+    pub context: Option<Context>,
+}
+
+/// A checkpoint as a set of open files.
+#[derive(Debug)]
+pub struct Snapshot {
+    /// The `metadata` that was given to `begin_checkpoint`.
+    pub metadata: Bytes,
+    /// The files that `install_snapshot` needs.
+    pub files: Vec<SnapshotFile>,
+}
+
+/// One file of a [`Snapshot`].
+#[derive(Debug)]
+pub struct SnapshotFile {
+    /// The path below the snapshot directory, with `/` as the separator.
+    pub relative_path: String,
+    /// The open file. It may be unlinked or appended to during the transfer.
+    pub file: File,
+    /// The length of the prefix to send.
+    pub byte_count: u64,
+}
+
+/// A failure of the state machine's storage.
+#[derive(Debug, thiserror::Error)]
+pub enum StateMachineError {
+    /// Stored data is damaged. The replica discards its state and recovers from its siblings.
+    #[error("the state machine's data is corrupt: {0}")]
+    Corrupt(String),
+    /// A write or fsync failed. The replica stops, except that a checkpoint that failed with
+    /// [`io::ErrorKind::StorageFull`] is tried again later.
+    #[error("the state machine's storage failed: {0}")]
+    Io(#[from] io::Error),
+}
