@@ -1,0 +1,154 @@
+//! What an event does. Every action applies to the circle that the event's header names.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_crypto::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CircleId, Domain, EventId, Identity, MessageId, OrganizationId, Permission, RealmId, RecordKey,
+    Role, StationSignature, Timestamp,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub enum Action {
+    #[serde(rename = "realm.create")]
+    RealmCreate(Box<Genesis>),
+    #[serde(rename = "realm.close")]
+    RealmClose,
+    /// The last entry of its commit. The new rules apply from the next commit.
+    #[serde(rename = "realm.upgrade")]
+    RealmUpgrade { rules_version: u32 },
+    /// The last entry of its commit. The new station certifies from the next commit.
+    #[serde(rename = "realm.transfer")]
+    RealmTransfer(Box<Transfer>),
+    /// In the root circle this adds a member to the realm.
+    #[serde(rename = "member.add")]
+    MemberAdd { member: Identity, role: Role },
+    #[serde(rename = "member.set_role")]
+    MemberSetRole { member: Identity, role: Role },
+    /// Removes `member` from the circle and all its descendants.
+    #[serde(rename = "member.remove")]
+    MemberRemove { member: Identity },
+    #[serde(rename = "member.leave")]
+    MemberLeave,
+    #[serde(rename = "organization.remove")]
+    OrganizationRemove { organization: OrganizationId },
+    /// Creates a child circle, whose id is this event's id and whose owner is the signer's person.
+    #[serde(rename = "circle.create")]
+    CircleCreate,
+    #[serde(rename = "message.post")]
+    MessagePost,
+    #[serde(rename = "message.edit")]
+    MessageEdit(MessageReference),
+    #[serde(rename = "message.redact")]
+    MessageRedact(MessageReference),
+    #[serde(rename = "record.put")]
+    RecordPut {
+        key: RecordKey,
+        expected: ExpectedVersion,
+        /// Makes the signer the record's holder until this commit time. `None` releases a hold.
+        hold_until: Option<Timestamp>,
+        /// Ignores another actor's hold, and needs the admin role.
+        override_hold: bool,
+    },
+    #[serde(rename = "record.delete")]
+    RecordDelete { key: RecordKey, expected: ExpectedVersion, override_hold: bool },
+}
+
+impl Action {
+    /// Returns the permission that every scope in the signer's chain must allow.
+    pub const fn get_permission(&self) -> Permission {
+        match self {
+            Self::RealmCreate(_) => Permission::RealmCreate,
+            Self::RealmClose => Permission::RealmClose,
+            Self::RealmUpgrade { .. } => Permission::RealmUpgrade,
+            Self::RealmTransfer(_) => Permission::RealmTransfer,
+            Self::MemberAdd { .. } => Permission::MemberAdd,
+            Self::MemberSetRole { .. } => Permission::MemberSetRole,
+            Self::MemberRemove { .. } => Permission::MemberRemove,
+            Self::MemberLeave => Permission::MemberLeave,
+            Self::OrganizationRemove { .. } => Permission::OrganizationRemove,
+            Self::CircleCreate => Permission::CircleCreate,
+            Self::MessagePost => Permission::MessagePost,
+            Self::MessageEdit(_) => Permission::MessageEdit,
+            Self::MessageRedact(_) => Permission::MessageRedact,
+            Self::RecordPut { .. } => Permission::RecordPut,
+            Self::RecordDelete { .. } => Permission::RecordDelete,
+        }
+    }
+
+    /// Returns whether this is a message or record action, which changes nobody's authority.
+    pub const fn is_content(&self) -> bool {
+        self.get_permission() as u8 >= Permission::MessagePost as u8
+    }
+
+    /// Returns whether no entry may follow this action in its commit.
+    pub const fn is_final(&self) -> bool {
+        matches!(self, Self::RealmUpgrade { .. } | Self::RealmTransfer(_))
+    }
+}
+
+/// The parameters of a new realm.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Genesis {
+    pub station: OrganizationId,
+    /// The signer's person.
+    pub owner: Identity,
+    pub rules_version: u32,
+    pub predecessor: Option<Predecessor>,
+}
+
+/// The commit of another realm that a successor realm claims to continue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub realm: RealmId,
+    pub commit_number: u64,
+    pub state_digest: Hash,
+}
+
+/// Moves a realm to another station.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Transfer {
+    pub station: OrganizationId,
+    /// The realm's current tenure plus one.
+    pub tenure: u32,
+    /// The new station's signature over [`Transfer::hash_acceptance`].
+    pub acceptance: StationSignature,
+}
+
+impl Transfer {
+    /// Returns the leaf that `station` signs to accept `realm` for `tenure`.
+    pub fn hash_acceptance(realm: RealmId, station: OrganizationId, tenure: u32) -> Hash {
+        Domain::TransferAcceptance.hash(&(realm, station, tenure))
+    }
+}
+
+/// With the event's realm and circle, the preimage of a message id.
+///
+/// The reducer stores no messages. A reference whose `author` or circle differs from the post's
+/// is valid but names no message, so readers must match on the message id, never on `post` alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct MessageReference {
+    pub author: Identity,
+    pub post: EventId,
+}
+
+impl MessageReference {
+    pub fn compute_message_id(&self, realm: RealmId, circle: CircleId) -> MessageId {
+        MessageId(Domain::Message.hash(&(realm, circle, self)))
+    }
+}
+
+/// The precondition of a record write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExpectedVersion {
+    Any,
+    Absent,
+    #[serde(untagged)]
+    Exact(u64),
+}

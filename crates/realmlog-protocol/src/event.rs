@@ -1,0 +1,134 @@
+//! Events: the producer-signed headers that a realm's log orders.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_crypto::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Action, Body, BodyDigest, CircleId, Domain, EventId, EvidenceId, RealmId, Rejection, Signable,
+    Signed, Timestamp, limits::MAX_BODY_BYTES, require,
+};
+
+/// The committed state that an event claims to follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Basis {
+    pub commit_number: u64,
+    pub state_digest: Hash,
+}
+
+impl Basis {
+    /// The basis of a genesis and of a root-signed control event.
+    pub const ZERO: Self = Self { commit_number: 0, state_digest: Hash::ZERO };
+}
+
+/// An event's header. A genesis has zero `realm`, `circle` and `basis`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Event {
+    pub realm: RealmId,
+    pub circle: CircleId,
+    pub evidence_id: EvidenceId,
+    pub basis: Basis,
+    #[serde(with = "hex")]
+    pub nonce: [u8; 8],
+    /// The last commit time at which the event may commit.
+    pub not_after: Option<Timestamp>,
+    pub action: Action,
+    pub body: Option<BodyDigest>,
+}
+
+impl Signable for Event {
+    const DOMAIN: Domain = Domain::Event;
+}
+
+pub type SignedEvent = Signed<Event>;
+
+impl Event {
+    pub fn compute_id(&self) -> EventId {
+        EventId(self.compute_hash())
+    }
+
+    /// Returns the realm whose log this event belongs in. `event_id` is this event's id.
+    pub fn get_target_realm(&self, event_id: EventId) -> RealmId {
+        match self.action {
+            Action::RealmCreate(_) => RealmId(event_id.0),
+            _ => self.realm,
+        }
+    }
+
+    /// Returns the circle whose members may read the body. `event_id` is this event's id.
+    pub fn get_body_circle(&self, event_id: EventId) -> CircleId {
+        match self.action {
+            Action::RealmCreate(_) | Action::CircleCreate => CircleId(event_id.0),
+            _ => self.circle,
+        }
+    }
+
+    /// Returns the evidence that this event names: its bundle and a transfer's certificate.
+    pub fn list_evidence_ids(&self) -> impl Iterator<Item = EvidenceId> + use<> {
+        let acceptance_certificate = match &self.action {
+            Action::RealmTransfer(transfer) => transfer.acceptance.station_certificate,
+            _ => EvidenceId::ZERO,
+        };
+        [self.evidence_id, acceptance_certificate].into_iter().filter(|id| *id != EvidenceId::ZERO)
+    }
+
+    /// Checks that `body` is exactly the body that this header describes.
+    pub fn check_body(&self, body: Option<&Body>) -> Result<(), Rejection> {
+        check_body_length(body.map_or(0, |body| body.content.len()))?;
+        let digest = body.map(Body::compute_digest);
+        require!(
+            digest == self.body,
+            BodyMismatch,
+            "the body's digest is {digest:?}, but the header has {:?}",
+            self.body
+        );
+        Ok(())
+    }
+
+    /// Checks the part of rule V1 that needs only this header.
+    pub fn check_structure(&self) -> Result<(), Rejection> {
+        use Action::*;
+        let name = self.action.get_permission();
+        match self.action {
+            RealmCreate(_) => require!(
+                self.realm == RealmId::ZERO
+                    && self.circle == CircleId::ZERO
+                    && self.basis == Basis::ZERO,
+                Malformed,
+                "{name} must have zero realm, circle and basis"
+            ),
+            RealmClose | RealmUpgrade { .. } | RealmTransfer(_) | OrganizationRemove { .. } => {
+                require!(
+                    self.circle == self.realm.get_root_circle(),
+                    Malformed,
+                    "{name} must name the root circle, not circle {}",
+                    self.circle
+                );
+            }
+            _ => {}
+        }
+        let needs_body = matches!(
+            self.action,
+            RealmCreate(_) | CircleCreate | MessagePost | MessageEdit(_) | RecordPut { .. }
+        );
+        require!(self.body.is_some() || !needs_body, Malformed, "{name} must have a body");
+        check_body_length(self.body.map_or(0, |body| body.length as usize))
+    }
+}
+
+fn check_body_length(length: usize) -> Result<(), Rejection> {
+    require!(
+        length <= MAX_BODY_BYTES,
+        BodyTooLarge,
+        "body length {length} exceeds {MAX_BODY_BYTES} bytes"
+    );
+    Ok(())
+}
+
+/// What a client submits.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    pub event: SignedEvent,
+    pub body: Option<Body>,
+}

@@ -1,0 +1,60 @@
+//! The signed objects of realmlog, with their encoding, limits and error codes.
+//!
+//! `docs/protocol.md` is the normative text. Field order and enum variant order in this crate are
+//! the byte layout, and golden vectors pin them.
+
+mod action;
+mod admission;
+mod body;
+mod commit;
+mod control;
+mod encoding;
+mod error;
+mod event;
+mod evidence;
+mod grant;
+mod ids;
+pub mod limits;
+mod organization;
+mod read_token;
+mod receipt;
+mod scope;
+mod signature;
+mod state;
+
+pub use action::{Action, ExpectedVersion, Genesis, MessageReference, Predecessor, Transfer};
+pub use admission::{Admission, AuthorityCheckpoint};
+pub use body::{Body, BodyDigest, CircleDescriptor, CircleSecret, RecordBody};
+pub use commit::{
+    CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun, Cursor, EntriesSummary,
+    Entry, hash_entry,
+};
+pub use control::{ControlAction, ControlEvent, SignedControlEvent};
+pub use encoding::{Domain, FORMAT_VERSION, decode, encode};
+pub use error::{ErrorCode, Rejection};
+pub use event::{Basis, Event, SignedEvent, Submission};
+pub use evidence::{EvidenceBundle, EvidenceObject, GrantEvidence, RevocationEntry};
+pub use grant::{Grant, GrantKind, GrantTerms, hash_name};
+pub use ids::{
+    Actor, AgentId, CircleId, EventId, EvidenceId, GrantId, Identity, MessageId, OrganizationId,
+    PersonId, RealmId, RecordKey,
+};
+pub use organization::{
+    KeyEpoch, OrganizationGenesis, Resume, RootAuthority, RootRotation, StationAuthority,
+    StationCertificate, StationIdentity, hash_root_key,
+};
+pub use read_token::ReadToken;
+pub use realmlog_crypto::{Hash, PublicKey, Signature, SigningKey, VerifyingKey};
+pub use receipt::{Outcome, Receipt, ReceiptBuilder};
+pub use scope::{CircleScope, Permission, Scope, Selection};
+pub use signature::{BatchSignature, Signable, Signed, StationSignature};
+pub use state::{
+    CircleRecord, Frontier, Hold, Membership, RealmSettings, Record, Role, StateKey, StateProof,
+    StateSummary, StateValue,
+};
+
+/// Milliseconds since the Unix epoch.
+pub type Timestamp = u64;
+
+/// The highest `rules_version` that this build implements. Versions start at 1.
+pub const RULES_VERSION: u32 = 1;

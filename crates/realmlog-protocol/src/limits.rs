@@ -1,0 +1,24 @@
+//! Protocol constants. Each can affect a verdict, so changing one needs a new `rules_version`.
+
+/// Bytes in one body's content.
+pub const MAX_BODY_BYTES: usize = 1 << 20;
+/// Grants in one delegation chain, the administrator's included.
+pub const MAX_CHAIN_LENGTH: usize = 8;
+/// Levels below the root circle, which has depth 0.
+pub const MAX_CIRCLE_DEPTH: u8 = 16;
+/// Circles in one realm, the root circle included.
+pub const MAX_CIRCLES: usize = 4_096;
+/// Members of one realm.
+pub const MAX_MEMBERS: usize = 100_000;
+/// Records in one realm.
+pub const MAX_RECORDS: usize = 1 << 22;
+/// Entries in one commit.
+pub const MAX_ENTRIES_PER_COMMIT: usize = 4_096;
+/// Items in each list of a scope.
+pub const MAX_SCOPE_ITEMS: usize = 256;
+/// Root key rotations of one organization.
+pub const MAX_ROOT_GENERATION: u32 = 255;
+/// Commit time between the commit after an event's basis and the event's own commit.
+pub const BASIS_WINDOW_MILLISECONDS: u64 = 10 * 60 * 1_000;
+/// Events between an event's basis and its position.
+pub const BASIS_WINDOW_EVENTS: u64 = 1 << 22;
