@@ -59,8 +59,6 @@ pub enum StateKey {
     Record(CircleId, RecordKey),
     /// Control realms only.
     LiveGrant(GrantId),
-    /// Control realms only.
-    Checkpoint,
 }
 
 impl StateKey {
@@ -78,7 +76,6 @@ pub enum StateValue {
     Frontier(Frontier),
     Record(Record),
     LiveGrant,
-    Checkpoint(AuthorityCheckpoint),
 }
 
 impl StateValue {

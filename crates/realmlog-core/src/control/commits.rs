@@ -1,0 +1,311 @@
+//! The control realm's reducer.
+
+use realmlog_protocol::{
+    Basis, CommitHeader, ControlAction, Domain, EntriesSummary, EventId, EvidenceObject, Grant,
+    GrantId, GrantKind, Hash, Rejection, RevocationEntry, Signed, StationIdentity, Timestamp,
+    hash_entry, limits::BASIS_WINDOW_MILLISECONDS, reject, require,
+};
+
+use super::{ControlState, LiveGrant, VerifiedControlEvent};
+use crate::{CheckError, EvidenceCache, evidence::check_grant_link, realm::check_basis};
+
+/// The result of [`ControlState::build_commit`].
+#[derive(Debug)]
+pub struct ControlOutcome {
+    /// For each event, the commit in which its action took effect, which may be an earlier one.
+    pub verdicts: Vec<Result<u64, Rejection>>,
+    /// `None` if nothing changed.
+    pub commit: Option<ControlCommit>,
+}
+
+/// A commit of the control realm and what it changed.
+#[derive(Debug)]
+pub struct ControlCommit {
+    pub header: CommitHeader,
+    pub hash: Hash,
+    /// New grants that are live after the commit, parents first. Each needs a bundle part.
+    pub new_grants: Vec<GrantId>,
+    /// Grants that were revoked or have expired, and their agents.
+    pub removed_grants: Vec<GrantId>,
+    /// Revocation entries or keys to store, dependencies first.
+    pub evidence: Vec<EvidenceObject>,
+}
+
+#[derive(Default)]
+struct Changes {
+    entry_hashes: Vec<Hash>,
+    new_grants: Vec<GrantId>,
+    removed_grants: Vec<GrantId>,
+    evidence: Vec<EvidenceObject>,
+}
+
+impl Changes {
+    fn add_entry(&mut self, id: Hash, attestation_hash: Hash) {
+        self.entry_hashes.push(hash_entry(
+            self.entry_hashes.len() as u32,
+            &EventId(id),
+            &attestation_hash,
+        ));
+    }
+}
+
+impl ControlState {
+    /// Applies the valid ones of `events` as the next commit.
+    pub fn build_commit<'a>(
+        &mut self,
+        timestamp: Timestamp,
+        events: impl IntoIterator<Item = &'a VerifiedControlEvent>,
+    ) -> ControlOutcome {
+        let timestamp = timestamp.max(self.log.get_head_timestamp());
+        let mut changes = Changes::default();
+        let verdicts = events
+            .into_iter()
+            .map(|event| self.apply_event(event, timestamp, &mut changes))
+            .collect();
+        ControlOutcome { verdicts, commit: self.finish_commit(timestamp, changes) }
+    }
+
+    /// Makes `identity` current: the first one, or a later key epoch. The current one changes nothing.
+    ///
+    /// `evidence` must hold this state's revocation log, and receives the identity's objects.
+    pub fn commit_identity(
+        &mut self,
+        timestamp: Timestamp,
+        identity: &StationIdentity,
+        evidence: &EvidenceCache,
+    ) -> Result<Option<ControlCommit>, CheckError> {
+        if self.identity.as_ref() == Some(identity) {
+            return Ok(None);
+        }
+        let station = identity.verify()?;
+        let (organization, certificate) = (self.get_organization(), &identity.certificate);
+        require!(
+            station.organization == organization,
+            InvalidEvidence,
+            "the identity belongs to organization {}, not {organization}",
+            station.organization
+        );
+        if let Some(current) = &self.identity {
+            require!(
+                certificate.key_epoch > current.certificate.key_epoch,
+                RetiredKeyEpoch,
+                "key_epoch {} is not above the current {}",
+                certificate.key_epoch,
+                current.certificate.key_epoch
+            );
+            require!(
+                identity.rotations.starts_with(&current.rotations),
+                CheckpointConflict,
+                "the root rotations do not extend the {} committed ones",
+                current.rotations.len()
+            );
+        }
+        let is_prefix = evidence.has_revocation_prefix(
+            &self.checkpoint,
+            certificate.revocation_count,
+            &certificate.revocation_hash,
+        )?;
+        require!(
+            is_prefix,
+            CheckpointConflict,
+            "the certificate's revocation log of {} entries is not a prefix of the control realm's",
+            certificate.revocation_count
+        );
+
+        self.checkpoint.station_certificate = station.certificate_id;
+        self.identity = Some(identity.clone());
+        let mut changes = Changes { evidence: identity.list_evidence(), ..Changes::default() };
+        changes.add_entry(station.certificate_id.0, Hash::ZERO);
+        Ok(self.finish_commit(timestamp, changes))
+    }
+
+    /// Appends the `entries` that extend the revocation log, as a restored station does with
+    /// entries that peers return. The caller must have authenticated the last one.
+    pub fn commit_recovered_revocations(
+        &mut self,
+        timestamp: Timestamp,
+        entries: &[RevocationEntry],
+    ) -> Option<ControlCommit> {
+        let mut changes = Changes::default();
+        for entry in entries {
+            if *entry == self.build_revocation_entry(entry.grant) {
+                self.append_revocation(entry.grant, &mut changes);
+                changes.add_entry(self.checkpoint.revocation_hash.0, Hash::ZERO);
+            }
+        }
+        self.finish_commit(timestamp, changes)
+    }
+
+    fn apply_event(
+        &mut self,
+        verified: &VerifiedControlEvent,
+        timestamp: Timestamp,
+        changes: &mut Changes,
+    ) -> Result<u64, Rejection> {
+        let event = &verified.event;
+        if let Some(commit_number) = self.find_original(&event.action) {
+            return Ok(commit_number);
+        }
+        let organization = self.get_organization();
+        require!(
+            event.organization == organization,
+            WrongRealm,
+            "the event is addressed to organization {}, not {organization}",
+            event.organization
+        );
+        let signer_key = self.find_signer_key(event.signer, timestamp)?;
+        require!(
+            verified.signer_key == signer_key,
+            InvalidSignature,
+            "control event {} is not signed by key {signer_key}",
+            verified.id
+        );
+        match event.signer {
+            Some(_) => self.check_control_basis(
+                &event.basis,
+                changes.entry_hashes.len() as u32,
+                timestamp,
+            )?,
+            None => require!(
+                event.basis == Basis::ZERO,
+                Malformed,
+                "a root-signed control event must have a zero basis"
+            ),
+        }
+        match &event.action {
+            ControlAction::Grant(grant) => {
+                changes.new_grants.push(self.add_grant(event.signer, grant, timestamp)?)
+            }
+            ControlAction::Revoke(grant) => {
+                self.check_revoker(event.signer, grant)?;
+                self.append_revocation(*grant, changes);
+            }
+        }
+        changes.add_entry(verified.id.0, Domain::ControlAttestation.hash(&event.signature));
+        Ok(self.log.get_next_number())
+    }
+
+    fn check_control_basis(
+        &self,
+        basis: &Basis,
+        entry_index: u32,
+        timestamp: Timestamp,
+    ) -> Result<(), Rejection> {
+        let first_number = self.log.get_next_number() - self.recent_commits.len() as u64;
+        check_basis(basis, self.get_head(), entry_index, timestamp, |number| {
+            let summary = number
+                .checked_sub(first_number)
+                .and_then(|index| self.recent_commits.get(index as usize));
+            summary.copied().ok_or_else(|| {
+                reject!(StaleBasis, "basis commit {number} is outside the basis window")
+            })
+        })
+    }
+
+    fn add_grant(
+        &mut self,
+        issuer: Option<GrantId>,
+        grant: &Signed<Grant>,
+        timestamp: Timestamp,
+    ) -> Result<GrantId, Rejection> {
+        let id = grant.compute_id();
+        require!(!self.revocation_commits.contains_key(&id), GrantRevoked, "grant {id} is revoked");
+        let parent = issuer.and_then(|issuer| self.get_grant(&issuer));
+        check_grant_link(
+            &self.get_organization(),
+            issuer.zip(parent.map(|parent| &parent.grant.content)),
+            grant,
+        )?;
+        let inherited_expiry = parent
+            .filter(|_| grant.kind == GrantKind::Agent)
+            .and_then(|parent| parent.effective_expires_at);
+        let live = LiveGrant {
+            grant: grant.clone(),
+            commit_number: self.log.get_next_number(),
+            effective_expires_at: grant.expires_at.into_iter().chain(inherited_expiry).min(),
+            issuing_root: self
+                .identity
+                .as_ref()
+                .filter(|_| issuer.is_none())
+                .map(|identity| identity.certificate.root),
+        };
+        require!(
+            !live.is_expired_at(timestamp),
+            GrantExpired,
+            "grant {id} has already expired at time {timestamp}"
+        );
+        self.live_grants.insert_grant(id, live);
+        Ok(id)
+    }
+
+    /// Checks that the live grant `revoker` (`None`: the root) may revoke `target_id`.
+    fn check_revoker(
+        &self,
+        revoker: Option<GrantId>,
+        target_id: &GrantId,
+    ) -> Result<(), Rejection> {
+        let target = self.find_live_grant(target_id, 0)?;
+        let Some(revoker) = revoker else { return Ok(()) };
+        let is_administrator = |live: &LiveGrant| live.grant.kind == GrantKind::Administrator;
+        let mut lineage =
+            std::iter::successors(Some(*target_id), |id| self.get_grant(id)?.grant.parent);
+        require!(
+            lineage.any(|id| id == revoker)
+                || (self.get_grant(&revoker).is_some_and(is_administrator)
+                    && !is_administrator(target)),
+            RevocationNotPermitted,
+            "grant {revoker} may not revoke grant {target_id}"
+        );
+        Ok(())
+    }
+
+    fn build_revocation_entry(&self, grant: GrantId) -> RevocationEntry {
+        let checkpoint = &self.checkpoint;
+        RevocationEntry {
+            organization: checkpoint.organization,
+            count: checkpoint.revocation_count + 1,
+            previous: checkpoint.revocation_hash,
+            grant,
+        }
+    }
+
+    fn append_revocation(&mut self, grant: GrantId, changes: &mut Changes) {
+        let object = EvidenceObject::Revocation(self.build_revocation_entry(grant));
+        self.checkpoint.revocation_count += 1;
+        self.checkpoint.revocation_hash = object.compute_id();
+        self.revocation_commits.insert(grant, self.log.get_next_number());
+        self.live_grants.remove_grant(grant, &mut changes.removed_grants);
+        changes.evidence.push(object);
+    }
+
+    fn finish_commit(&mut self, timestamp: Timestamp, changes: Changes) -> Option<ControlCommit> {
+        let Changes { entry_hashes, mut new_grants, mut removed_grants, evidence } = changes;
+        if entry_hashes.is_empty() {
+            return None;
+        }
+        let timestamp = timestamp.max(self.log.get_head_timestamp());
+        self.live_grants.remove_expired_grants(timestamp, &mut removed_grants);
+        new_grants.retain(|id| self.get_grant(id).is_some());
+
+        let entries_hash = EntriesSummary::new(None, &entry_hashes).compute_hash();
+        let map_root = self.live_grants.compute_root();
+        let head =
+            self.log.compute_next_head(timestamp, entries_hash, entry_hashes.len(), map_root);
+        self.log.append_head(head);
+        self.recent_commits.push_back((&head).into());
+        while self
+            .recent_commits
+            .get(1)
+            .is_some_and(|successor| timestamp - successor.timestamp > BASIS_WINDOW_MILLISECONDS)
+        {
+            self.recent_commits.pop_front();
+        }
+        Some(ControlCommit {
+            header: head.header,
+            hash: head.hash,
+            new_grants,
+            removed_grants,
+            evidence,
+        })
+    }
+}

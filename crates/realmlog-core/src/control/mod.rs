@@ -1,0 +1,173 @@
+//! An organization's control realm: its live grants, revocation log and keys.
+
+mod commits;
+mod live_grants;
+mod signatures;
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use commits::{ControlCommit, ControlOutcome};
+use foldhash::HashMap;
+pub use live_grants::LiveGrant;
+use live_grants::LiveGrants;
+use realmlog_protocol::{
+    AuthorityCheckpoint, CommitCertificate, ControlAction, EvidenceId, EvidenceObject,
+    GrantEvidence, GrantId, OrganizationId, PublicKey, Rejection, SignedControlEvent,
+    StationIdentity, Timestamp, reject, require,
+};
+pub use signatures::{VerifiedControlEvent, verify_control_events};
+
+use crate::{CommitSummary, Head, VerifiedBundle, commit_log::CommitLog};
+
+/// The result of reducing a control realm's log. Its Borsh encoding is a snapshot.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ControlState {
+    log: CommitLog,
+    /// The commits that can still be a basis, ending with the head.
+    recent_commits: VecDeque<CommitSummary>,
+    identity: Option<StationIdentity>,
+    checkpoint: AuthorityCheckpoint,
+    live_grants: LiveGrants,
+    /// The commit that appended each grant to the revocation log.
+    revocation_commits: HashMap<GrantId, u64>,
+}
+
+impl ControlState {
+    /// Returns the empty state. It accepts no event before [`Self::commit_identity`].
+    pub fn new(organization: OrganizationId) -> Self {
+        Self {
+            log: CommitLog::new(organization.derive_control_realm()),
+            recent_commits: VecDeque::new(),
+            identity: None,
+            checkpoint: AuthorityCheckpoint {
+                organization,
+                station_certificate: EvidenceId::ZERO,
+                revocation_count: 0,
+                revocation_hash: EvidenceId::ZERO,
+            },
+            live_grants: LiveGrants::default(),
+            revocation_commits: HashMap::default(),
+        }
+    }
+
+    pub fn get_organization(&self) -> OrganizationId {
+        self.checkpoint.organization
+    }
+
+    pub fn get_head(&self) -> Option<&Head> {
+        self.log.head.as_ref()
+    }
+
+    /// Returns the current root chain and station certificate.
+    pub fn get_identity(&self) -> Option<&StationIdentity> {
+        self.identity.as_ref()
+    }
+
+    /// Returns the checkpoint for new admissions. Its certificate is zero without an identity.
+    pub fn get_checkpoint(&self) -> AuthorityCheckpoint {
+        self.checkpoint
+    }
+
+    pub fn get_grant(&self, grant: &GrantId) -> Option<&LiveGrant> {
+        self.live_grants.get_grant(grant)
+    }
+
+    /// Returns the unrevoked grants in no particular order. Expired ones leave at the next commit.
+    pub fn list_grants(&self) -> impl Iterator<Item = (&GrantId, &LiveGrant)> {
+        self.live_grants.list_grants()
+    }
+
+    /// Returns the number of the commit in which `action` already took effect.
+    pub fn find_original(&self, action: &ControlAction) -> Option<u64> {
+        match action {
+            ControlAction::Grant(grant) => Some(self.get_grant(&grant.compute_id())?.commit_number),
+            ControlAction::Revoke(grant) => self.revocation_commits.get(grant).copied(),
+        }
+    }
+
+    /// Checks that this control realm holds `bundle`'s grant, unrevoked and unexpired at `time`.
+    pub fn check_bundle(&self, bundle: &VerifiedBundle, time: Timestamp) -> Result<(), Rejection> {
+        if self.get_grant(&bundle.grant_id).is_some_and(|live| !live.is_expired_at(time)) {
+            return Ok(());
+        }
+        bundle.check_liveness(time, |grant| self.revocation_commits.contains_key(grant))?;
+        self.find_live_grant(&bundle.grant_id, time).map(drop)
+    }
+
+    /// Returns the key that must have signed each event, for [`verify_control_events`].
+    ///
+    /// A signer may be granted by an earlier item of `events`.
+    pub fn resolve_signer_keys<'a>(
+        &self,
+        events: impl IntoIterator<Item = &'a SignedControlEvent>,
+    ) -> Vec<Result<PublicKey, Rejection>> {
+        let mut new_keys = HashMap::<GrantId, PublicKey>::default();
+        let resolve = |event: &SignedControlEvent| {
+            let new_key = event.signer.and_then(|signer| new_keys.get(&signer).copied());
+            if let ControlAction::Grant(grant) = &event.action {
+                new_keys.insert(grant.compute_id(), grant.subject_key);
+            }
+            new_key.map_or_else(|| self.find_signer_key(event.signer, 0), Ok)
+        };
+        events.into_iter().map(resolve).collect()
+    }
+
+    /// Builds the bundle part of a live grant under the head, whose certificate the caller supplies.
+    ///
+    /// `parent_evidence` is the parent grant's part, and is ignored if the root issued the grant.
+    /// Returns `None` if the grant is not live or a needed `parent_evidence` is absent.
+    pub fn build_bundle_part(
+        &mut self,
+        grant_id: &GrantId,
+        certificate: CommitCertificate,
+        parent_evidence: Option<EvidenceId>,
+    ) -> Option<EvidenceObject> {
+        let live = self.get_grant(grant_id)?;
+        let (issuer, grant) = (live.issuing_root.or(parent_evidence)?, live.grant.clone());
+        let proof = self
+            .log
+            .head
+            .as_ref()?
+            .build_proof(certificate, self.live_grants.build_proof(grant_id));
+        Some(EvidenceObject::Grant(Box::new(GrantEvidence { issuer, grant, proof })))
+    }
+
+    fn find_signer_key(
+        &self,
+        signer: Option<GrantId>,
+        time: Timestamp,
+    ) -> Result<PublicKey, Rejection> {
+        if let Some(signer) = signer {
+            return Ok(self.find_live_grant(&signer, time)?.grant.subject_key);
+        }
+        let identity = self.get_identity().ok_or_else(|| {
+            reject!(AuthorityUnavailable, "the control realm has no root key yet")
+        })?;
+        Ok(identity
+            .rotations
+            .last()
+            .map_or(identity.genesis.root_key, |rotation| rotation.root_key))
+    }
+
+    fn find_live_grant(&self, grant: &GrantId, time: Timestamp) -> Result<&LiveGrant, Rejection> {
+        require!(
+            !self.revocation_commits.contains_key(grant),
+            GrantRevoked,
+            "grant {grant} is revoked"
+        );
+        let live = self.get_grant(grant).ok_or_else(|| {
+            reject!(
+                UnknownGrant,
+                "grant {grant} is not live in organization {}",
+                self.get_organization()
+            )
+        })?;
+        require!(
+            !live.is_expired_at(time),
+            GrantExpired,
+            "grant {grant} or one of its ancestors has expired at time {time}"
+        );
+        Ok(live)
+    }
+}

@@ -1,0 +1,145 @@
+//! Verified delegation chains.
+
+use std::sync::Arc;
+
+use realmlog_protocol::{
+    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Timestamp,
+    VerifyingKey,
+    limits::{MAX_CHAIN_LENGTH, MAX_SCOPE_ITEMS},
+    reject, require,
+};
+
+/// A grant whose whole chain has passed rule V2. It says nothing about revocation or expiry.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct VerifiedBundle {
+    pub evidence_id: EvidenceId,
+    pub grant_id: GrantId,
+    pub grant: Grant,
+    /// `grant.subject_key`, parsed.
+    pub key: VerifyingKey,
+    pub parent: Option<Arc<VerifiedBundle>>,
+}
+
+impl VerifiedBundle {
+    pub fn get_organization(&self) -> OrganizationId {
+        self.grant.organization
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.grant.get_identity()
+    }
+
+    pub fn get_actor(&self) -> Actor {
+        self.grant.get_actor()
+    }
+
+    /// Returns this link and its ancestors, ending with the grant that the root issued.
+    pub fn list_links(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |link| link.parent.as_deref())
+    }
+
+    /// Returns the links whose revocation or expiry ends this grant: all but the administrator
+    /// above a person.
+    pub fn list_revocable_links(&self) -> impl Iterator<Item = &Self> {
+        let ancestors = self.list_links().skip(1);
+        std::iter::once(self)
+            .chain(ancestors.filter(|link| link.grant.kind != GrantKind::Administrator))
+    }
+
+    /// Rule V5: no revocable link satisfies `is_revoked` or has expired at `time`.
+    pub(crate) fn check_liveness(
+        &self,
+        time: Timestamp,
+        is_revoked: impl Fn(&GrantId) -> bool,
+    ) -> Result<(), Rejection> {
+        #[cfg(feature = "planted-bugs")]
+        if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_v5") {
+            return Ok(());
+        }
+        for link in self.list_revocable_links() {
+            require!(
+                !is_revoked(&link.grant_id),
+                GrantRevoked,
+                "grant {} is revoked",
+                link.grant_id
+            );
+        }
+        for link in self.list_revocable_links() {
+            require!(
+                !link.grant.is_expired_at(time),
+                GrantExpired,
+                "grant {} expired at {}, and the time is {time}",
+                link.grant_id,
+                link.grant.expires_at.unwrap_or_default()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Checks one link of a chain, without its signature. `parent` is `None` below the root.
+pub(crate) fn check_grant_link(
+    organization: &OrganizationId,
+    parent: Option<(GrantId, &Grant)>,
+    grant: &Grant,
+) -> Result<(), Rejection> {
+    use GrantKind::{Administrator, Agent, Person};
+    let (parent_id, parent) = parent.unzip();
+    require!(
+        grant.organization == *organization,
+        InvalidGrant,
+        "grant has organization {}, expected {organization}",
+        grant.organization
+    );
+    require!(
+        grant.parent == parent_id,
+        InvalidGrant,
+        "grant has parent {:?}, but its issuer is {parent_id:?}",
+        grant.parent
+    );
+
+    let parent_kind = parent.map(|parent| parent.kind);
+    let is_enrolling_key_valid = match (parent_kind, grant.kind) {
+        (None, Person) => true,
+        (Some(Administrator), Person) => {
+            grant.enrolling_key == parent.map(|parent| parent.subject_key)
+        }
+        (None, Administrator) | (Some(Person | Agent), Agent) => grant.enrolling_key.is_none(),
+        _ => {
+            let issuer = parent_kind.map_or("the root".to_owned(), |kind| format!("kind {kind:?}"));
+            return Err(reject!(
+                InvalidGrant,
+                "{issuer} cannot issue a grant of kind {:?}",
+                grant.kind
+            ));
+        }
+    };
+    require!(
+        is_enrolling_key_valid,
+        InvalidGrant,
+        "enrolling_key {:?} does not match the issuer",
+        grant.enrolling_key
+    );
+    require!(
+        (grant.person, grant.agent) == grant.derive_ids(parent),
+        InvalidGrant,
+        "person {} or agent {} does not derive from the issuer and identity_nonce",
+        grant.person,
+        grant.agent
+    );
+
+    let issuer_depth = parent.map_or(MAX_CHAIN_LENGTH as u8, |parent| parent.delegation_depth);
+    require!(
+        grant.delegation_depth < issuer_depth,
+        InvalidGrant,
+        "delegation_depth {} is not below the issuer's {issuer_depth}",
+        grant.delegation_depth
+    );
+    require!(
+        grant.scope.is_within_limits(),
+        InvalidGrant,
+        "a scope list exceeds {MAX_SCOPE_ITEMS} items"
+    );
+    Ok(())
+}

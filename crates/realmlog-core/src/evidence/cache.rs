@@ -1,0 +1,218 @@
+//! The in-memory set of evidence objects whose verdict is known.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use realmlog_protocol::{
+    AuthorityCheckpoint, ErrorCode, EvidenceId, OrganizationId, Rejection, RootAuthority, require,
+};
+
+use super::{
+    VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
+    revocation_forest::{LogHandle, RevocationForest},
+};
+use crate::{CheckError, Pending};
+
+/// Bundle parts and invalid objects that a cache retains by default, at about 600 bytes each.
+const DEFAULT_CAPACITY: usize = 1 << 18;
+
+#[derive(Clone)]
+pub(super) enum CachedObject {
+    Root(Arc<RootAuthority>),
+    Station(Arc<VerifiedStation>),
+    Bundle(Arc<VerifiedBundle>),
+    Invalid(Arc<Rejection>),
+}
+
+#[derive(Default)]
+struct CachedObjects {
+    by_id: HashMap<EvidenceId, CachedObject>,
+    eviction_queue: VecDeque<EvidenceId>,
+}
+
+/// Verified evidence by id, shared by all threads of a node.
+///
+/// Ids are content addresses, so the contents decide only whether a check answers
+/// [`Pending::MissingEvidence`], never its verdict. The oldest bundle parts are evicted; keys and
+/// revocation entries stay.
+pub struct EvidenceCache {
+    objects: RwLock<CachedObjects>,
+    pub(super) forest: Arc<RwLock<RevocationForest>>,
+    capacity: usize,
+}
+
+impl Default for EvidenceCache {
+    fn default() -> Self {
+        Self::with_capacity(DEFAULT_CAPACITY)
+    }
+}
+
+impl EvidenceCache {
+    /// Creates a cache that retains at most `capacity` bundle parts and invalid objects.
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self { objects: RwLock::default(), forest: Arc::default(), capacity }
+    }
+
+    /// Returns whether the cache has a verdict on `id`, valid or not.
+    pub fn contains(&self, id: &EvidenceId) -> bool {
+        self.contains_object(id) || self.forest.read().get_handle(id).is_some()
+    }
+
+    /// Returns whether the cache holds `id` as a valid object.
+    pub fn contains_valid(&self, id: &EvidenceId) -> bool {
+        match self.get_object(id) {
+            Some(object) => !matches!(object, CachedObject::Invalid(_)),
+            None => self.forest.read().get_handle(id).is_some(),
+        }
+    }
+
+    /// Returns the chain that ends in the bundle part `id`, which may be an administrator's.
+    pub fn get_bundle(&self, id: &EvidenceId) -> Result<Arc<VerifiedBundle>, CheckError> {
+        match self.get_object(id) {
+            Some(CachedObject::Bundle(bundle)) => Ok(bundle),
+            other => Err(self.explain_mismatch(id, other, "a bundle", ErrorCode::InvalidEvidence)),
+        }
+    }
+
+    /// Returns the station certificate `id`.
+    pub fn get_station(&self, id: &EvidenceId) -> Result<Arc<VerifiedStation>, CheckError> {
+        self.resolve_station(id, ErrorCode::InvalidCertificate)
+    }
+
+    /// Checks the part of rule V4 that concerns `checkpoint` alone.
+    pub fn resolve_checkpoint(
+        &self,
+        checkpoint: &AuthorityCheckpoint,
+    ) -> Result<VerifiedCheckpoint, CheckError> {
+        let AuthorityCheckpoint {
+            organization,
+            station_certificate,
+            revocation_count,
+            revocation_hash,
+        } = checkpoint;
+        let code = ErrorCode::InvalidAdmission;
+        let station = self.resolve_station(station_certificate, code)?;
+        require!(
+            station.organization == *organization,
+            InvalidAdmission,
+            "station certificate {station_certificate} does not belong to organization {organization}"
+        );
+        let log = self.resolve_log(organization, *revocation_count, revocation_hash, code)?;
+        require!(
+            self.forest.read().has_prefix(log, station.base_log),
+            InvalidAdmission,
+            "revocation log {revocation_hash} does not extend the log of station certificate {station_certificate}"
+        );
+        Ok(VerifiedCheckpoint { checkpoint: *checkpoint, station, log })
+    }
+
+    /// Returns whether the log of `checkpoint` starts with the log of `count` entries at `hash`.
+    pub fn has_revocation_prefix(
+        &self,
+        checkpoint: &AuthorityCheckpoint,
+        count: u64,
+        hash: &EvidenceId,
+    ) -> Result<bool, Pending> {
+        let forest = self.forest.read();
+        let log = forest
+            .get_handle(&checkpoint.revocation_hash)
+            .ok_or(Pending::MissingEvidence(checkpoint.revocation_hash))?;
+        // The forest holds every prefix of a log that it holds.
+        Ok(forest.get_handle(hash).is_some_and(|prefix| {
+            forest.is_log_of(prefix, &checkpoint.organization, count)
+                && forest.has_prefix(log, prefix)
+        }))
+    }
+
+    pub(crate) fn resolve_station(
+        &self,
+        id: &EvidenceId,
+        code: ErrorCode,
+    ) -> Result<Arc<VerifiedStation>, CheckError> {
+        match self.get_object(id) {
+            Some(CachedObject::Station(station)) => Ok(station),
+            other => Err(self.explain_mismatch(id, other, "a station certificate", code)),
+        }
+    }
+
+    pub(super) fn resolve_root(&self, id: &EvidenceId) -> Result<Arc<RootAuthority>, CheckError> {
+        match self.get_object(id) {
+            Some(CachedObject::Root(root)) => Ok(root),
+            other => Err(self.explain_mismatch(
+                id,
+                other,
+                "a genesis or rotation",
+                ErrorCode::InvalidEvidence,
+            )),
+        }
+    }
+
+    /// Returns the log `hash`, which must have `count` entries of `organization`.
+    pub(super) fn resolve_log(
+        &self,
+        organization: &OrganizationId,
+        count: u64,
+        hash: &EvidenceId,
+        code: ErrorCode,
+    ) -> Result<LogHandle, CheckError> {
+        let found = {
+            let forest = self.forest.read();
+            forest.get_handle(hash).map(|log| (log, forest.is_log_of(log, organization, count)))
+        };
+        match found {
+            Some((log, true)) => Ok(log),
+            None if !self.contains_object(hash) => Err(Pending::MissingEvidence(*hash).into()),
+            _ => {
+                let message = format!(
+                    "evidence {hash} is not a revocation log of organization {organization} with {count} entries"
+                );
+                Err(Rejection::new(code, message).into())
+            }
+        }
+    }
+
+    pub(super) fn insert_object(&self, id: EvidenceId, object: CachedObject) {
+        let is_evictable = matches!(object, CachedObject::Bundle(_) | CachedObject::Invalid(_));
+        let mut objects = self.objects.write();
+        if objects.by_id.insert(id, object).is_none() && is_evictable {
+            objects.eviction_queue.push_back(id);
+        }
+        if objects.eviction_queue.len() > self.capacity
+            && let Some(oldest) = objects.eviction_queue.pop_front()
+        {
+            objects.by_id.remove(&oldest);
+        }
+    }
+
+    pub(super) fn get_object(&self, id: &EvidenceId) -> Option<CachedObject> {
+        self.objects.read().by_id.get(id).cloned()
+    }
+
+    fn contains_object(&self, id: &EvidenceId) -> bool {
+        self.objects.read().by_id.contains_key(id)
+    }
+
+    /// Returns the error for an `id` whose lookup gave `found` instead of the `expected` kind.
+    #[cold]
+    fn explain_mismatch(
+        &self,
+        id: &EvidenceId,
+        found: Option<CachedObject>,
+        expected: &str,
+        code: ErrorCode,
+    ) -> CheckError {
+        let message = match found {
+            None if self.forest.read().get_handle(id).is_none() => {
+                return Pending::MissingEvidence(*id).into();
+            }
+            Some(CachedObject::Invalid(rejection)) => {
+                // Only the original cause is kept, so that messages do not grow along a chain.
+                let cause = rejection.message.rsplit(" is invalid: ").next().unwrap_or_default();
+                format!("evidence {id} is invalid: {cause}")
+            }
+            _ => format!("evidence {id} is not {expected}"),
+        };
+        Rejection::new(code, message).into()
+    }
+}

@@ -1,0 +1,32 @@
+//! The check (rules V1 to V9) and the reducer. This crate has no I/O, clock or configuration.
+//!
+//! Every route by which an event arrives uses the same two stages:
+//!
+//! 1. A [`Verifier`] checks what needs no realm state, with one pooled signature batch per call,
+//!    on any thread. Only it can construct a [`VerifiedEvent`] or a [`VerifiedCommit`].
+//! 2. A [`RealmState`] checks the remaining rules in log order and applies the actions:
+//!    [`RealmState::build_commit`] at the station, [`RealmState::apply_commit`] everywhere else.
+//!
+//! Either stage can answer [`Pending`], which is never a verdict: supply what is missing and retry.
+
+mod commit_log;
+mod control;
+mod error;
+mod evidence;
+mod realm;
+mod signature_batch;
+pub mod testing;
+mod verify;
+
+pub use commit_log::Head;
+pub use control::{
+    ControlCommit, ControlOutcome, ControlState, LiveGrant, VerifiedControlEvent,
+    verify_control_events,
+};
+pub use error::{CheckError, CommitError, Pending};
+pub use evidence::{EvidenceCache, VerifiedBundle, VerifiedCheckpoint, VerifiedStation};
+pub use realm::{BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState};
+pub use signature_batch::SignaturePolicy;
+pub use verify::{
+    RunError, Unverified, VerifiedCommit, VerifiedEntry, VerifiedEvent, VerifiedRun, Verifier,
+};

@@ -1,0 +1,129 @@
+//! Rule V8: membership, role and scope.
+
+use realmlog_protocol::{
+    Action, CircleId, CircleScope, Event, Identity, Membership, Permission, Rejection, Role,
+    Selection, reject, require,
+};
+
+use super::{Candidate, RealmState};
+use crate::VerifiedBundle;
+
+impl RealmState {
+    /// Checks that the holder of `bundle` may read `circle` now. Liveness is not checked.
+    pub fn check_read(&self, bundle: &VerifiedBundle, circle: &CircleId) -> Result<(), Rejection> {
+        self.find_membership(circle, &bundle.get_identity())?;
+        self.check_scope(bundle, circle, Permission::Read)
+    }
+
+    pub(super) fn check_authorization(
+        &self,
+        Candidate { event, facts, .. }: Candidate<'_>,
+    ) -> Result<(), Rejection> {
+        let permission = event.action.get_permission();
+        if permission != Permission::RealmCreate {
+            let signer = facts.bundle.get_identity();
+            let membership = self.find_membership(&event.circle, &signer)?;
+            let role = self.get_required_role(event, &signer);
+            require!(
+                membership.role >= role,
+                InsufficientRole,
+                "{permission} needs role {role} in circle {}, but {signer} is {}",
+                event.circle,
+                membership.role
+            );
+            let (since, basis) = (membership.held_since[role as usize], event.basis.commit_number);
+            require!(
+                since <= basis,
+                RoleNewerThanBasis,
+                "{signer} has held role {role} only since commit {since}, after basis commit {basis}"
+            );
+        }
+        self.check_scope(&facts.bundle, &event.circle, permission)
+    }
+
+    /// An unknown circle gives the same error as a circle that `member` is not in.
+    fn find_membership(
+        &self,
+        circle: &CircleId,
+        member: &Identity,
+    ) -> Result<&Membership, Rejection> {
+        self.get_membership(circle, member).ok_or_else(|| {
+            let realm = self.get_realm();
+            match self.get_membership(&realm.get_root_circle(), member) {
+                Some(_) => reject!(NotCircleMember, "{member} is not a member of circle {circle}"),
+                None => reject!(NotRealmMember, "{member} is not a member of realm {realm}"),
+            }
+        })
+    }
+
+    fn get_required_role(&self, event: &Event, signer: &Identity) -> Role {
+        let get_role = |member| {
+            self.get_membership(&event.circle, member)
+                .map_or(Role::Reader, |membership| membership.role)
+        };
+        match &event.action {
+            Action::MemberLeave => Role::Reader,
+            Action::MessageRedact(message) if message.author != *signer => Role::Admin,
+            Action::RecordPut { override_hold: true, .. }
+            | Action::RecordDelete { override_hold: true, .. }
+            | Action::CircleCreate => Role::Admin,
+            Action::MessagePost
+            | Action::MessageEdit(_)
+            | Action::MessageRedact(_)
+            | Action::RecordPut { .. }
+            | Action::RecordDelete { .. } => Role::Writer,
+            Action::MemberAdd { role, .. } => Role::Admin.max(*role),
+            Action::MemberSetRole { member, role } => Role::Admin.max(*role).max(get_role(member)),
+            Action::MemberRemove { member } => Role::Admin.max(get_role(member)),
+            Action::RealmCreate(_)
+            | Action::RealmClose
+            | Action::RealmUpgrade { .. }
+            | Action::RealmTransfer(_)
+            | Action::OrganizationRemove { .. } => Role::Owner,
+        }
+    }
+
+    fn check_scope(
+        &self,
+        bundle: &VerifiedBundle,
+        circle: &CircleId,
+        permission: Permission,
+    ) -> Result<(), Rejection> {
+        let realm = self.get_realm();
+        for VerifiedBundle { grant_id, grant, .. } in bundle.list_links() {
+            let scope = &grant.scope;
+            require!(
+                scope.actions.has_match(|allowed| *allowed == permission),
+                OutOfScope,
+                "grant {grant_id} does not allow {permission}"
+            );
+            if permission == Permission::RealmCreate {
+                require!(
+                    matches!((&scope.realms, &scope.circles), (Selection::Any, Selection::Any)),
+                    OutOfScope,
+                    "grant {grant_id} is limited to listed realms or circles, so it does not allow {permission}"
+                );
+            }
+            require!(
+                scope.realms.has_match(|allowed| *allowed == realm),
+                OutOfScope,
+                "grant {grant_id} does not allow realm {realm}"
+            );
+            require!(
+                scope.circles.has_match(|allowed| self.covers_circle(allowed, circle)),
+                OutOfScope,
+                "grant {grant_id} does not allow circle {circle}"
+            );
+        }
+        Ok(())
+    }
+
+    fn covers_circle(&self, allowed: &CircleScope, circle: &CircleId) -> bool {
+        if !allowed.include_descendants {
+            return allowed.circle == *circle;
+        }
+        let mut lineage =
+            std::iter::successors(Some(*circle), |circle| self.get_circle(circle)?.parent);
+        lineage.any(|ancestor| ancestor == allowed.circle)
+    }
+}

@@ -1,0 +1,155 @@
+//! Rules V6 and V7, and the view of earlier commits that they need.
+
+use foldhash::HashSet;
+use realmlog_protocol::{
+    Action, Basis, EventId, Hash, Rejection, Timestamp,
+    limits::{BASIS_WINDOW_EVENTS, BASIS_WINDOW_MILLISECONDS},
+    reject, require,
+};
+
+use super::{Candidate, RealmState};
+use crate::{CheckError, Head, Pending, VerifiedCommit, VerifiedEntry};
+
+/// What rule V6 needs to know about one commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct CommitSummary {
+    pub state_digest: Hash,
+    pub timestamp: Timestamp,
+    /// Entries in the log through this commit.
+    pub event_count: u64,
+}
+
+impl From<&Head> for CommitSummary {
+    fn from(head: &Head) -> Self {
+        Self {
+            state_digest: head.header.state_digest,
+            timestamp: head.header.timestamp,
+            event_count: head.event_count,
+        }
+    }
+}
+
+/// The applied commits of one realm. Errors are [`Pending::HistoryUnavailable`].
+pub trait History {
+    /// `commit_number` is at most the head's.
+    fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending>;
+
+    /// Returns whether the event is in the log. It can only be in a commit after `basis_number`.
+    fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending>;
+}
+
+impl RealmState {
+    /// Rules V6 and V7. `uncommitted_ids` holds the earlier entries of the candidate's commit.
+    pub(super) fn check_position(
+        &self,
+        candidate: Candidate<'_>,
+        uncommitted_ids: &HashSet<EventId>,
+        history: &impl History,
+    ) -> Result<(), CheckError> {
+        let Candidate { event, facts, cursor, timestamp } = candidate;
+        let is_genesis = matches!(event.action, Action::RealmCreate(_));
+        if !is_genesis {
+            check_basis(&event.basis, self.get_head(), cursor.entry_index, timestamp, |number| {
+                history.get_commit_summary(number).map_err(CheckError::from)
+            })?;
+        }
+        if let Some(not_after) = event.not_after {
+            require!(
+                timestamp <= not_after,
+                EventExpired,
+                "commit time {timestamp} is past not_after {not_after}"
+            );
+        }
+        let basis_number = event.basis.commit_number;
+        let is_committed = match is_genesis {
+            true => cursor.commit_number > 0,
+            false => {
+                basis_number + 1 < cursor.commit_number
+                    && history.contains_event(&facts.id, basis_number)?
+            }
+        };
+        require!(
+            !is_committed && !uncommitted_ids.contains(&facts.id),
+            DuplicateEvent,
+            "event {} is already in the log",
+            facts.id
+        );
+        Ok(())
+    }
+}
+
+/// Checks `basis` for the entry at `entry_index` of the commit after `head`.
+pub(crate) fn check_basis<E: From<Rejection>>(
+    basis: &Basis,
+    head: Option<&Head>,
+    entry_index: u32,
+    timestamp: Timestamp,
+    get_summary: impl Fn(u64) -> Result<CommitSummary, E>,
+) -> Result<(), E> {
+    let number = basis.commit_number;
+    let Some(head) = head.filter(|head| number <= head.header.number) else {
+        return Err(reject!(
+            UnknownBasis,
+            "basis commit {number} is not an earlier commit of this realm"
+        )
+        .into());
+    };
+    let is_head = number == head.header.number;
+    let summary = if is_head { head.into() } else { get_summary(number)? };
+    require!(
+        summary.state_digest == basis.state_digest,
+        WrongBasisDigest,
+        "basis commit {number} does not have state digest {}",
+        basis.state_digest
+    );
+
+    let event_distance = head.event_count + u64::from(entry_index) - summary.event_count;
+    require!(
+        event_distance <= BASIS_WINDOW_EVENTS,
+        StaleBasis,
+        "basis commit {number} is {event_distance} events behind, and the limit is {BASIS_WINDOW_EVENTS}"
+    );
+    // The window starts at the commit after the basis, which is no older than the basis itself.
+    if !is_head && timestamp.saturating_sub(summary.timestamp) > BASIS_WINDOW_MILLISECONDS {
+        let age = timestamp.saturating_sub(get_summary(number + 1)?.timestamp);
+        require!(
+            age <= BASIS_WINDOW_MILLISECONDS,
+            StaleBasis,
+            "basis commit {number} was superseded {age} ms ago, and the limit is {BASIS_WINDOW_MILLISECONDS} ms"
+        );
+    }
+    Ok(())
+}
+
+/// A [`History`] that keeps about 100 bytes per commit in memory, without a bound.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryHistory {
+    summaries: Vec<CommitSummary>,
+    event_ids: HashSet<EventId>,
+}
+
+impl MemoryHistory {
+    /// Records the commit that has just been applied or built.
+    pub fn append_commit(&mut self, commit: &VerifiedCommit) {
+        let previous_count = self.summaries.last().map_or(0, |summary| summary.event_count);
+        self.summaries.push(CommitSummary {
+            state_digest: commit.header.state_digest,
+            timestamp: commit.header.timestamp,
+            event_count: previous_count + commit.entries.len() as u64,
+        });
+        self.event_ids.extend(commit.entries.iter().map(VerifiedEntry::get_event_id));
+    }
+}
+
+impl History for MemoryHistory {
+    fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
+        let summary = self.summaries.get(commit_number as usize).copied();
+        summary.ok_or_else(|| {
+            Pending::HistoryUnavailable(format!("commit {commit_number} was not appended"))
+        })
+    }
+
+    fn contains_event(&self, event_id: &EventId, _basis_number: u64) -> Result<bool, Pending> {
+        Ok(self.event_ids.contains(event_id))
+    }
+}

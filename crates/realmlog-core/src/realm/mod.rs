@@ -1,0 +1,128 @@
+//! A realm's state, and stage 2 of the check.
+
+mod authorization;
+mod commits;
+mod history;
+mod preconditions;
+mod reducer;
+mod state_map;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use commits::BuiltCommit;
+pub(crate) use history::check_basis;
+pub use history::{CommitSummary, History, MemoryHistory};
+use realmlog_protocol::{
+    CircleId, CommitCertificate, Cursor, Event, Frontier, Identity, Membership, OrganizationId,
+    RealmId, RealmSettings, StateKey, StateProof, Timestamp,
+};
+pub use state_map::Circle;
+use state_map::StateMap;
+
+use crate::{Head, commit_log::CommitLog, verify::EventFacts};
+
+/// The result of reducing a realm's log. Its Borsh encoding is a snapshot.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RealmState {
+    log: CommitLog,
+    map: StateMap,
+    /// The first commit and the station of each tenure.
+    tenures: Vec<(u64, OrganizationId)>,
+    last_authority_change: u64,
+}
+
+/// An event at the position for which it is judged.
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    event: &'a Event,
+    facts: &'a EventFacts,
+    cursor: Cursor,
+    timestamp: Timestamp,
+}
+
+impl RealmState {
+    /// Returns the state before commit 0.
+    pub fn new(realm: RealmId) -> Self {
+        Self {
+            log: CommitLog::new(realm),
+            map: StateMap::default(),
+            tenures: Vec::new(),
+            last_authority_change: 0,
+        }
+    }
+
+    pub fn get_realm(&self) -> RealmId {
+        self.log.realm
+    }
+
+    /// Returns `None` before commit 0.
+    pub fn get_head(&self) -> Option<&Head> {
+        self.log.head.as_ref()
+    }
+
+    /// Returns `None` before commit 0.
+    pub fn get_settings(&self) -> Option<&RealmSettings> {
+        self.map.get_settings()
+    }
+
+    /// Returns the first commit number and the station of each tenure, oldest first.
+    pub fn list_tenures(&self) -> &[(u64, OrganizationId)] {
+        &self.tenures
+    }
+
+    /// Returns the station whose certificates count for `commit_number`, as far as this log shows.
+    pub fn find_station_at(&self, commit_number: u64) -> Option<OrganizationId> {
+        let started_count = self.tenures.partition_point(|(start, _)| *start <= commit_number);
+        self.tenures[..started_count].last().map(|(_, station)| *station)
+    }
+
+    /// Returns the number of the last commit that changed settings, circles or members.
+    pub fn get_last_authority_change(&self) -> u64 {
+        self.last_authority_change
+    }
+
+    pub fn get_circle(&self, circle: &CircleId) -> Option<&Circle> {
+        self.map.get_circle(circle)
+    }
+
+    /// Returns the circle that holds every member, or `None` before commit 0.
+    pub fn get_root_circle(&self) -> Option<&Circle> {
+        self.get_circle(&self.log.realm.get_root_circle())
+    }
+
+    /// Returns all circles in no particular order.
+    pub fn list_circles(&self) -> impl Iterator<Item = (&CircleId, &Circle)> {
+        self.map.list_circles()
+    }
+
+    pub fn get_membership(&self, circle: &CircleId, member: &Identity) -> Option<&Membership> {
+        self.get_circle(circle)?.members.get(member)
+    }
+
+    /// Returns the organizations that have a member, in no particular order.
+    pub fn list_organizations(&self) -> impl Iterator<Item = &OrganizationId> {
+        self.get_root_circle().into_iter().flat_map(|circle| circle.member_counts.keys())
+    }
+
+    /// Returns whether `organization` has a member in `circle`, and so may hold its bodies.
+    pub fn has_organization_in_circle(
+        &self,
+        organization: &OrganizationId,
+        circle: &CircleId,
+    ) -> bool {
+        self.get_circle(circle)
+            .is_some_and(|circle| circle.member_counts.contains_key(organization))
+    }
+
+    pub fn get_frontier(&self, organization: &OrganizationId) -> Option<&Frontier> {
+        self.map.get_frontier(organization)
+    }
+
+    /// Proves the value or absence of `key` at the head, whose certificate the caller supplies.
+    pub fn build_proof(
+        &mut self,
+        key: &StateKey,
+        certificate: CommitCertificate,
+    ) -> Option<StateProof> {
+        Some(self.log.head.as_ref()?.build_proof(certificate, self.map.build_proof(key)))
+    }
+}

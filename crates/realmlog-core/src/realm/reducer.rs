@@ -1,0 +1,120 @@
+//! The effect of each action on the state map.
+
+use realmlog_protocol::{
+    Action, CircleId, CircleRecord, Hold, Identity, Membership, RealmSettings, Record, Role,
+    StateKey, StateValue,
+};
+
+use super::{Candidate, RealmState};
+
+impl RealmState {
+    /// Applies a candidate that has passed every rule.
+    pub(super) fn apply_action(&mut self, Candidate { event, facts, cursor, .. }: Candidate<'_>) {
+        let (circle, number) = (event.circle, cursor.commit_number);
+        let signer = facts.bundle.get_identity();
+        match &event.action {
+            Action::RealmCreate(genesis) => {
+                let settings = RealmSettings {
+                    station: genesis.station,
+                    tenure: 0,
+                    tenure_start: 0,
+                    rules_version: genesis.rules_version,
+                    closed: false,
+                    predecessor: genesis.predecessor,
+                };
+                self.map.write(StateKey::Settings, Some(StateValue::Settings(settings)));
+                self.create_circle(CircleId(facts.id.0), None, signer, number);
+            }
+            Action::RealmClose => self.update_settings(|settings| settings.closed = true),
+            Action::RealmUpgrade { rules_version } => {
+                self.update_settings(|settings| settings.rules_version = *rules_version)
+            }
+            Action::RealmTransfer(transfer) => self.update_settings(|settings| {
+                settings.station = transfer.station;
+                settings.tenure = transfer.tenure;
+                settings.tenure_start = number + 1;
+            }),
+            Action::MemberAdd { member, role } | Action::MemberSetRole { member, role } => {
+                self.set_role(circle, *member, *role, number)
+            }
+            Action::MemberRemove { member } => self.remove_members(circle, &[*member]),
+            Action::MemberLeave => self.remove_members(circle, &[signer]),
+            Action::OrganizationRemove { organization } => {
+                let members =
+                    self.get_circle(&circle).into_iter().flat_map(|circle| circle.members.keys());
+                let members: Vec<_> = members
+                    .filter(|member| member.organization == *organization)
+                    .copied()
+                    .collect();
+                self.remove_members(circle, &members);
+            }
+            Action::CircleCreate => {
+                self.create_circle(CircleId(facts.id.0), Some(circle), signer, number)
+            }
+            Action::RecordPut { key, hold_until, .. } => {
+                let record = Record {
+                    version: cursor.to_record_version(),
+                    body: event.body.expect("rule V1 requires a body"),
+                    hold: hold_until
+                        .map(|until| Box::new(Hold { holder: facts.bundle.get_actor(), until })),
+                };
+                self.map.write(StateKey::Record(circle, *key), Some(StateValue::Record(record)));
+            }
+            Action::RecordDelete { key, .. } => {
+                self.map.write(StateKey::Record(circle, *key), None)
+            }
+            Action::MessagePost | Action::MessageEdit(_) | Action::MessageRedact(_) => {}
+        }
+    }
+
+    fn update_settings(&mut self, update: impl FnOnce(&mut RealmSettings)) {
+        let mut settings = *self.get_settings().expect("rule V6 found an earlier commit");
+        update(&mut settings);
+        self.map.write(StateKey::Settings, Some(StateValue::Settings(settings)));
+    }
+
+    fn create_circle(
+        &mut self,
+        circle: CircleId,
+        parent: Option<CircleId>,
+        owner: Identity,
+        commit_number: u64,
+    ) {
+        let depth =
+            parent.and_then(|parent| self.get_circle(&parent)).map_or(0, |parent| parent.depth + 1);
+        self.map.write(
+            StateKey::Circle(circle),
+            Some(StateValue::Circle(CircleRecord { parent, depth })),
+        );
+        self.set_role(circle, owner, Role::Owner, commit_number);
+    }
+
+    fn set_role(&mut self, circle: CircleId, member: Identity, role: Role, commit_number: u64) {
+        let previous = self.get_membership(&circle, &member);
+        let held_since = Role::ALL.map(|level| match previous {
+            _ if level > role => 0,
+            Some(previous) if level <= previous.role => previous.held_since[level as usize],
+            _ => commit_number,
+        });
+        self.map.write(
+            StateKey::Member(circle, member),
+            Some(StateValue::Member(Membership { role, held_since })),
+        );
+    }
+
+    /// Removes `members` from `circle_id` and its descendants. Recursion is bounded by circle depth.
+    fn remove_members(&mut self, circle_id: CircleId, members: &[Identity]) {
+        let Some(circle) = self.get_circle(&circle_id) else { return };
+        let present: Vec<_> =
+            members.iter().filter(|member| circle.members.contains_key(member)).copied().collect();
+        if present.is_empty() {
+            return;
+        }
+        for child in circle.children.clone() {
+            self.remove_members(child, &present);
+        }
+        for member in present {
+            self.map.write(StateKey::Member(circle_id, member), None);
+        }
+    }
+}

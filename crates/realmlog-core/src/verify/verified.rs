@@ -1,0 +1,180 @@
+//! The types that prove that stage 1 has run. Only this crate can construct or change them.
+
+use std::sync::Arc;
+
+use realmlog_protocol::{
+    Admission, Commit, CommitCertificate, CommitHeader, Entry, EventId, Genesis, Hash,
+    ReceiptBuilder, Rejection, SignedEvent, SigningKey, Timestamp,
+};
+
+use crate::{VerifiedBundle, VerifiedCheckpoint, VerifiedStation};
+
+/// What stage 1 derives from an event.
+#[derive(Clone, Debug)]
+pub(crate) struct EventFacts {
+    pub id: EventId,
+    pub bundle: Arc<VerifiedBundle>,
+    /// Whether the action is a transfer that its new station has signed. Rule V9 reports it.
+    pub is_accepted_transfer: bool,
+}
+
+/// An event that has passed rules V1 to V3.
+#[derive(Clone, Debug)]
+pub struct VerifiedEvent {
+    pub(crate) event: SignedEvent,
+    pub(crate) facts: EventFacts,
+}
+
+impl VerifiedEvent {
+    pub fn get_event(&self) -> &SignedEvent {
+        &self.event
+    }
+
+    pub fn get_event_id(&self) -> EventId {
+        self.facts.id
+    }
+
+    pub fn get_bundle(&self) -> &Arc<VerifiedBundle> {
+        &self.facts.bundle
+    }
+
+    pub fn into_event(self) -> SignedEvent {
+        self.event
+    }
+}
+
+/// An entry that has passed rules V1 to V3 and the part of V4 that needs no frontier.
+#[derive(Clone, Debug)]
+pub struct VerifiedEntry {
+    pub(crate) entry: Entry,
+    pub(crate) facts: EventFacts,
+    pub(crate) attestation_hash: Hash,
+    pub(crate) checkpoint: VerifiedCheckpoint,
+}
+
+impl VerifiedEntry {
+    /// Admits `events` with one signature. The caller has found their grants live at `checkpoint`.
+    ///
+    /// # Panics
+    ///
+    /// If `station_key` is not the checkpoint's, or a signer belongs to another organization.
+    pub fn admit_events(
+        events: Vec<VerifiedEvent>,
+        checkpoint: &VerifiedCheckpoint,
+        time: Timestamp,
+        station_key: &SigningKey,
+    ) -> Vec<Self> {
+        let station = checkpoint.get_station();
+        assert_eq!(station_key.public_key(), station.station_key.public_key());
+        assert!(
+            events
+                .iter()
+                .all(|event| event.facts.bundle.get_organization() == station.organization)
+        );
+        let event_ids: Vec<_> = events.iter().map(VerifiedEvent::get_event_id).collect();
+        let admissions =
+            Admission::sign_batch(station_key, *checkpoint.get_checkpoint(), time, &event_ids);
+        let build_entry = |(VerifiedEvent { event, facts }, admission)| {
+            let entry = Entry { event, admission };
+            Self {
+                attestation_hash: entry.compute_attestation_hash(),
+                entry,
+                facts,
+                checkpoint: checkpoint.clone(),
+            }
+        };
+        events.into_iter().zip(admissions).map(build_entry).collect()
+    }
+
+    pub fn get_entry(&self) -> &Entry {
+        &self.entry
+    }
+
+    pub fn get_event(&self) -> &SignedEvent {
+        &self.entry.event
+    }
+
+    pub fn get_event_id(&self) -> EventId {
+        self.facts.id
+    }
+
+    pub fn get_bundle(&self) -> &Arc<VerifiedBundle> {
+        &self.facts.bundle
+    }
+
+    /// Returns the checkpoint of the admission.
+    pub fn get_checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.checkpoint
+    }
+
+    pub fn into_entry(self) -> Entry {
+        self.entry
+    }
+
+    /// Discards the admission, so that the event can be admitted again.
+    pub fn into_verified_event(self) -> VerifiedEvent {
+        VerifiedEvent { event: self.entry.event, facts: self.facts }
+    }
+}
+
+/// A commit that a station has certified or built, after stage 1.
+///
+/// It may still be invalid, or from a station that does not govern the realm: only
+/// [`crate::RealmState::apply_commit`] gives the verdict.
+#[derive(Clone, Debug)]
+pub struct VerifiedCommit {
+    pub(crate) header: CommitHeader,
+    pub(crate) hash: Hash,
+    /// `None` if this node built the commit or restored it from its own disk.
+    pub(crate) certifier: Option<Arc<VerifiedStation>>,
+    pub(crate) handoff: Option<Box<CommitCertificate>>,
+    /// The station that signed `handoff`, if it is a valid certificate for the previous commit.
+    pub(crate) handoff_certifier: Option<Arc<VerifiedStation>>,
+    /// The realm's genesis, valid or not, if it is this commit's first event.
+    pub(crate) genesis: Option<Box<Genesis>>,
+    /// The entries before `defect`.
+    pub(crate) entries: Vec<VerifiedEntry>,
+    /// The first failure of stage 1.
+    pub(crate) defect: Option<Box<Rejection>>,
+    /// The number of entries that the commit hashes.
+    pub(crate) entry_count: usize,
+}
+
+impl VerifiedCommit {
+    pub fn get_header(&self) -> &CommitHeader {
+        &self.header
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Returns the station whose certificate covers this commit, unless it was built or restored here.
+    pub fn get_certifier(&self) -> Option<&Arc<VerifiedStation>> {
+        self.certifier.as_ref()
+    }
+
+    pub fn get_handoff(&self) -> Option<&CommitCertificate> {
+        self.handoff.as_deref()
+    }
+
+    /// Returns the entries. They are complete if the commit was applied or built.
+    pub fn get_entries(&self) -> &[VerifiedEntry] {
+        &self.entries
+    }
+
+    /// Copies an applied or built commit into the form in which it travels.
+    pub fn to_commit(&self) -> Commit {
+        Commit {
+            timestamp: self.header.timestamp,
+            state_digest: self.header.state_digest,
+            handoff: self.handoff.clone(),
+            entries: self.entries.iter().map(|entry| entry.entry.clone()).collect(),
+        }
+    }
+
+    pub fn to_receipt_builder(&self) -> ReceiptBuilder {
+        let entries = self.entries.iter().map(|entry| (entry.facts.id, entry.attestation_hash));
+        ReceiptBuilder::new(self.header, self.get_handoff(), entries)
+    }
+}
