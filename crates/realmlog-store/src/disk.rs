@@ -220,6 +220,25 @@ impl DiskFile {
         self.modify_range(length..u64::MAX, length, || self.file.set_len(length))
     }
 
+    /// Zeroes `range`, which lies within the file, and frees the blocks that it covers entirely if
+    /// the file system supports that. An injected power loss does not undo it.
+    pub fn zero_range(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        self.disk.check_power()?;
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{FallocateFlags, fallocate};
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            if fallocate(&*self.file, flags, range.start, range.end - range.start).is_ok() {
+                return Ok(());
+            }
+        }
+        let zeros = [0; 4096];
+        range.clone().step_by(zeros.len()).try_for_each(|offset| {
+            let length = zeros.len().min((range.end - offset) as usize);
+            self.file.write_all_at(&zeros[..length], offset)
+        })
+    }
+
     /// Makes all earlier writes and the length durable (`fdatasync`). After an error the state of
     /// those writes is unknown, and a retry proves nothing.
     pub fn sync(&self) -> io::Result<()> {

@@ -1,3 +1,30 @@
-//! Durable storage: log segments shared by all realms, their indexes, and checkpoints.
+//! Durable storage: log segments shared by all realms, their index, and checkpoints.
+//!
+//! `docs/storage.md` describes the files.
 
+mod checkpoint;
+pub mod codec;
 pub mod disk;
+mod erasure;
+mod error;
+mod export;
+mod files;
+mod index;
+mod manifest;
+mod reader;
+mod record;
+mod segment_log;
+mod snapshots;
+mod store;
+mod writer;
+
+pub use checkpoint::CheckpointPosition;
+pub use error::{Result, StoreError};
+pub use export::{ExportedFile, replace_directory};
+pub use index::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
+pub use manifest::STORAGE_FORMAT_VERSION;
+pub use reader::{RecordDecoder, StoreReader};
+pub use record::{BodyLocation, Record, RecordEncoder};
+pub use snapshots::{SnapshotKey, SnapshotWriter};
+pub use store::{BodyLog, DEFAULT_SEGMENT_BYTES, LogEnds, Store};
+pub use writer::StoreWriter;

@@ -1,0 +1,124 @@
+//! Checkpoints: making a prefix of the logs, its index and a set of snapshot values durable.
+
+use std::sync::Arc;
+
+use crate::error::Result;
+use crate::index::{Memtable, Run, RunDescriptor};
+use crate::manifest::Manifest;
+use crate::snapshots::{SnapshotWriter, get_snapshot_file_name};
+use crate::store::{LogEnds, Store};
+
+/// The point in the logs at which a checkpoint began. Dropping it loses nothing: the next
+/// checkpoint covers the same data.
+pub struct CheckpointPosition {
+    number: u64,
+    ends: LogEnds,
+}
+
+impl Store {
+    /// Fixes the content of a checkpoint at the current ends of the logs, without I/O.
+    pub fn begin_checkpoint(&self) -> CheckpointPosition {
+        let mut state = self.state.lock();
+        if state.memtable.location_end > 0 {
+            let memtable = Arc::new(std::mem::take(&mut state.memtable));
+            Arc::make_mut(&mut state.index_levels).frozen_memtables.push(memtable);
+        }
+        CheckpointPosition { number: self.allocate_file_number(), ends: state.get_ends() }
+    }
+
+    /// Makes the checkpoint at `position` durable, with the snapshot values that `write_values`
+    /// changes. Blocks on fsyncs while appends and reads continue. Returns `false`, having done
+    /// nothing, if a later checkpoint is already durable.
+    pub fn write_checkpoint(
+        &self,
+        position: &CheckpointPosition,
+        write_values: impl FnOnce(&mut SnapshotWriter) -> Result<()>,
+    ) -> Result<bool> {
+        let mut manifest = self.manifest.lock();
+        if position.number <= manifest.checkpoint_number {
+            return Ok(false);
+        }
+        let record_end = position.ends.get_record_end();
+        let mut memtables = self.state.lock().index_levels.frozen_memtables.clone();
+        memtables.retain(|memtable| memtable.location_end <= record_end);
+        let descriptor = RunDescriptor {
+            file_number: position.number,
+            entry_count: memtables.iter().map(|memtable| memtable.iter().count() as u64).sum(),
+            location_end: record_end,
+        };
+
+        let write_files = || {
+            let previous = (*self.get_snapshots()).clone();
+            let mut writer = SnapshotWriter::create(&self.directory, previous, position.number)?;
+            write_values(&mut writer)?;
+            let snapshots = writer.finish(&self.directory)?;
+            let run = self.write_run(descriptor, &memtables)?;
+            self.sync()?;
+            Ok((snapshots, run))
+        };
+        let (snapshots, run) = match write_files() {
+            Ok(files) => files,
+            Err(error) => {
+                self.directory.remove_file(&get_snapshot_file_name(position.number))?;
+                self.directory.remove_file(&descriptor.get_file_name())?;
+                return Err(error);
+            }
+        };
+
+        let mut next_manifest = self.build_manifest(&manifest, position);
+        next_manifest.snapshots = snapshots.catalog.clone();
+        next_manifest.runs.extend(run.as_ref().map(|run| run.descriptor));
+        manifest.replace(&self.directory, next_manifest, || {
+            let mut state = self.state.lock();
+            state.snapshots = Arc::new(snapshots);
+            state.checkpoint_ends = position.ends;
+            let levels = Arc::make_mut(&mut state.index_levels);
+            levels.frozen_memtables.drain(..memtables.len());
+            levels.runs.extend(run.map(Arc::new));
+        })?;
+        Ok(true)
+    }
+
+    /// Makes every byte appended so far durable, as the tail after the last checkpoint.
+    pub fn sync(&self) -> Result<()> {
+        let mut files = Vec::new();
+        {
+            let mut state = self.state.lock();
+            state.flush()?;
+            let synced_ends = state.checkpoint_ends.0;
+            for (log, synced_end) in state.logs.iter_mut().zip(synced_ends) {
+                let segments = log.get_written_extent().list_segments();
+                let unsynced: Vec<_> = segments.filter(|range| range.end > synced_end).collect();
+                for segment in unsynced {
+                    files.push(log.open_segment(segment.start)?);
+                }
+            }
+        }
+        files.iter().try_for_each(|file| self.directory.sync_file(file))
+    }
+
+    fn write_run(
+        &self,
+        descriptor: RunDescriptor,
+        memtables: &[Arc<Memtable>],
+    ) -> Result<Option<Run>> {
+        if memtables.is_empty() {
+            return Ok(None);
+        }
+        let mut entries = Vec::with_capacity(descriptor.entry_count as usize);
+        entries.extend(memtables.iter().flat_map(|memtable| memtable.iter()));
+        entries.sort_unstable();
+        Run::create(&self.directory, descriptor, entries.into_iter().map(Ok)).map(Some)
+    }
+
+    fn build_manifest(&self, previous: &Manifest, position: &CheckpointPosition) -> Manifest {
+        let mut manifest = Manifest { checkpoint_number: position.number, ..previous.clone() };
+        manifest.logs =
+            self.state.lock().logs.each_ref().map(|log| log.get_written_extent().clone());
+        for (extent, end) in manifest.logs.iter_mut().zip(position.ends.0) {
+            extent.end = end;
+            extent.segment_starts.retain(|start| *start < end);
+        }
+        manifest
+    }
+}

@@ -1,0 +1,111 @@
+//! Removing bodies from the files: erasure of single bodies, and expiry by age.
+
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+
+use crate::disk::DiskFile;
+use crate::error::Result;
+use crate::manifest::AgeMark;
+use crate::record::{BodyLocation, ERASED_BODY_MARKER};
+use crate::segment_log::LogSlice;
+use crate::store::{BodyLog, Store};
+
+/// The coarsest resolution of body ages.
+const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
+
+impl Store {
+    /// Durably zeroes `bodies` in place and frees the file blocks that they cover entirely.
+    pub fn erase_bodies(&self, bodies: &[BodyLocation]) -> Result<()> {
+        self.state.lock().flush()?;
+        let mut bodies = bodies.to_vec();
+        bodies.sort_unstable();
+        for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
+            let log = bodies[0].log;
+            // With the markers durable first, no crash leaves a body that fails its checksum.
+            let markers = bodies.iter().map(|body| body.location..body.location + 1);
+            self.modify_ranges(log, markers, |file, range| {
+                file.write_all_at(&[ERASED_BODY_MARKER], range.start)
+            })?;
+            let adjacent_ranges = bodies
+                .chunk_by(|left, right| left.get_range().end == right.location)
+                .map(|bodies| bodies[0].location..bodies[bodies.len() - 1].get_range().end);
+            self.modify_ranges(log, adjacent_ranges, DiskFile::zero_range)?;
+        }
+        Ok(())
+    }
+
+    /// Notes that the checkpointed message bodies exist at time `now`, and removes those noted at
+    /// least `retention_ms` earlier. Ages have a resolution of a tenth of `retention_ms`, at most
+    /// one hour, and are rounded so that no body is removed early.
+    pub fn expire_message_bodies(&self, now: u64, retention_ms: u64) -> Result<()> {
+        let log = BodyLog::Messages as usize;
+        let mut manifest = self.manifest.lock();
+        let (previous_start, end) = (manifest.logs[log].start, manifest.logs[log].end);
+        let mut marks = manifest.age_marks.clone();
+        let has_new_bodies = marks.last().map_or(previous_start, |mark| mark.end) < end;
+        if has_new_bodies {
+            let resolution_ms = (retention_ms / 10).clamp(1, MAX_AGE_RESOLUTION_MS);
+            marks.pop_if(|mark| mark.time / resolution_ms == now / resolution_ms);
+            marks.push(AgeMark { time: now, end });
+        }
+        let is_expired = |mark: &&AgeMark| mark.time.saturating_add(retention_ms) <= now;
+        let expired_count = marks.iter().take_while(is_expired).count();
+        let start = marks.drain(..expired_count).next_back().map_or(previous_start, |m| m.end);
+        if !has_new_bodies && expired_count == 0 {
+            return Ok(());
+        }
+
+        let mut next_manifest = manifest.clone();
+        next_manifest.age_marks = marks;
+        let expired_segments = next_manifest.logs[log].expire_before(start);
+        let first_kept = next_manifest.logs[log].segment_starts.first().copied().unwrap_or(start);
+        manifest.replace(&self.directory, next_manifest, || {
+            self.state.lock().logs[log].forget_expired(start, expired_segments.len());
+        })?;
+        for segment_start in expired_segments {
+            let name = self.state.lock().logs[log].get_name(segment_start);
+            self.directory.remove_file(&name)?;
+        }
+        let expired_prefix = std::iter::once(first_kept..start);
+        self.modify_ranges(BodyLog::Messages, expired_prefix, DiskFile::zero_range)
+    }
+
+    /// Returns the bytes that the store's files occupy on disk.
+    pub fn measure_disk_usage(&self) -> Result<u64> {
+        let names = self.directory.list_file_names()?;
+        // A file may be removed between the listing and its `stat`.
+        let files = names.iter().filter_map(|name| self.get_path().join(name).metadata().ok());
+        Ok(files.map(|metadata| metadata.blocks() * 512).sum())
+    }
+
+    /// Calls `modify` with the file offsets of the ascending `ranges`, and syncs each file once.
+    fn modify_ranges(
+        &self,
+        log: BodyLog,
+        ranges: impl Iterator<Item = Range<u64>>,
+        modify: impl Fn(&DiskFile, Range<u64>) -> std::io::Result<()>,
+    ) -> Result<()> {
+        let mut unsynced_file: Option<DiskFile> = None;
+        for mut range in ranges {
+            loop {
+                let mut state = self.state.lock();
+                let log = &mut state.logs[log as usize];
+                let first_start = log.get_written_extent().segment_starts.first();
+                range.start = range.start.max(first_start.copied().unwrap_or(u64::MAX));
+                if range.is_empty() {
+                    break;
+                }
+                let slice = log.locate(range.start, (range.end - range.start) as usize)?;
+                drop(state);
+                let LogSlice::Written { file, offset, length } = slice else { break };
+                modify(&file, offset..offset + length as u64)?;
+                range.start += length as u64;
+                if let Some(previous) = unsynced_file.take_if(|f| f.get_path() != file.get_path()) {
+                    self.directory.sync_file(&previous)?;
+                }
+                unsynced_file = Some(file);
+            }
+        }
+        unsynced_file.map_or(Ok(()), |file| self.directory.sync_file(&file))
+    }
+}

@@ -1,0 +1,51 @@
+//! Storage errors.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// The result of a storage operation.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Why a storage operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The operating system refused a read or write. A retry may succeed.
+    #[error("storage I/O failed: {0}")]
+    Io(#[from] io::Error),
+    /// Stored bytes are missing or fail their checksum.
+    #[error("{path} is corrupt: {reason}")]
+    Corrupt { path: PathBuf, reason: String },
+    /// An fsync failed, so the state of earlier writes is unknown until the store is reopened.
+    #[error("fsync failed: {0}")]
+    SyncFailed(String),
+    /// The files were written in a format that this build does not read.
+    #[error("{path} has storage format version {found}, but this build reads version {supported}")]
+    UnsupportedVersion { path: PathBuf, found: u32, supported: u32 },
+}
+
+impl StoreError {
+    /// Builds a [`StoreError::Corrupt`].
+    pub fn corrupt(path: &Path, reason: impl Into<String>) -> Self {
+        Self::Corrupt { path: path.to_owned(), reason: reason.into() }
+    }
+
+    /// Classifies an error from opening or reading bytes that must exist at `path`.
+    pub(crate) fn from_read_error(path: &Path, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::corrupt(path, "the file is missing"),
+            io::ErrorKind::UnexpectedEof => Self::corrupt(path, "the file is truncated"),
+            _ => Self::Io(error),
+        }
+    }
+
+    /// Returns whether stored data is damaged.
+    pub fn is_corruption(&self) -> bool {
+        matches!(self, Self::Corrupt { .. })
+    }
+
+    /// Returns whether the operation can succeed once disk space is free.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+}

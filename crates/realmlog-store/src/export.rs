@@ -1,0 +1,86 @@
+//! Copying a checkpoint out of a store, and replacing a store's directory by such a copy.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use crate::disk::Disk;
+use crate::error::{Result, StoreError};
+use crate::files::StoreDirectory;
+use crate::manifest::{MANIFEST_NAME, ReferencedFile};
+use crate::store::Store;
+
+/// One file of an exported checkpoint.
+#[derive(Debug)]
+pub struct ExportedFile {
+    /// The file's name in a store directory.
+    pub name: String,
+    /// The open file, which the store may later unlink or append to.
+    pub file: File,
+    /// The length of the prefix that belongs to the checkpoint.
+    pub length: u64,
+}
+
+impl ExportedFile {
+    /// Copies the checkpoint's part of the file into `output_directory` and syncs the copy.
+    pub fn copy_to(self, output_directory: &Path) -> io::Result<()> {
+        let mut copy = File::create_new(output_directory.join(&self.name))?;
+        io::copy(&mut self.file.take(self.length), &mut copy)?;
+        copy.sync_data()
+    }
+}
+
+impl Store {
+    /// Opens the files of the last checkpoint. Copied into one directory, they are a store.
+    ///
+    /// The bytes stay readable whatever the store does later, except that an erasure also zeroes
+    /// the exported copy of a body.
+    pub fn export_checkpoint(&self) -> Result<Vec<ExportedFile>> {
+        let open_file = |name: &str| {
+            let path = self.get_path().join(name);
+            File::open(&path).map_err(|error| StoreError::from_read_error(&path, error))
+        };
+        let manifest = self.manifest.lock();
+        let mut files = Vec::new();
+        for ReferencedFile { name, length } in manifest.list_files() {
+            files.push(ExportedFile { file: open_file(&name)?, name, length });
+        }
+        let file = open_file(MANIFEST_NAME)?;
+        let length = file.metadata()?.len();
+        files.push(ExportedFile { name: MANIFEST_NAME.to_owned(), file, length });
+        Ok(files)
+    }
+}
+
+/// Moves `input_directory`, which must be on the same file system, to `store_directory`. After a
+/// crash, [`Store::open`] finds either the previous or the new content.
+pub fn replace_directory(
+    store_directory: &Path,
+    input_directory: &Path,
+    disk: &Disk,
+) -> Result<()> {
+    let input = StoreDirectory::new(input_directory, disk.clone());
+    for name in input.list_file_names()? {
+        input.sync_file(&input.open_file(&name)?)?;
+    }
+    input.sync_names()?;
+    disk.rename(input_directory, &get_replacement_path(store_directory))?;
+    recover_directory(store_directory, disk)
+}
+
+/// Completes an interrupted [`replace_directory`], and creates `store_directory` if it is absent.
+pub(crate) fn recover_directory(store_directory: &Path, disk: &Disk) -> Result<()> {
+    let replacement_path = get_replacement_path(store_directory);
+    if !store_directory.try_exists()? {
+        fs::create_dir_all(&replacement_path)?;
+    } else if replacement_path.try_exists()? {
+        fs::remove_dir_all(store_directory)?;
+    } else {
+        return Ok(());
+    }
+    Ok(disk.rename(&replacement_path, store_directory)?)
+}
+
+fn get_replacement_path(store_directory: &Path) -> PathBuf {
+    store_directory.with_added_extension("replacement")
+}

@@ -1,0 +1,70 @@
+//! Lookups across the memtables and runs.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use super::{IndexEntry, IndexKey, SEQUENCE_GROUP_SIZE};
+use crate::error::Result;
+use crate::store::Store;
+
+impl Store {
+    /// Calls `confirm` with each location of `key` that is not below `min_location`, newest first,
+    /// until it returns a value. Index levels wholly below `min_location` are not read, so a
+    /// search among recent records stays in memory.
+    pub fn find_by_key<T>(
+        &self,
+        key: IndexKey,
+        min_location: u64,
+        mut confirm: impl FnMut(u64) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        self.find_in_key_range(key.0..=key.0, min_location, |(_, location)| confirm(location))
+    }
+
+    /// Lists the entries, not below `min_location`, of `first_key` and the later keys of its
+    /// sequence group, in ascending order.
+    pub fn list_sequence_group(
+        &self,
+        first_key: IndexKey,
+        min_location: u64,
+    ) -> Result<Vec<(IndexKey, u64)>> {
+        let mut entries = Vec::new();
+        let keys = first_key.0..=first_key.0 | (SEQUENCE_GROUP_SIZE - 1);
+        self.find_in_key_range(keys, min_location, |(key, location)| {
+            entries.push((IndexKey(key), location));
+            Ok(None::<()>)
+        })?;
+        entries.sort_unstable();
+        Ok(entries)
+    }
+
+    fn find_in_key_range<T>(
+        &self,
+        keys: RangeInclusive<u64>,
+        min_location: u64,
+        mut confirm: impl FnMut(IndexEntry) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let mut candidates = Vec::new();
+        let levels = {
+            let state = self.state.lock();
+            keys.clone().for_each(|key| state.memtable.collect_entries(key, &mut candidates));
+            Arc::clone(&state.index_levels)
+        };
+        for memtable in levels.frozen_memtables.iter().rev() {
+            if memtable.location_end > min_location {
+                keys.clone().for_each(|key| memtable.collect_entries(key, &mut candidates));
+            }
+        }
+        let mut runs = levels.runs.iter().rev();
+        loop {
+            for entry in candidates.drain(..).filter(|(_, location)| *location >= min_location) {
+                if let Some(value) = confirm(entry)? {
+                    return Ok(Some(value));
+                }
+            }
+            match runs.next().filter(|run| run.descriptor.location_end > min_location) {
+                Some(run) => run.collect_entries(&keys, &mut candidates)?,
+                None => return Ok(None),
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The manifest: the one atomically replaced file that says which bytes a checkpoint consists of.
+
+use std::{fs, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
+
+use crate::error::{Result, StoreError};
+use crate::files::{StoreDirectory, compute_checksum, decode_integer, format_file_name};
+use crate::index::RunDescriptor;
+use crate::segment_log::LogExtent;
+use crate::snapshots::{SnapshotCatalog, get_snapshot_file_name};
+use crate::store::{LOG_COUNT, LOG_EXTENSIONS};
+
+/// The version of every file in a store.
+pub const STORAGE_FORMAT_VERSION: u32 = 1;
+pub(crate) const MANIFEST_NAME: &str = "manifest";
+const TEMPORARY_MANIFEST_NAME: &str = "manifest.tmp";
+const MAGIC: &[u8; 8] = b"RLMSTORE";
+/// Magic, checksum of the rest, version.
+const HEADER_BYTES: usize = 16;
+
+/// Says that all message bodies before `end` were stored by `time`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AgeMark {
+    pub time: u64,
+    pub end: u64,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Manifest {
+    pub key_seed: u64,
+    /// The file number allocated when this checkpoint began, which orders checkpoints.
+    pub checkpoint_number: u64,
+    pub logs: [LogExtent; LOG_COUNT],
+    pub runs: Vec<RunDescriptor>,
+    pub snapshots: SnapshotCatalog,
+    pub age_marks: Vec<AgeMark>,
+}
+
+/// A file that a manifest refers to.
+pub(crate) struct ReferencedFile {
+    pub name: String,
+    pub length: u64,
+}
+
+impl Manifest {
+    /// Reads the manifest, or creates one if the directory is empty.
+    pub fn load_or_create(directory: &StoreDirectory) -> Result<Self> {
+        let path = directory.path.join(MANIFEST_NAME);
+        let bytes = match fs::read(&path) {
+            Ok(bytes) => bytes,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if directory.list_file_names()?.iter().any(|name| name != TEMPORARY_MANIFEST_NAME) {
+                    return Err(StoreError::from_read_error(&path, error));
+                }
+                let manifest = Self { key_seed: rand::random(), ..Self::default() };
+                manifest.write(directory)?;
+                return Ok(manifest);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if bytes.len() < HEADER_BYTES
+            || !bytes.starts_with(MAGIC)
+            || bytes[8..12] != compute_checksum(0, &bytes[12..]).to_le_bytes()
+        {
+            return Err(StoreError::corrupt(&path, "the manifest fails its checksum"));
+        }
+        let (found, supported) = (decode_integer(&bytes[12..16]) as u32, STORAGE_FORMAT_VERSION);
+        if found != supported {
+            return Err(StoreError::UnsupportedVersion { path, found, supported });
+        }
+        borsh::from_slice(&bytes[HEADER_BYTES..])
+            .map_err(|error| StoreError::corrupt(&path, error.to_string()))
+    }
+
+    /// Durably stores the manifest in `directory`.
+    pub fn write(&self, directory: &StoreDirectory) -> Result<()> {
+        let mut bytes = [MAGIC.as_slice(), &[0; 4], &STORAGE_FORMAT_VERSION.to_le_bytes()].concat();
+        self.serialize(&mut bytes)?;
+        let checksum = compute_checksum(0, &bytes[12..]);
+        bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+        let file = directory.create_file(TEMPORARY_MANIFEST_NAME)?;
+        file.write_all_at(&bytes, 0)?;
+        directory.sync_file(&file)?;
+        // The names of new files must be durable before a manifest that refers to them.
+        directory.sync_names()?;
+        fs::rename(file.get_path(), directory.path.join(MANIFEST_NAME))?;
+        directory.sync_names()
+    }
+
+    /// Makes `next` the current manifest, calls `publish` so that readers stop using the files
+    /// that only the previous one refers to, and removes those files.
+    pub fn replace(
+        &mut self,
+        directory: &StoreDirectory,
+        next: Self,
+        publish: impl FnOnce(),
+    ) -> Result<()> {
+        if let Err(error) = next.write(directory) {
+            // After any other error the rename may have happened.
+            if error.is_disk_full() {
+                next.remove_files_absent_from(self, directory)?;
+            }
+            return Err(error);
+        }
+        let previous = std::mem::replace(self, next);
+        publish();
+        previous.remove_files_absent_from(self, directory)
+    }
+
+    /// Lists the segments, runs and snapshot files of the checkpoint.
+    pub fn list_files(&self) -> impl Iterator<Item = ReferencedFile> {
+        let segments = self.logs.iter().zip(LOG_EXTENSIONS).flat_map(|(extent, extension)| {
+            extent.list_segments().map(move |segment| ReferencedFile {
+                name: format_file_name(segment.start, extension),
+                length: segment.end - segment.start,
+            })
+        });
+        segments.chain(self.list_immutable_files())
+    }
+
+    /// Returns the highest file number in use.
+    pub fn get_last_file_number(&self) -> u64 {
+        self.runs.iter().map(|run| run.file_number).fold(self.checkpoint_number, u64::max)
+    }
+
+    fn list_immutable_files(&self) -> impl Iterator<Item = ReferencedFile> {
+        let runs = self.runs.iter().map(|run| (run.get_file_name(), run.get_file_length()));
+        let snapshots = self.snapshots.file_lengths.iter();
+        runs.chain(snapshots.map(|(number, length)| (get_snapshot_file_name(*number), *length)))
+            .map(|(name, length)| ReferencedFile { name, length })
+    }
+
+    fn remove_files_absent_from(&self, other: &Self, directory: &StoreDirectory) -> Result<()> {
+        let kept_names: HashSet<_> = other.list_immutable_files().map(|file| file.name).collect();
+        self.list_immutable_files()
+            .filter(|file| !kept_names.contains(&file.name))
+            .try_for_each(|file| directory.remove_file(&file.name))
+    }
+}

@@ -1,0 +1,194 @@
+//! Reading records and bodies, with read-ahead for sequential access.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+
+use crate::codec::{CodecError, DecodeDictionary, ValueClass, hash_value, read_array, read_varint};
+use crate::error::{Result, StoreError};
+use crate::files::{compute_checksum, decode_integer};
+use crate::record::{
+    BODY_HEADER_BYTES, BodyLocation, ERASED_BODY_MARKER, PRESENT_BODY_MARKER, RECORD_HEADER_BYTES,
+    Record, extend_reference_checksum,
+};
+use crate::store::{LOG_COUNT, LOG_EXTENSIONS, RECORD_LOG, Store};
+
+const MIN_READ_AHEAD_BYTES: usize = 1024;
+const MAX_READ_AHEAD_BYTES: usize = 64 * 1024;
+/// A read that skips at most this much counts as sequential and doubles the read-ahead.
+const MAX_SEQUENTIAL_GAP_BYTES: u64 = 4096;
+const MAX_CACHED_LITERALS: usize = 16_384;
+
+/// The most recently read bytes of one log.
+#[derive(Default)]
+struct Window {
+    location: u64,
+    bytes: Bytes,
+    read_ahead_bytes: usize,
+}
+
+impl Window {
+    fn get_slice(&self, location: u64, length: usize) -> Option<&[u8]> {
+        let offset = location.checked_sub(self.location)? as usize;
+        self.bytes.get(offset..offset + length)
+    }
+}
+
+/// A short-lived cursor for the reads of one request.
+pub struct StoreReader<'a> {
+    store: &'a Store,
+    windows: [Window; LOG_COUNT],
+    literals: HashMap<u64, [u8; 32]>,
+}
+
+impl Store {
+    /// Creates a reader. It allocates nothing until it is used.
+    pub fn create_reader(&self) -> StoreReader<'_> {
+        StoreReader { store: self, windows: Default::default(), literals: HashMap::default() }
+    }
+
+    /// Returns whether retention has removed `body`.
+    pub fn is_body_expired(&self, body: &BodyLocation) -> bool {
+        body.location < self.state.lock().logs[body.log as usize].get_written_extent().start
+    }
+}
+
+impl<'a> StoreReader<'a> {
+    /// Reads the record at `location` and verifies its checksum.
+    pub fn read_record(&mut self, location: u64) -> Result<Record> {
+        let header = self.read_bytes(RECORD_LOG, location, RECORD_HEADER_BYTES)?;
+        let length = RECORD_HEADER_BYTES + decode_integer(&header[4..8]) as usize;
+        let bytes = self.read_bytes(RECORD_LOG, location, length)?;
+        if bytes[..4] != compute_checksum(location, &bytes[4..]).to_le_bytes() {
+            return Err(self.build_error(RECORD_LOG, location, "fails its checksum"));
+        }
+        Ok(Record {
+            location,
+            next_location: location + length as u64,
+            reference_checksum: decode_integer(&bytes[8..12]) as u32,
+            payload: bytes.slice(RECORD_HEADER_BYTES..),
+        })
+    }
+
+    /// Decodes the whole payload of `record` with `decode` and verifies the values it refers to.
+    pub fn decode_record<T>(
+        &mut self,
+        record: &Record,
+        decode: impl FnOnce(&mut &[u8], &mut RecordDecoder<'_, 'a>) -> Result<T, CodecError>,
+    ) -> Result<T> {
+        let mut decoder = RecordDecoder {
+            reader: self,
+            record_end: record.next_location,
+            reference_checksum: 0,
+            read_error: None,
+        };
+        let result = decode(&mut &record.payload[..], &mut decoder);
+        let RecordDecoder { reference_checksum, read_error, .. } = decoder;
+        let reason = match (result, read_error) {
+            (_, Some(error)) => return Err(error),
+            (Ok(value), _) if reference_checksum == record.reference_checksum => return Ok(value),
+            (Ok(_), _) => "refers to a damaged value".to_owned(),
+            (Err(error), _) => format!("cannot be decoded: {error}"),
+        };
+        Err(self.build_error(RECORD_LOG, record.location, &reason))
+    }
+
+    /// Reads a body. Returns `None` if it has been erased or has expired.
+    pub fn read_body(&mut self, body: &BodyLocation) -> Result<Option<Bytes>> {
+        self.read_body_once(body).or_else(|_| {
+            // The read may have overlapped an erasure or an expiry.
+            if self.store.is_body_expired(body) {
+                return Ok(None);
+            }
+            self.windows[body.log as usize] = Window::default();
+            self.read_body_once(body)
+        })
+    }
+
+    fn read_body_once(&mut self, body: &BodyLocation) -> Result<Option<Bytes>> {
+        let (log, location) = (body.log as usize, body.location);
+        let bytes = self.read_bytes(log, location, BODY_HEADER_BYTES + body.length as usize)?;
+        if bytes[0] == ERASED_BODY_MARKER {
+            return Ok(None);
+        }
+        let checksum = compute_checksum(location, &bytes[BODY_HEADER_BYTES..]);
+        if bytes[0] != PRESENT_BODY_MARKER || bytes[1..5] != checksum.to_le_bytes() {
+            return Err(self.build_error(log, location, "fails its checksum"));
+        }
+        Ok(Some(bytes.slice(BODY_HEADER_BYTES..)))
+    }
+
+    fn read_bytes(&mut self, log: usize, location: u64, length: usize) -> Result<Bytes> {
+        let window = &mut self.windows[log];
+        if window.get_slice(location, length).is_none() {
+            let window_end = window.location + window.bytes.len() as u64;
+            let is_sequential =
+                (window.location..window_end + MAX_SEQUENTIAL_GAP_BYTES).contains(&location);
+            let read_ahead_bytes = if is_sequential { window.read_ahead_bytes * 2 } else { 0 }
+                .clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
+            let max_length = length.max(read_ahead_bytes);
+            let slice = self.store.state.lock().logs[log].locate(location, max_length)?;
+            *window = Window { location, bytes: slice.read()?.into(), read_ahead_bytes };
+        }
+        match window.get_slice(location, length) {
+            Some(slice) => Ok(window.bytes.slice_ref(slice)),
+            None => Err(self.build_error(log, location, "extends beyond its segment")),
+        }
+    }
+
+    fn read_literal(&mut self, location: u64) -> Result<[u8; 32]> {
+        let in_window = self.windows[RECORD_LOG].get_slice(location, 32);
+        let in_window = in_window.and_then(|bytes| bytes.first_chunk());
+        if let Some(value) = in_window.or_else(|| self.literals.get(&location)) {
+            return Ok(*value);
+        }
+        let slice = self.store.state.lock().logs[RECORD_LOG].locate(location, 32)?;
+        let value = <[u8; 32]>::try_from(slice.read()?)
+            .map_err(|_| self.build_error(RECORD_LOG, location, "extends beyond its segment"))?;
+        self.cache_literal(location, value);
+        Ok(value)
+    }
+
+    fn cache_literal(&mut self, location: u64, value: [u8; 32]) {
+        if self.literals.len() == MAX_CACHED_LITERALS {
+            self.literals.clear();
+        }
+        self.literals.insert(location, value);
+    }
+
+    fn build_error(&self, log: usize, location: u64, reason: &str) -> StoreError {
+        let name = LOG_EXTENSIONS[log];
+        let reason = format!("the item at location {location:#x} of the {name} log {reason}");
+        StoreError::corrupt(self.store.get_path(), reason)
+    }
+}
+
+/// The dictionary for decoding one record.
+pub struct RecordDecoder<'r, 'a> {
+    reader: &'r mut StoreReader<'a>,
+    record_end: u64,
+    reference_checksum: u32,
+    read_error: Option<StoreError>,
+}
+
+impl DecodeDictionary for RecordDecoder<'_, '_> {
+    fn decode_value(&mut self, _: ValueClass, input: &mut &[u8]) -> Result<[u8; 32], CodecError> {
+        let location = self.record_end - input.len() as u64;
+        let distance = read_varint(input)?;
+        if distance == 0 {
+            let value = read_array(input)?;
+            self.reader.cache_literal(location + 1, value);
+            return Ok(value);
+        }
+        let unknown_reference = CodecError::UnknownReference(distance);
+        let Some(literal_location) = location.checked_sub(distance) else {
+            return Err(unknown_reference);
+        };
+        let value = self.reader.read_literal(literal_location).map_err(|error| {
+            self.read_error = Some(error);
+            unknown_reference
+        })?;
+        self.reference_checksum =
+            extend_reference_checksum(self.reference_checksum, hash_value(&value));
+        Ok(value)
+    }
+}

@@ -1,0 +1,98 @@
+//! The framing of records and bodies, and the on-disk dictionary.
+//!
+//! A record is `checksum: u32, payload length: u32, reference checksum: u32, payload`. A repeated
+//! 32-byte value in a payload is the distance back to an earlier literal copy in the log, so any
+//! record can be decoded without a dictionary in memory. The reference checksum covers the values
+//! reached that way, since they lie outside the record.
+//!
+//! A body is `marker: u8, checksum: u32, bytes`. Erasure zeroes the marker first.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::codec::{EncodeDictionary, ValueClass, hash_value, write_literal, write_varint};
+use crate::store::BodyLog;
+
+pub(crate) const RECORD_HEADER_BYTES: usize = 12;
+pub(crate) const BODY_HEADER_BYTES: usize = 5;
+pub(crate) const PRESENT_BODY_MARKER: u8 = 0xb7;
+pub(crate) const ERASED_BODY_MARKER: u8 = 0;
+
+/// Keeps a reference within four bytes, and within the neighbouring segment.
+const MAX_REFERENCE_DISTANCE: u64 = 64 * 1024 * 1024;
+const IDENTIFIER_SLOT_BITS: u32 = 15;
+const TRANSIENT_SLOT_BITS: u32 = 13;
+
+/// A record whose checksum has been verified.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// The record's location in the record log.
+    pub location: u64,
+    /// The location of the record after it.
+    pub next_location: u64,
+    /// The encoded content.
+    pub payload: Bytes,
+    pub(crate) reference_checksum: u32,
+}
+
+/// Where a body is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct BodyLocation {
+    /// The log that holds the body.
+    pub log: BodyLog,
+    /// The location of its header in that log.
+    pub location: u64,
+    /// Its length without the header.
+    pub length: u32,
+}
+
+impl BodyLocation {
+    pub(crate) fn get_range(&self) -> Range<u64> {
+        self.location..self.location + BODY_HEADER_BYTES as u64 + u64::from(self.length)
+    }
+}
+
+/// Direct-mapped tables, one per [`ValueClass`], of recently written literals with their
+/// locations. Location zero, which is inside a record header, marks an empty slot.
+#[derive(Default)]
+pub(crate) struct LiteralTable([Vec<([u8; 32], u64)>; 2]);
+
+/// The dictionary for encoding one record.
+pub struct RecordEncoder<'a> {
+    pub(crate) literals: &'a mut LiteralTable,
+    /// The location of the first byte of the output buffer.
+    pub(crate) buffer_location: u64,
+    pub(crate) reference_checksum: u32,
+}
+
+impl EncodeDictionary for RecordEncoder<'_> {
+    fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
+        let slot_bits = match class {
+            ValueClass::Identifier => IDENTIFIER_SLOT_BITS,
+            ValueClass::Transient => TRANSIENT_SLOT_BITS,
+        };
+        let slots = &mut self.literals.0[class as usize];
+        if slots.is_empty() {
+            slots.resize(1 << slot_bits, ([0; 32], 0));
+        }
+        let hash = hash_value(value);
+        let (literal, literal_location) = &mut slots[(hash >> (u32::BITS - slot_bits)) as usize];
+        let location = self.buffer_location + output.len() as u64;
+        let distance = location - *literal_location;
+        if *literal_location != 0 && literal == value && distance <= MAX_REFERENCE_DISTANCE {
+            write_varint(distance, output);
+            self.reference_checksum = extend_reference_checksum(self.reference_checksum, hash);
+        } else {
+            write_literal(value, output);
+            (*literal, *literal_location) = (*value, location + 1);
+        }
+    }
+}
+
+/// Adds the [`hash_value`] of one referenced value to a record's reference checksum.
+pub(crate) fn extend_reference_checksum(checksum: u32, value_hash: u32) -> u32 {
+    (checksum.rotate_left(5) ^ value_hash).wrapping_mul(0x9e37_79b1)
+}

@@ -1,0 +1,192 @@
+//! An append-only byte sequence stored in segment files.
+//!
+//! A location is a byte offset in the whole sequence. A segment is named after its first location,
+//! and one append never spans two segments.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::disk::DiskFile;
+use crate::error::{Result, StoreError};
+use crate::files::{StoreDirectory, format_file_name, read_required};
+
+/// Open descriptors per log. The least recently used one is closed first.
+const MAX_OPEN_SEGMENTS: usize = 16;
+/// Capacity that the write buffer keeps after a flush.
+const RETAINED_BUFFER_BYTES: usize = 512 * 1024;
+
+/// The durable shape of a log, as a manifest records it.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogExtent {
+    /// Bytes before this location have expired.
+    pub start: u64,
+    pub end: u64,
+    pub segment_starts: Vec<u64>,
+}
+
+impl LogExtent {
+    /// Returns the locations that each segment holds.
+    pub fn list_segments(&self) -> impl Iterator<Item = Range<u64>> {
+        let ends = self.segment_starts.iter().skip(1).chain([&self.end]);
+        self.segment_starts.iter().zip(ends).map(|(start, end)| *start..*end)
+    }
+
+    /// Raises `start` and returns the segments that now hold only expired bytes. The last segment
+    /// always stays, since appends continue in it.
+    pub fn expire_before(&mut self, start: u64) -> Vec<u64> {
+        self.start = start;
+        let expired_count = self.segment_starts.partition_point(|first| *first <= start);
+        self.segment_starts.drain(..expired_count.saturating_sub(1)).collect()
+    }
+}
+
+/// Bytes of a log that can be read without holding the store's lock.
+pub(crate) enum LogSlice {
+    Buffered(Vec<u8>),
+    Written { file: DiskFile, offset: u64, length: usize },
+}
+
+impl LogSlice {
+    pub fn read(self) -> Result<Vec<u8>> {
+        match self {
+            Self::Buffered(bytes) => Ok(bytes),
+            Self::Written { file, offset, length } => read_required(&file, offset, length),
+        }
+    }
+}
+
+pub(crate) struct SegmentLog {
+    directory: Arc<StoreDirectory>,
+    extension: &'static str,
+    segment_bytes: u64,
+    /// Covers the bytes written to files. `buffer` follows them.
+    written: LogExtent,
+    pub buffer: Vec<u8>,
+    /// Segment starts with their files, most recently used last.
+    open_segments: Vec<(u64, DiskFile)>,
+}
+
+impl SegmentLog {
+    /// Opens the log at `extent` and checks that every segment is long enough.
+    pub fn open(
+        directory: Arc<StoreDirectory>,
+        extension: &'static str,
+        extent: LogExtent,
+        segment_bytes: u64,
+    ) -> Result<Self> {
+        for segment in extent.list_segments() {
+            let path = directory.path.join(format_file_name(segment.start, extension));
+            let metadata = path.metadata();
+            let length = metadata.map_err(|error| StoreError::from_read_error(&path, error))?.len();
+            let expected_length = segment.end - segment.start;
+            if length < expected_length {
+                let reason = format!("it has {length} bytes, expected {expected_length}");
+                return Err(StoreError::corrupt(&path, reason));
+            }
+        }
+        let (buffer, open_segments) = (Vec::new(), Vec::new());
+        Ok(Self { directory, extension, segment_bytes, written: extent, buffer, open_segments })
+    }
+
+    /// Extends the log over the unverified bytes that follow it on disk.
+    pub fn include_tail(&mut self) {
+        let mut segment_start = self.written.segment_starts.pop().unwrap_or(self.written.end);
+        while let Ok(metadata) = self.directory.path.join(self.get_name(segment_start)).metadata() {
+            self.written.segment_starts.push(segment_start);
+            segment_start += metadata.len();
+            self.written.end = segment_start;
+            if metadata.len() == 0 {
+                break;
+            }
+        }
+    }
+
+    /// Discards everything from `end` on. The caller removes the files of dropped segments.
+    pub fn truncate(&mut self, end: u64) -> Result<()> {
+        self.open_segments.clear();
+        self.written.end = end;
+        self.written.segment_starts.retain(|start| *start < end);
+        if let Some(&start) = self.written.segment_starts.last() {
+            let file = self.open_segment(start)?;
+            if file.get_length()? > end - start {
+                file.set_length(end - start)?;
+                // Discarded records must not reappear between new ones after a power loss.
+                self.directory.sync_file(&file)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_name(&self, segment_start: u64) -> String {
+        format_file_name(segment_start, self.extension)
+    }
+
+    pub fn get_written_extent(&self) -> &LogExtent {
+        &self.written
+    }
+
+    /// Returns the location of the next append.
+    pub fn get_end(&self) -> u64 {
+        self.written.end + self.buffer.len() as u64
+    }
+
+    /// Writes the buffer with one system call. After an error the bytes stay buffered.
+    pub fn flush(&mut self) -> Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let end = self.written.end;
+        match self.written.segment_starts.last() {
+            Some(&start) if end - start < self.segment_bytes => {
+                self.open_segment(start)?.write_all_at(&self.buffer, end - start)?;
+            }
+            _ => {
+                self.directory.create_file(&self.get_name(end))?.write_all_at(&self.buffer, 0)?;
+                self.written.segment_starts.push(end);
+            }
+        }
+        self.written.end = self.get_end();
+        self.buffer.clear();
+        self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        Ok(())
+    }
+
+    /// Locates up to `max_length` bytes at `location`. The slice stops at the end of its segment
+    /// or of the buffer, and is empty outside the log.
+    pub fn locate(&mut self, location: u64, max_length: usize) -> Result<LogSlice> {
+        if location >= self.written.end {
+            let offset = (location - self.written.end) as usize;
+            let bytes = self.buffer.get(offset..).unwrap_or_default();
+            return Ok(LogSlice::Buffered(bytes[..max_length.min(bytes.len())].to_vec()));
+        }
+        let starts = &self.written.segment_starts;
+        let next_index = starts.partition_point(|start| *start <= location);
+        let Some(&start) = starts[..next_index].last() else {
+            return Ok(LogSlice::Buffered(Vec::new()));
+        };
+        let end = starts.get(next_index).copied().unwrap_or(self.written.end);
+        let length = max_length.min((end - location) as usize);
+        Ok(LogSlice::Written { file: self.open_segment(start)?, offset: location - start, length })
+    }
+
+    /// Marks the bytes before `start` as expired and drops the first `segment_count` segments.
+    pub fn forget_expired(&mut self, start: u64, segment_count: usize) {
+        self.open_segments.clear();
+        self.written.start = start;
+        self.written.segment_starts.drain(..segment_count);
+    }
+
+    pub fn open_segment(&mut self, start: u64) -> Result<DiskFile> {
+        let file = match self.open_segments.iter().rposition(|(first, _)| *first == start) {
+            Some(index) => self.open_segments.remove(index).1,
+            None => self.directory.open_file(&self.get_name(start))?,
+        };
+        if self.open_segments.len() == MAX_OPEN_SEGMENTS {
+            self.open_segments.remove(0);
+        }
+        self.open_segments.push((start, file.clone()));
+        Ok(file)
+    }
+}

@@ -1,0 +1,149 @@
+//! Snapshot values: keyed blobs, such as realm states, that change only at checkpoints.
+//!
+//! A checkpoint writes its changed values to one new file. It also moves the live values out of
+//! files that are mostly superseded, which bounds both wasted space and the file count.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::disk::DiskFile;
+use crate::error::{Result, StoreError};
+use crate::files::{
+    RegionWriter, StoreDirectory, compute_checksum, format_file_name, read_required,
+};
+
+const MAX_SNAPSHOT_FILES: usize = 16;
+
+/// A caller-defined namespace and an id within it.
+pub type SnapshotKey = (u8, [u8; 32]);
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct ValueLocation {
+    file_number: u64,
+    offset: u64,
+    length: u64,
+    checksum: u32,
+}
+
+/// Where each snapshot value of a checkpoint is stored.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotCatalog {
+    pub file_lengths: BTreeMap<u64, u64>,
+    values: BTreeMap<SnapshotKey, ValueLocation>,
+}
+
+pub(crate) fn get_snapshot_file_name(file_number: u64) -> String {
+    format_file_name(file_number, "snapshot")
+}
+
+/// A catalog with its files open.
+#[derive(Clone)]
+pub(crate) struct Snapshots {
+    pub catalog: SnapshotCatalog,
+    files: BTreeMap<u64, DiskFile>,
+}
+
+impl Snapshots {
+    pub fn open(directory: &StoreDirectory, catalog: SnapshotCatalog) -> Result<Self> {
+        let mut files = BTreeMap::new();
+        for (&number, &length) in &catalog.file_lengths {
+            let file = directory.open_file(&get_snapshot_file_name(number))?;
+            read_required(&file, length.saturating_sub(1), length.min(1) as usize)?;
+            files.insert(number, file);
+        }
+        Ok(Self { catalog, files })
+    }
+
+    pub fn list_ids(&self, namespace: u8) -> Vec<[u8; 32]> {
+        let keys = (namespace, [0; 32])..=(namespace, [u8::MAX; 32]);
+        self.catalog.values.range(keys).map(|((_, id), _)| *id).collect()
+    }
+
+    pub fn read_value(&self, key: &SnapshotKey) -> Result<Option<Vec<u8>>> {
+        self.catalog.values.get(key).map(|location| self.read_location(location)).transpose()
+    }
+
+    fn read_location(&self, location: &ValueLocation) -> Result<Vec<u8>> {
+        let file = &self.files[&location.file_number];
+        let bytes = read_required(file, location.offset, location.length as usize)?;
+        if compute_checksum(location.offset, &bytes) != location.checksum {
+            let reason = format!("the value at offset {} fails its checksum", location.offset);
+            return Err(StoreError::corrupt(file.get_path(), reason));
+        }
+        Ok(bytes)
+    }
+}
+
+/// Collects the snapshot values that one checkpoint changes.
+pub struct SnapshotWriter {
+    snapshots: Snapshots,
+    file_number: u64,
+    writer: RegionWriter,
+}
+
+impl SnapshotWriter {
+    pub(crate) fn create(
+        directory: &StoreDirectory,
+        mut snapshots: Snapshots,
+        file_number: u64,
+    ) -> Result<Self> {
+        let file = directory.create_file(&get_snapshot_file_name(file_number))?;
+        let writer = RegionWriter::new(&file, 0);
+        snapshots.files.insert(file_number, file);
+        Ok(Self { snapshots, file_number, writer })
+    }
+
+    /// Sets the value of `key`.
+    pub fn put_value(&mut self, key: SnapshotKey, value: &[u8]) -> Result<()> {
+        let offset = self.writer.get_offset();
+        let location = ValueLocation {
+            file_number: self.file_number,
+            offset,
+            length: value.len() as u64,
+            checksum: compute_checksum(offset, value),
+        };
+        self.snapshots.catalog.values.insert(key, location);
+        self.writer.write(value)
+    }
+
+    /// Removes the value of `key`, if it has one.
+    pub fn remove_value(&mut self, key: &SnapshotKey) {
+        self.snapshots.catalog.values.remove(key);
+    }
+
+    /// Compacts sparse files into the new one, syncs it and returns the resulting values.
+    pub(crate) fn finish(mut self, directory: &StoreDirectory) -> Result<Snapshots> {
+        let compacted_numbers = self.select_files_to_compact();
+        let mut moved_values = self.snapshots.catalog.values.clone();
+        moved_values.retain(|_, location| compacted_numbers.contains(&location.file_number));
+        for (key, location) in moved_values {
+            let value = self.snapshots.read_location(&location)?;
+            self.put_value(key, &value)?;
+        }
+        for number in compacted_numbers {
+            self.snapshots.files.remove(&number);
+            self.snapshots.catalog.file_lengths.remove(&number);
+        }
+        self.writer.flush()?;
+        directory.sync_file(&self.snapshots.files[&self.file_number])?;
+        self.snapshots.catalog.file_lengths.insert(self.file_number, self.writer.get_offset());
+        Ok(self.snapshots)
+    }
+
+    /// Selects the files that are at most half live, and the smallest ones beyond the file limit.
+    fn select_files_to_compact(&self) -> Vec<u64> {
+        let SnapshotCatalog { file_lengths, values } = &self.snapshots.catalog;
+        let mut live_lengths = BTreeMap::<u64, u64>::new();
+        for location in values.values() {
+            *live_lengths.entry(location.file_number).or_default() += location.length;
+        }
+        let get_live_length = |number: &u64| live_lengths.get(number).copied().unwrap_or(0);
+        let (mut selected, mut kept): (Vec<u64>, Vec<u64>) = file_lengths
+            .keys()
+            .partition(|number| get_live_length(number) * 2 <= file_lengths[number]);
+        kept.sort_by_key(get_live_length);
+        selected.extend(&kept[..(kept.len() + 1).saturating_sub(MAX_SNAPSHOT_FILES)]);
+        selected
+    }
+}

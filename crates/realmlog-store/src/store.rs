@@ -1,0 +1,200 @@
+//! Opening a store, and the state that its readers and writers share.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashSet;
+use parking_lot::Mutex;
+
+use crate::disk::Disk;
+use crate::error::Result;
+use crate::files::StoreDirectory;
+use crate::index::{IndexLevels, KeyHasher, Memtable, Run};
+use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::record::LiteralTable;
+use crate::segment_log::SegmentLog;
+use crate::snapshots::{SnapshotKey, Snapshots};
+
+/// The length at which a log continues in a new segment file.
+pub const DEFAULT_SEGMENT_BYTES: u64 = 64 * 1024 * 1024;
+
+pub(crate) const LOG_COUNT: usize = 3;
+pub(crate) const RECORD_LOG: usize = 0;
+pub(crate) const LOG_EXTENSIONS: [&str; LOG_COUNT] = ["records", "messages", "values"];
+
+/// The log that holds a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum BodyLog {
+    /// Bodies that retention may expire.
+    Messages = 1,
+    /// Bodies that realm state refers to, which never expire.
+    Values = 2,
+}
+
+/// The end location of each log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogEnds(pub(crate) [u64; LOG_COUNT]);
+
+impl LogEnds {
+    /// Returns the end of the record log.
+    pub fn get_record_end(&self) -> u64 {
+        self.0[RECORD_LOG]
+    }
+
+    /// Returns the number of bytes ever appended to all logs.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    /// Moves the end of the record log past `record`.
+    pub fn include_record(&mut self, record: &crate::Record) {
+        self.0[RECORD_LOG] = record.next_location;
+    }
+
+    /// Moves the end of a body log past `body`.
+    pub fn include_body(&mut self, body: &crate::BodyLocation) {
+        let end = &mut self.0[body.log as usize];
+        *end = body.get_range().end.max(*end);
+    }
+}
+
+/// Everything that an append changes.
+pub(crate) struct StoreState {
+    pub logs: [SegmentLog; LOG_COUNT],
+    pub literals: LiteralTable,
+    pub memtable: Memtable,
+    pub index_levels: Arc<IndexLevels>,
+    pub snapshots: Arc<Snapshots>,
+    pub checkpoint_ends: LogEnds,
+    pub is_disk_full: bool,
+}
+
+impl StoreState {
+    pub fn get_ends(&self) -> LogEnds {
+        LogEnds(self.logs.each_ref().map(SegmentLog::get_end))
+    }
+
+    /// Writes all buffers, bodies before the records that refer to them.
+    pub fn flush(&mut self) -> Result<()> {
+        let result = self.logs.iter_mut().rev().try_for_each(SegmentLog::flush);
+        self.is_disk_full = result.as_ref().is_err_and(|error| error.is_disk_full());
+        result
+    }
+}
+
+/// A directory of append-only logs with an index and checkpoints. It knows nothing of realms:
+/// callers define the records, their keys and the snapshot values.
+pub struct Store {
+    pub(crate) directory: Arc<StoreDirectory>,
+    pub(crate) state: Mutex<StoreState>,
+    /// The durable manifest. Held while files are added or removed; taken before `state`.
+    pub(crate) manifest: Mutex<Manifest>,
+    pub(crate) merge_lock: Mutex<()>,
+    key_hasher: KeyHasher,
+    last_file_number: AtomicU64,
+}
+
+impl Store {
+    /// Opens or creates the store in `path`.
+    ///
+    /// Bytes appended after the last checkpoint are readable, unverified and not indexed. Before
+    /// appending, the caller passes the ends that it keeps to [`Store::discard_tail`].
+    pub fn open(path: &Path, disk: Disk, segment_bytes: u64) -> Result<Self> {
+        crate::export::recover_directory(path, &disk)?;
+        let directory = Arc::new(StoreDirectory::new(path, disk));
+        let manifest = Manifest::load_or_create(&directory)?;
+        let open_log = |index: usize| -> Result<SegmentLog> {
+            let (extension, extent) = (LOG_EXTENSIONS[index], manifest.logs[index].clone());
+            let mut log = SegmentLog::open(directory.clone(), extension, extent, segment_bytes)?;
+            log.include_tail();
+            Ok(log)
+        };
+        let runs = manifest.runs.iter().map(|run| Run::open(&directory, *run).map(Arc::new));
+        let runs = runs.collect::<Result<_>>()?;
+        let state = StoreState {
+            logs: [open_log(0)?, open_log(1)?, open_log(2)?],
+            literals: LiteralTable::default(),
+            memtable: Memtable::default(),
+            index_levels: Arc::new(IndexLevels { runs, frozen_memtables: Vec::new() }),
+            snapshots: Arc::new(Snapshots::open(&directory, manifest.snapshots.clone())?),
+            checkpoint_ends: LogEnds(manifest.logs.each_ref().map(|extent| extent.end)),
+            is_disk_full: false,
+        };
+        Ok(Self {
+            key_hasher: KeyHasher { seed: manifest.key_seed },
+            last_file_number: AtomicU64::new(manifest.get_last_file_number()),
+            directory,
+            state: Mutex::new(state),
+            manifest: Mutex::new(manifest),
+            merge_lock: Mutex::new(()),
+        })
+    }
+
+    /// Completes [`Store::open`]: truncates the logs to `ends`, which are not before the last
+    /// checkpoint, and removes the files that a crash left behind.
+    pub fn discard_tail(&self, ends: LogEnds) -> Result<()> {
+        let mut kept_names: HashSet<_> =
+            self.manifest.lock().list_files().map(|file| file.name).collect();
+        kept_names.insert(MANIFEST_NAME.to_owned());
+        for (log, end) in self.state.lock().logs.iter_mut().zip(ends.0) {
+            log.truncate(end)?;
+            let starts = &log.get_written_extent().segment_starts;
+            kept_names.extend(starts.iter().map(|start| log.get_name(*start)));
+        }
+        let mut unused_names = self.directory.list_file_names()?;
+        unused_names.retain(|name| !kept_names.contains(name));
+        if unused_names.is_empty() {
+            return Ok(());
+        }
+        unused_names.iter().try_for_each(|name| self.directory.remove_file(name))?;
+        self.directory.sync_names()
+    }
+
+    /// Returns the store's directory.
+    pub fn get_path(&self) -> &Path {
+        &self.directory.path
+    }
+
+    /// Returns the hasher for this store's index keys.
+    pub fn get_key_hasher(&self) -> KeyHasher {
+        self.key_hasher
+    }
+
+    /// Returns the current ends of the logs.
+    pub fn get_ends(&self) -> LogEnds {
+        self.state.lock().get_ends()
+    }
+
+    /// Returns the ends of the logs at the last checkpoint.
+    pub fn get_checkpoint_ends(&self) -> LogEnds {
+        self.state.lock().checkpoint_ends
+    }
+
+    /// Returns whether appended bytes are waiting in memory for disk space, after trying to write
+    /// them again.
+    pub fn is_disk_full(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_disk_full && state.flush().is_err()
+    }
+
+    /// Reads a snapshot value of the last checkpoint.
+    pub fn read_snapshot_value(&self, key: &SnapshotKey) -> Result<Option<Vec<u8>>> {
+        self.get_snapshots().read_value(key)
+    }
+
+    /// Lists the ids that have a snapshot value in `namespace`.
+    pub fn list_snapshot_ids(&self, namespace: u8) -> Vec<[u8; 32]> {
+        self.get_snapshots().list_ids(namespace)
+    }
+
+    pub(crate) fn get_snapshots(&self) -> Arc<Snapshots> {
+        Arc::clone(&self.state.lock().snapshots)
+    }
+
+    pub(crate) fn allocate_file_number(&self) -> u64 {
+        self.last_file_number.fetch_add(1, Ordering::Relaxed) + 1
+    }
+}

@@ -1,0 +1,100 @@
+//! Appending records, bodies and index entries.
+
+use parking_lot::MutexGuard;
+
+use crate::error::Result;
+use crate::files::compute_checksum;
+use crate::index::IndexKey;
+use crate::record::{
+    BODY_HEADER_BYTES, BodyLocation, PRESENT_BODY_MARKER, RECORD_HEADER_BYTES, RecordEncoder,
+};
+use crate::store::{BodyLog, LogEnds, RECORD_LOG, Store, StoreState};
+
+/// Buffered bytes at which [`Store::reserve_buffer_space`] writes them.
+const FLUSH_THRESHOLD_BYTES: usize = 256 * 1024;
+/// Buffered bytes at which a full disk becomes an error.
+const MAX_BUFFERED_BYTES: usize = 64 * 1024 * 1024;
+
+/// Exclusive access for appends. They go to memory, cannot fail, and are readable as soon as the
+/// writer is dropped. Reads block until then.
+pub struct StoreWriter<'a> {
+    state: MutexGuard<'a, StoreState>,
+}
+
+impl Store {
+    /// Locks the store for appends. Call [`Store::reserve_buffer_space`] first.
+    pub fn lock_writer(&self) -> StoreWriter<'_> {
+        StoreWriter { state: self.state.lock() }
+    }
+
+    /// Writes the buffers if they are large. A caller does this before it changes its own state,
+    /// so that a failure leaves both unchanged.
+    pub fn reserve_buffer_space(&self) -> Result<()> {
+        self.flush_above(FLUSH_THRESHOLD_BYTES)
+    }
+
+    /// Writes the buffers to the page cache. On a full disk they stay in memory, and this fails
+    /// only once they reach their bound.
+    pub fn flush(&self) -> Result<()> {
+        self.flush_above(0)
+    }
+
+    fn flush_above(&self, threshold_bytes: usize) -> Result<()> {
+        let mut state = self.state.lock();
+        let buffered_bytes: usize = state.logs.iter().map(|log| log.buffer.len()).sum();
+        if buffered_bytes <= threshold_bytes {
+            return Ok(());
+        }
+        match state.flush() {
+            Err(error) if error.is_disk_full() && buffered_bytes < MAX_BUFFERED_BYTES => Ok(()),
+            result => result,
+        }
+    }
+}
+
+impl StoreWriter<'_> {
+    /// Returns the locations of the next appends.
+    pub fn get_ends(&self) -> LogEnds {
+        self.state.get_ends()
+    }
+
+    /// Appends the record whose payload `encode` appends to its buffer, and returns its location.
+    pub fn append_record(&mut self, encode: impl FnOnce(&mut RecordEncoder, &mut Vec<u8>)) -> u64 {
+        let StoreState { logs, literals, .. } = &mut *self.state;
+        let location = logs[RECORD_LOG].get_end();
+        let buffer = &mut logs[RECORD_LOG].buffer;
+        let start = buffer.len();
+        let buffer_location = location - start as u64;
+        let mut encoder = RecordEncoder { literals, buffer_location, reference_checksum: 0 };
+        buffer.extend_from_slice(&[0; RECORD_HEADER_BYTES]);
+        encode(&mut encoder, buffer);
+
+        let record = &mut buffer[start..];
+        let payload_length = u32::try_from(record.len() - RECORD_HEADER_BYTES)
+            .expect("protocol limits keep a record below 4 GiB");
+        record[4..8].copy_from_slice(&payload_length.to_le_bytes());
+        record[8..12].copy_from_slice(&encoder.reference_checksum.to_le_bytes());
+        let checksum = compute_checksum(location, &record[4..]);
+        record[..4].copy_from_slice(&checksum.to_le_bytes());
+        location
+    }
+
+    /// Appends the concatenation of `parts` to `log` as one body.
+    pub fn append_body(&mut self, log: BodyLog, parts: &[&[u8]]) -> BodyLocation {
+        let location = self.state.logs[log as usize].get_end();
+        let buffer = &mut self.state.logs[log as usize].buffer;
+        buffer.extend_from_slice(&[PRESENT_BODY_MARKER; BODY_HEADER_BYTES]);
+        let start = buffer.len();
+        for part in parts {
+            buffer.extend_from_slice(part);
+        }
+        let checksum = compute_checksum(location, &buffer[start..]);
+        buffer[start - 4..start].copy_from_slice(&checksum.to_le_bytes());
+        BodyLocation { log, location, length: (buffer.len() - start) as u32 }
+    }
+
+    /// Makes the record at `location` a candidate for lookups of `key`.
+    pub fn insert_key(&mut self, key: IndexKey, location: u64) {
+        self.state.memtable.insert(key.0, location);
+    }
+}
