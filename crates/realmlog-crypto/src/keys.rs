@@ -1,12 +1,13 @@
 //! Ed25519 keys and signatures. Every signed message is a 32-byte `Hash`.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use curve25519_dalek::constants::EIGHT_TORSION;
 
 use crate::byte_array::define_byte_array;
+use crate::verify::{KeyPoint, decompress_key, is_less_than};
 use crate::{BatchItem, Hash, verify_batch};
 
 define_byte_array!(
@@ -20,6 +21,16 @@ define_byte_array!(
     Signature,
     64
 );
+
+/// 2^255 - 19, little-endian.
+const FIELD_PRIME: [u8; 32] = {
+    let mut bytes = [0xff; 32];
+    (bytes[0], bytes[31]) = (0xed, 0x7f);
+    bytes
+};
+
+static SMALL_ORDER_Y_COORDINATES: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| clear_sign_bit(point.compress().0)));
 
 /// The reason that a [`PublicKey`] is invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,21 +101,28 @@ impl fmt::Debug for SigningKey {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifyingKey {
     public_key: PublicKey,
-    pub(crate) point: EdwardsPoint,
+    pub(crate) point: KeyPoint,
 }
 
 impl VerifyingKey {
     /// Decompresses `public_key`. Refuses small-order points and non-canonical encodings.
     pub fn parse(public_key: &PublicKey) -> Result<Self, KeyError> {
-        let public_key = *public_key;
-        let encoding = CompressedEdwardsY(public_key.0);
-        let point = encoding.decompress().ok_or(KeyError::NotOnCurve(public_key))?;
-        if point.compress() != encoding {
+        Self::parse_with(*public_key, decompress_key)
+    }
+
+    pub(crate) fn parse_with(
+        public_key: PublicKey,
+        decompress: impl FnOnce(&PublicKey) -> Option<KeyPoint>,
+    ) -> Result<Self, KeyError> {
+        let y_coordinate = clear_sign_bit(public_key.0);
+        if !is_less_than(&y_coordinate, &FIELD_PRIME) {
             return Err(KeyError::NonCanonical(public_key));
         }
-        if point.is_small_order() {
+        // This also covers the other non-canonical form, x = 0 with the sign bit set.
+        if SMALL_ORDER_Y_COORDINATES.contains(&y_coordinate) {
             return Err(KeyError::SmallOrder(public_key));
         }
+        let point = decompress(&public_key).ok_or(KeyError::NotOnCurve(public_key))?;
         Ok(Self { public_key, point })
     }
 
@@ -118,4 +136,9 @@ impl VerifyingKey {
     pub fn verify(&self, message: &Hash, signature: &Signature) -> bool {
         verify_batch(&[BatchItem { key: self, message: *message, signature }])[0]
     }
+}
+
+fn clear_sign_bit(mut encoding: [u8; 32]) -> [u8; 32] {
+    encoding[31] &= 0x7f;
+    encoding
 }

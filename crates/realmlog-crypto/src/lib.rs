@@ -4,6 +4,8 @@
 
 mod byte_array;
 mod hash;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod keys;
 mod merkle;
 mod verify;
@@ -15,4 +17,4 @@ pub use merkle::{
     MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree, MountainProof,
     MountainRange,
 };
-pub use verify::{BatchItem, verify_batch};
+pub use verify::{BatchItem, get_verifier_backend_name, verify_batch};

@@ -1,0 +1,112 @@
+//! The AVX-512 IFMA backend: Ed25519 curve arithmetic and SHA-512 on eight 64-bit lanes.
+//!
+//! It handles only public data and runs in variable time. From the bottom up: `vector` wraps the
+//! intrinsics, `field` states the limb bounds, `point` and `packed_point` hold the curve formulas,
+//! and `decompress`, `multiscalar`, `per_lane` and `sha512` implement the backend's operations.
+
+mod decompress;
+mod digits;
+mod field;
+mod multiscalar;
+mod packed_point;
+mod per_lane;
+mod point;
+mod sha512;
+#[cfg(test)]
+mod tests;
+mod vector;
+
+use std::sync::OnceLock;
+
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+
+pub(crate) use self::point::AffinePoint;
+use self::vector::LANE_COUNT;
+use crate::verify::{Backend, Equation, KeyPoint, Term};
+use crate::{PublicKey, VerifyingKey};
+
+/// The backend. A value of this type proves that the CPU has AVX-512 F, DQ and IFMA.
+#[derive(Clone, Copy)]
+pub(crate) struct Ifma(());
+
+impl Ifma {
+    pub fn detect() -> Option<Self> {
+        let is_supported = is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512ifma");
+        is_supported.then_some(Self(()))
+    }
+
+    /// Returns the terms that `equation` adds to its commitment.
+    fn build_terms(self, equation: &Equation<'_, AffinePoint>) -> [Term<AffinePoint>; 2] {
+        [
+            Term { point: self.get_key_point(equation.key), scalar: equation.challenge },
+            Term { point: self.get_base_point(), scalar: equation.negate_response() },
+        ]
+    }
+}
+
+#[allow(unsafe_code)]
+impl Backend for Ifma {
+    type Point = AffinePoint;
+
+    fn get_base_point(self) -> AffinePoint {
+        static BASE_POINT: OnceLock<AffinePoint> = OnceLock::new();
+        *BASE_POINT.get_or_init(|| {
+            self.decompress_points(&[ED25519_BASEPOINT_COMPRESSED.0])[0]
+                .expect("the base point is on the curve")
+        })
+    }
+
+    fn decompress_key(self, public_key: &PublicKey) -> Option<KeyPoint> {
+        self.decompress_points(&[public_key.0])[0].map(KeyPoint::Ifma)
+    }
+
+    fn get_key_point(self, key: &VerifyingKey) -> AffinePoint {
+        match key.point {
+            KeyPoint::Ifma(point) => point,
+            KeyPoint::Portable(_) => unreachable!("a process uses one backend"),
+        }
+    }
+
+    fn decompress_points(self, encodings: &[[u8; 32]]) -> Vec<Option<AffinePoint>> {
+        // SAFETY: `self` proves that the CPU has the target features.
+        unsafe { decompress::decompress_points(encodings) }
+    }
+
+    fn hash_challenges(self, inputs: &[[[u8; 32]; 3]]) -> Vec<[u8; 64]> {
+        let mut digests = Vec::with_capacity(inputs.len());
+        for chunk in inputs.chunks(LANE_COUNT) {
+            // SAFETY: `self` proves that the CPU has the target features.
+            let lanes = unsafe { sha512::hash_lanes(chunk) };
+            digests.extend_from_slice(&lanes[..chunk.len()]);
+        }
+        digests
+    }
+
+    fn is_sum_small_order(self, terms: &[Term<AffinePoint>]) -> bool {
+        // SAFETY: `self` proves that the CPU has the target features.
+        unsafe { multiscalar::is_sum_small_order(terms) }
+    }
+
+    fn check_each_equation(self, equations: &[Equation<'_, AffinePoint>]) -> Vec<bool> {
+        let mut verdicts = Vec::with_capacity(equations.len());
+        for chunk in equations.chunks(LANE_COUNT) {
+            let sums: Vec<_> = chunk
+                .iter()
+                .map(|equation| (equation.commitment, self.build_terms(equation)))
+                .collect();
+            if let [(point, [key_term, base_term])] = sums[..] {
+                // One equation is faster when it is spread over all lanes.
+                let terms = [Term { point, scalar: Scalar::ONE }, key_term, base_term];
+                verdicts.push(self.is_sum_small_order(&terms));
+            } else {
+                // SAFETY: `self` proves that the CPU has the target features.
+                let mask = unsafe { per_lane::find_small_order_sums(&sums) };
+                verdicts.extend((0..chunk.len()).map(|lane| mask >> lane & 1 == 1));
+            }
+        }
+        verdicts
+    }
+}
