@@ -1,0 +1,106 @@
+//! Accepts connections from other nodes.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::handshake::{
+    Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, SessionInfo, Verdict, read_message,
+    write_message,
+};
+use crate::link::NodeIndex;
+use crate::session_table::RegisteredSession;
+use crate::tls::TlsStream;
+use crate::transport::Shared;
+
+const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
+/// How long a request for the gateway waits for an election to end.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The pause after a failed `accept`, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let handshake = timeout(HANDSHAKE_TIMEOUT, answer_handshake(shared.clone(), socket));
+        shared.spawn(async move {
+            if let Err(error) = handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::debug!(%address, %error, "inbound handshake failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn answer_handshake(shared: Arc<Shared>, socket: TcpStream) -> io::Result<()> {
+    let mut stream = shared.tls.accept(socket).await?;
+    let request: Request = read_message(&mut stream).await?;
+    let purpose = request.purpose;
+    let admitted = match authenticate_request(&shared, &stream, request) {
+        Ok(info) => admit_session(&shared, info, purpose).await,
+        Err(error) => {
+            shared.counters.refused_handshakes.fetch_add(1, Ordering::Relaxed);
+            tracing::debug!(%error, "refused a peer");
+            Err(Verdict::Refused(error.to_string()))
+        }
+    };
+    let greeting = Greeting::new(&shared);
+    match admitted {
+        Ok(session) => {
+            write_message(&mut stream, &Response { greeting, verdict: Verdict::Accepted }).await?;
+            session.spawn_connection(stream);
+            Ok(())
+        }
+        Err(verdict) => write_message(&mut stream, &Response { greeting, verdict }).await,
+    }
+}
+
+fn authenticate_request(
+    shared: &Shared,
+    stream: &TlsStream,
+    request: Request,
+) -> io::Result<SessionInfo> {
+    if request.target != shared.local_node {
+        let message = format!("this is node {}, not {}", shared.local_node, request.target);
+        return Err(io::Error::other(message));
+    }
+    request.greeting.authenticate(shared, stream, request.purpose)
+}
+
+async fn admit_session(
+    shared: &Arc<Shared>,
+    info: SessionInfo,
+    purpose: Purpose,
+) -> Result<RegisteredSession, Verdict> {
+    shared.faults.delay_handshake(info.peer).await;
+    if let Purpose::Gateway { unreachable } = purpose {
+        let gateway = wait_for_gateway(shared, unreachable).await;
+        if gateway != Some(shared.local_node.index) {
+            return Err(Verdict::Redirected(gateway));
+        }
+    }
+    RegisteredSession::register(shared, info).map_err(|reason| Verdict::Refused(reason.to_owned()))
+}
+
+/// Waits for a gateway other than `unreachable`. Holding the request through an election lets the
+/// dialer learn its result at once, without polling.
+async fn wait_for_gateway(shared: &Shared, unreachable: Option<NodeIndex>) -> Option<NodeIndex> {
+    let mut gateway = shared.gateway.subscribe();
+    let elected =
+        gateway.wait_for(|gateway| gateway.index.is_some() && gateway.index != unreachable);
+    let _ = timeout(ELECTION_TIMEOUT, elected).await;
+    shared.gateway.borrow().index
+}

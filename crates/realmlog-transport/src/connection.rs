@@ -1,0 +1,288 @@
+//! The task that moves one session's bytes between its queues, TLS and the socket.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, BufRead, Write};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep};
+
+use crate::error::TransportError;
+use crate::faults::Conditions;
+use crate::framing::{DecodedFrame, Decoder, FrameKind, Received};
+use crate::handler::Frame;
+use crate::session::{Responder, Session};
+use crate::tls::TlsStream;
+use crate::transport::Shared;
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+const MIN_THROTTLED_READ_BYTES: usize = 2 << 10;
+/// The plaintext encrypted for one socket write. A later frame of higher priority waits for it.
+const SEGMENT_BYTES: usize = 128 << 10;
+/// The ciphertext that an injected delay may hold, like a TCP window.
+const MAX_DELAYED_BYTES: usize = 16 << 20;
+/// How far a connection may run ahead of a bandwidth limit; it covers the timer's granularity.
+const RATE_LIMIT_LOOKAHEAD: Duration = Duration::from_millis(4);
+
+thread_local! {
+    // Shared by all connections of a thread, so an idle connection holds no buffer.
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
+    static PLAINTEXT_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Ciphertext that may be written from `release_at` on.
+struct Segment {
+    ciphertext: Bytes,
+    release_at: Instant,
+}
+
+pub(crate) struct Connection {
+    shared: Arc<Shared>,
+    session: Session,
+    socket: TcpStream,
+    tls: rustls::Connection,
+    decoder: Decoder,
+    segments: VecDeque<Segment>,
+    segment_bytes: usize,
+    conditions: Conditions,
+    faults_version: u64,
+    next_encrypt_at: Instant,
+    next_read_at: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Connection {
+    pub fn new(shared: Arc<Shared>, session: Session, stream: TlsStream) -> Self {
+        let (socket, mut tls) = crate::tls::split_stream(stream);
+        tls.set_buffer_limit(None);
+        let now = Instant::now();
+        Self {
+            shared,
+            session,
+            socket,
+            tls,
+            decoder: Decoder::default(),
+            segments: VecDeque::new(),
+            segment_bytes: 0,
+            conditions: Conditions::default(),
+            faults_version: 0,
+            next_encrypt_at: now,
+            next_read_at: now,
+            timer: Box::pin(tokio::time::sleep_until(now)),
+        }
+    }
+
+    /// Runs until the session is closed locally (`Ok`) or the connection fails.
+    pub async fn run(mut self) -> io::Result<()> {
+        // Frames may have arrived in the same read as the peer's greeting.
+        self.receive_ciphertext(&[])?;
+        self.dispatch_frames()?;
+        std::future::poll_fn(|context| self.poll_io(context)).await
+    }
+
+    fn poll_io(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.session.register_waker(context.waker());
+        loop {
+            if self.session.is_closed() {
+                return Poll::Ready(Ok(()));
+            }
+            let now = Instant::now();
+            self.refresh_conditions(now);
+            self.write_queued(context, now)?;
+            if self.read_socket(context, now)? {
+                self.dispatch_frames()?;
+                self.write_queued(context, Instant::now())?;
+                // One read per turn keeps a fast sender from delaying the node's other tasks.
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            if self.poll_timer(context, now).is_pending() {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn refresh_conditions(&mut self, now: Instant) {
+        let version = self.shared.faults.version();
+        if version != self.faults_version {
+            self.faults_version = version;
+            self.conditions = self.shared.faults.resolve_conditions(self.session.peer());
+            (self.next_encrypt_at, self.next_read_at) = (now, now);
+        }
+    }
+
+    fn poll_timer(&mut self, context: &mut Context<'_>, now: Instant) -> Poll<()> {
+        let release_at = self.segments.front().map_or(now, |segment| segment.release_at);
+        let deadlines = [release_at, self.next_encrypt_at, self.next_read_at];
+        let Some(deadline) = deadlines.into_iter().filter(|&deadline| deadline > now).min() else {
+            return Poll::Pending;
+        };
+        if self.timer.deadline() != deadline {
+            self.timer.as_mut().reset(deadline);
+        }
+        self.timer.as_mut().poll(context)
+    }
+
+    /// Writes until the socket is full, nothing is due, or an injected fault holds the rest.
+    fn write_queued(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
+        if self.conditions.is_outbound_blocked {
+            return Ok(());
+        }
+        while self.poll_write_segments(context, now)?.is_ready()
+            && self.segment_bytes < MAX_DELAYED_BYTES
+            && self.next_encrypt_at <= now
+            && let Some(ciphertext) = self.encrypt_segment()?
+        {
+            let release_at = self.schedule_segment(ciphertext.len(), now);
+            self.segment_bytes += ciphertext.len();
+            self.segments.push_back(Segment { ciphertext, release_at });
+        }
+        Ok(())
+    }
+
+    /// Writes the segments that are due. Pending means that the socket is full.
+    fn poll_write_segments(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+    ) -> Poll<io::Result<()>> {
+        while let Some(segment) = self.segments.front_mut()
+            && segment.release_at <= now
+        {
+            let socket = Pin::new(&mut self.socket);
+            let byte_count = std::task::ready!(socket.poll_write(context, &segment.ciphertext))?;
+            let is_own_organization = self.session.is_own_organization();
+            self.shared.counters.record_write(self.session.link(), is_own_organization, byte_count);
+            self.segment_bytes -= byte_count;
+            segment.ciphertext.advance(byte_count);
+            if segment.ciphertext.is_empty() {
+                self.segments.pop_front();
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn encrypt_segment(&mut self) -> io::Result<Option<Bytes>> {
+        let plaintext_length = PLAINTEXT_BUFFER.with_borrow_mut(|plaintext| {
+            plaintext.clear();
+            self.session.drain_chunks(plaintext, SEGMENT_BYTES);
+            self.tls.writer().write_all(plaintext).map(|()| plaintext.len())
+        })?;
+        if !self.tls.wants_write() {
+            return Ok(None);
+        }
+        // TLS adds 22 bytes per record of 16 KiB.
+        let mut ciphertext = Vec::with_capacity(plaintext_length + plaintext_length / 512 + 64);
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut ciphertext)?;
+        }
+        Ok(Some(ciphertext.into()))
+    }
+
+    /// Returns when a segment may be written under the injected bandwidth limit and delay.
+    fn schedule_segment(&mut self, byte_count: usize, now: Instant) -> Instant {
+        let Conditions { delay, jitter, egress_bytes_per_second, .. } = self.conditions;
+        if delay.is_zero() && jitter.is_zero() && egress_bytes_per_second.is_none() {
+            return now;
+        }
+        // The segment may hold frames that another thread queued after `now`.
+        let now = Instant::now();
+        let mut sent_at = now;
+        if let Some(rate) = egress_bytes_per_second {
+            sent_at = self.shared.faults.egress.reserve(now, byte_count, rate);
+            self.next_encrypt_at = sent_at - RATE_LIMIT_LOOKAHEAD;
+        }
+        sent_at + delay + self.shared.faults.draw_jitter(jitter, now)
+    }
+
+    /// Makes at most one socket read and returns whether it gave bytes.
+    fn read_socket(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<bool> {
+        let is_held = self.conditions.is_inbound_blocked || self.next_read_at > now;
+        if is_held || self.session.is_reading_paused() {
+            return Ok(false);
+        }
+        let rate = self.conditions.ingress_bytes_per_second;
+        let byte_limit = rate.map_or(READ_BUFFER_BYTES, |rate| {
+            ((rate / 100) as usize).clamp(MIN_THROTTLED_READ_BYTES, READ_BUFFER_BYTES)
+        });
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(&mut buffer[..byte_limit]);
+            if Pin::new(&mut self.socket).poll_read(context, &mut buffer)?.is_pending() {
+                return Ok(false);
+            }
+            let byte_count = buffer.filled().len();
+            if byte_count == 0 {
+                return Err(io::Error::other("the peer closed the connection"));
+            }
+            self.shared.counters.record_read(self.session.link(), byte_count);
+            if let Some(rate) = rate {
+                let received_at = self.shared.faults.ingress.reserve(now, byte_count, rate);
+                self.next_read_at = received_at - RATE_LIMIT_LOOKAHEAD;
+            }
+            self.receive_ciphertext(buffer.filled()).map(|()| true)
+        })
+    }
+
+    fn receive_ciphertext(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+        let mut received = Received::default();
+        loop {
+            let mut reader = self.tls.reader();
+            while let Ok(plaintext) = reader.fill_buf()
+                && !plaintext.is_empty()
+            {
+                let length = plaintext.len();
+                self.decoder.push_bytes(plaintext, &mut received)?;
+                reader.consume(length);
+            }
+            if ciphertext.is_empty() {
+                self.session.record_receipt(received);
+                return Ok(());
+            }
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(io::Error::other("the peer sent bytes after closing TLS"));
+            }
+            self.tls.process_new_packets().map_err(io::Error::other)?;
+        }
+    }
+
+    /// Gives each run of consecutive frames of one channel to its handler, and completes requests.
+    fn dispatch_frames(&mut self) -> io::Result<()> {
+        let mut batch = Vec::new();
+        let mut batch_channel_number = 0;
+        while let Some(DecodedFrame { channel, kind, payload }) = self.decoder.pop_frame()? {
+            let is_response = matches!(kind, FrameKind::Response(_) | FrameKind::NoResponse(_));
+            if is_response || channel.number != batch_channel_number {
+                self.deliver_batch(batch_channel_number, std::mem::take(&mut batch));
+                batch_channel_number = channel.number;
+            }
+            match kind {
+                FrameKind::OneWay => batch.push(Frame { payload, responder: None }),
+                FrameKind::Request(id) => {
+                    let responder = Some(Responder::new(self.session.clone(), channel, id));
+                    batch.push(Frame { payload, responder });
+                }
+                FrameKind::Response(id) => self.session.complete_request(id, Ok(payload)),
+                FrameKind::NoResponse(id) => {
+                    self.session.complete_request(id, Err(TransportError::NoResponse));
+                }
+            }
+        }
+        self.deliver_batch(batch_channel_number, batch);
+        Ok(())
+    }
+
+    fn deliver_batch(&self, channel_number: u8, frames: Vec<Frame>) {
+        if !frames.is_empty()
+            && !self.session.is_closed()
+            && let Some(handler) = self.shared.handlers.get(channel_number, &self.session)
+        {
+            handler.handle_frames(&self.session, frames);
+        }
+    }
+}

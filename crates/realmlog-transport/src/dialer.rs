@@ -1,0 +1,189 @@
+//! Opens connections, and keeps sibling and organization links connected.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::handshake::{
+    Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, Verdict, read_message, write_message,
+};
+use crate::link::{Link, NodeId, NodeIndex};
+use crate::session::Session;
+use crate::session_table::RegisteredSession;
+use crate::transport::Shared;
+
+const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long one node may leave a handshake unanswered before the next is tried beside it.
+const NEXT_CANDIDATE_DELAY: Duration = Duration::from_millis(600);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+pub(crate) enum DialOutcome {
+    Connected(Session),
+    Redirected(Option<NodeIndex>),
+}
+
+/// Makes one attempt to open a session with `target`.
+pub(crate) async fn dial_node(
+    shared: &Arc<Shared>,
+    target: NodeId,
+    purpose: Purpose,
+) -> io::Result<DialOutcome> {
+    let Some(address) = shared.directory.get_address(target) else {
+        return Err(io::Error::other(format!("node {target} is not in the directory")));
+    };
+    let handshake = request_session(shared, &address.peer_address, target, purpose);
+    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from).flatten();
+    result.map_err(|error| io::Error::other(format!("{}: {error}", address.peer_address)))
+}
+
+async fn request_session(
+    shared: &Arc<Shared>,
+    address: &str,
+    target: NodeId,
+    purpose: Purpose,
+) -> io::Result<DialOutcome> {
+    shared.faults.delay_handshake(target).await;
+    let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let mut stream = shared.tls.connect(socket).await?;
+    let request = Request { greeting: Greeting::new(shared), target, purpose };
+    write_message(&mut stream, &request).await?;
+    let Response { greeting, verdict } = read_message(&mut stream).await?;
+    if let Verdict::Refused(reason) = verdict {
+        let reason: String = reason.chars().take(300).collect();
+        return Err(io::Error::other(format!("the peer refused the session: {reason:?}")));
+    }
+    let info = greeting.authenticate(shared, &stream, purpose)?;
+    if info.peer != target {
+        return Err(io::Error::other(format!("reached node {}; expected {target}", info.peer)));
+    }
+    if let Verdict::Redirected(gateway) = verdict {
+        return Ok(DialOutcome::Redirected(gateway));
+    }
+    let session = RegisteredSession::register(shared, info).map_err(io::Error::other)?;
+    Ok(DialOutcome::Connected(session.spawn_connection(stream)))
+}
+
+/// Starts a task that dials `link` until it is connected, unless none is needed or one runs.
+pub(crate) fn ensure_link(shared: &Arc<Shared>, link: Link) {
+    let organization = match link {
+        Link::Sibling(_) => shared.local_node.organization,
+        Link::Organization(organization) => organization,
+        Link::Bulk(_) => return,
+    };
+    if shared.is_running() && shared.sessions.begin_dialing(shared, link) {
+        // Bounded by one attempt per node of the organization.
+        let (result_sender, results) = mpsc::unbounded_channel();
+        let dialer = LinkDialer {
+            shared: shared.clone(),
+            link,
+            organization,
+            gateway_hint: shared.sessions.get_last_peer_index(link),
+            in_flight: BTreeSet::new(),
+            result_sender,
+            results,
+        };
+        shared.spawn(dialer.run());
+    }
+}
+
+type AttemptResult = (NodeIndex, io::Result<DialOutcome>);
+
+struct LinkDialer {
+    shared: Arc<Shared>,
+    link: Link,
+    organization: realmlog_protocol::OrganizationId,
+    gateway_hint: Option<NodeIndex>,
+    in_flight: BTreeSet<NodeIndex>,
+    result_sender: mpsc::UnboundedSender<AttemptResult>,
+    results: mpsc::UnboundedReceiver<AttemptResult>,
+}
+
+impl LinkDialer {
+    async fn run(mut self) {
+        // A peer that accepts sessions and closes them at once also meets the backoff.
+        let mut failure_count = self.shared.sessions.get_short_session_count(self.link);
+        if failure_count > 1 {
+            sleep(compute_backoff(failure_count - 2)).await;
+        }
+        while self.shared.sessions.continue_dialing(&self.shared, self.link) {
+            self.try_candidates().await;
+            if !self.shared.sessions.continue_dialing(&self.shared, self.link) {
+                return;
+            }
+            let deadline = Instant::now() + compute_backoff(failure_count);
+            failure_count = failure_count.saturating_add(1);
+            let hint = self.gateway_hint;
+            while self.gateway_hint == hint && self.receive_result(deadline).await.is_some() {
+                if !self.shared.sessions.continue_dialing(&self.shared, self.link) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Tries each node once, the presumed gateway first, and follows redirects.
+    async fn try_candidates(&mut self) {
+        let mut candidates: VecDeque<NodeIndex> = match self.link {
+            Link::Sibling(index) => [index].into(),
+            _ => {
+                let nodes = self.shared.directory.list_nodes(&self.organization);
+                nodes.iter().map(|node| node.index).collect()
+            }
+        };
+        while self.shared.sessions.get(self.link).is_none() {
+            let hint_position =
+                candidates.iter().position(|&index| Some(index) == self.gateway_hint);
+            let Some(index) = candidates.remove(hint_position.unwrap_or(0)) else { return };
+            if self.in_flight.insert(index) {
+                self.start_attempt(index);
+                let deadline = Instant::now() + NEXT_CANDIDATE_DELAY;
+                while self.receive_result(deadline).await.is_some_and(|finished| finished != index)
+                {
+                }
+            }
+        }
+    }
+
+    /// An attempt runs to its end even if the link connects meanwhile: the peer may already have
+    /// accepted it in place of the other session.
+    fn start_attempt(&self, index: NodeIndex) {
+        let purpose = match self.link {
+            Link::Sibling(_) => Purpose::Sibling,
+            _ => Purpose::Gateway { unreachable: self.gateway_hint.filter(|&hint| hint != index) },
+        };
+        let target = NodeId { organization: self.organization, index };
+        let (shared, result_sender) = (self.shared.clone(), self.result_sender.clone());
+        self.shared.spawn(async move {
+            let _ = result_sender.send((index, dial_node(&shared, target, purpose).await));
+        });
+    }
+
+    /// Waits until `deadline` for an attempt to end, and returns the node that it dialed.
+    async fn receive_result(&mut self, deadline: Instant) -> Option<NodeIndex> {
+        let (index, result) =
+            tokio::time::timeout_at(deadline, self.results.recv()).await.ok()??;
+        match result {
+            Ok(DialOutcome::Connected(_)) => self.gateway_hint = Some(index),
+            Ok(DialOutcome::Redirected(Some(gateway))) => self.gateway_hint = Some(gateway),
+            Ok(DialOutcome::Redirected(None)) => {
+                self.shared.sessions.record_error(self.link, format!("node {index} has no leader"));
+            }
+            Err(error) => {
+                tracing::debug!(link = ?self.link, %error, "cannot connect");
+                self.shared.sessions.record_error(self.link, error.to_string());
+            }
+        }
+        Some(index)
+    }
+}
+
+fn compute_backoff(failure_count: u32) -> Duration {
+    let limit = (MIN_BACKOFF * (1 << failure_count.min(16))).min(MAX_BACKOFF);
+    limit.mul_f64(rand::random_range(0.5..=1.0))
+}

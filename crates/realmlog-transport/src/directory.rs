@@ -1,0 +1,176 @@
+//! The node's copy of the consortium directory: the newest verified entry of each organization.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+use realmlog_crypto::{Hash, VerifyingKey, sha256};
+use realmlog_protocol::{KeyEpoch, OrganizationId};
+use tokio::sync::watch;
+
+use crate::error::DirectoryError;
+use crate::link::NodeId;
+use crate::records::{DirectoryEntry, NodeAddress, OrganizationRecord};
+
+const MAX_ORGANIZATIONS: usize = 16_384;
+
+/// The organizations that this node knows, its own included.
+pub struct Directory {
+    own_organization: OrganizationId,
+    consortium_key: Option<VerifyingKey>,
+    state: RwLock<DirectoryState>,
+    change_count: watch::Sender<u64>,
+}
+
+struct DirectoryState {
+    records: BTreeMap<OrganizationId, Arc<OrganizationRecord>>,
+    digest: OnceLock<Hash>,
+}
+
+/// The versions of an entry's two independently signed parts.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EntryVersion {
+    /// Key epoch, version, and signature bytes that order two records of one version.
+    addresses: (KeyEpoch, u64, [u8; 8]),
+    membership: Option<u64>,
+}
+
+impl EntryVersion {
+    pub fn from_record(record: &OrganizationRecord) -> Self {
+        let DirectoryEntry { addresses, membership } = &record.entry;
+        let signature_prefix = std::array::from_fn(|index| addresses.signature.0[index]);
+        Self {
+            addresses: (record.key_epoch, addresses.content.version, signature_prefix),
+            membership: membership.as_ref().map(|membership| membership.content.version),
+        }
+    }
+
+    pub fn has_newer_part_than(&self, other: &Self) -> bool {
+        self.addresses > other.addresses || self.membership > other.membership
+    }
+}
+
+impl Directory {
+    pub(crate) fn new(
+        own_record: OrganizationRecord,
+        consortium_key: Option<VerifyingKey>,
+    ) -> Self {
+        let own_organization = own_record.id;
+        let records = BTreeMap::from([(own_organization, Arc::new(own_record))]);
+        let state = RwLock::new(DirectoryState { records, digest: OnceLock::new() });
+        Self { own_organization, consortium_key, state, change_count: watch::Sender::new(0) }
+    }
+
+    pub fn get_organization(&self, id: &OrganizationId) -> Option<Arc<OrganizationRecord>> {
+        self.state.read().records.get(id).cloned()
+    }
+
+    pub fn get_own_organization(&self) -> Arc<OrganizationRecord> {
+        self.state.read().records[&self.own_organization].clone()
+    }
+
+    /// Returns the organization to which the consortium most recently gave `name`.
+    pub fn find_by_name(&self, name: &str) -> Option<Arc<OrganizationRecord>> {
+        let state = self.state.read();
+        let matches = state.records.values().filter(|record| record.name.as_deref() == Some(name));
+        matches.max_by_key(|record| EntryVersion::from_record(record).membership).cloned()
+    }
+
+    /// Lists the organizations in ascending order of id.
+    pub fn list_organizations(&self) -> Vec<Arc<OrganizationRecord>> {
+        self.state.read().records.values().cloned().collect()
+    }
+
+    pub fn list_nodes(&self, id: &OrganizationId) -> Vec<NodeId> {
+        let Some(record) = self.get_organization(id) else { return Vec::new() };
+        record.nodes.iter().map(|node| NodeId { organization: *id, index: node.index }).collect()
+    }
+
+    pub fn get_address(&self, node: NodeId) -> Option<NodeAddress> {
+        let record = self.get_organization(&node.organization)?;
+        record.nodes.iter().find(|address| address.index == node.index).cloned()
+    }
+
+    /// Subscribes to a count that grows with every update.
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.change_count.subscribe()
+    }
+
+    /// Verifies `entry` and keeps whichever of its parts are newer than the stored ones.
+    pub fn insert_entry(&self, entry: DirectoryEntry) -> Result<(), DirectoryError> {
+        self.merge_record(self.verify_entry(entry)?)
+    }
+
+    /// Verifies the entry of a consortium member or of the own organization.
+    pub(crate) fn verify_entry(
+        &self,
+        entry: DirectoryEntry,
+    ) -> Result<Arc<OrganizationRecord>, DirectoryError> {
+        let claimed_id =
+            entry.membership.as_ref().map(|membership| membership.content.organization);
+        let stored = self.get_organization(&claimed_id.unwrap_or(self.own_organization));
+        if let Some(stored) = stored.filter(|stored| stored.entry == entry) {
+            return Ok(stored);
+        }
+        let record = entry.verify(self.consortium_key.as_ref())?;
+        if record.name.is_none() && record.id != self.own_organization {
+            return Err(DirectoryError::NotAMember(record.id));
+        }
+        Ok(Arc::new(record))
+    }
+
+    pub(crate) fn merge_record(
+        &self,
+        record: Arc<OrganizationRecord>,
+    ) -> Result<(), DirectoryError> {
+        let mut state = self.state.write();
+        let merged = match state.records.get(&record.id) {
+            Some(stored) => match combine_newer_parts(stored, &record) {
+                Some(merged) => Arc::new(merged),
+                None => return Ok(()),
+            },
+            None if state.records.len() >= MAX_ORGANIZATIONS => {
+                return Err(DirectoryError::Full(MAX_ORGANIZATIONS));
+            }
+            None => record,
+        };
+        state.records.insert(merged.id, merged);
+        state.digest.take();
+        drop(state);
+        self.change_count.send_modify(|count| *count += 1);
+        Ok(())
+    }
+
+    pub(crate) fn list_versions(&self) -> BTreeMap<OrganizationId, EntryVersion> {
+        self.state.read().list_versions()
+    }
+
+    /// Returns a hash that is equal on two nodes when neither has anything new for the other.
+    pub(crate) fn compute_digest(&self) -> Hash {
+        let state = self.state.read();
+        *state.digest.get_or_init(|| sha256(&realmlog_protocol::encode(&state.list_versions())))
+    }
+}
+
+impl DirectoryState {
+    fn list_versions(&self) -> BTreeMap<OrganizationId, EntryVersion> {
+        self.records.iter().map(|(id, record)| (*id, EntryVersion::from_record(record))).collect()
+    }
+}
+
+/// Returns the newer addresses with the newer membership, unless `stored` has both.
+fn combine_newer_parts(
+    stored: &OrganizationRecord,
+    received: &OrganizationRecord,
+) -> Option<OrganizationRecord> {
+    let (old, new) = (EntryVersion::from_record(stored), EntryVersion::from_record(received));
+    if !new.has_newer_part_than(&old) {
+        return None;
+    }
+    let mut merged = if new.addresses > old.addresses { received } else { stored }.clone();
+    let membership_source = if new.membership > old.membership { received } else { stored };
+    merged.name.clone_from(&membership_source.name);
+    merged.entry.membership.clone_from(&membership_source.entry.membership);
+    Some(merged)
+}

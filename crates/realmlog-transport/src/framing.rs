@@ -1,0 +1,325 @@
+//! The plaintext wire format inside TLS. No I/O.
+//!
+//! Each priority is its own byte stream of frames: one byte (kind in the top 2 bits, channel number
+//! in the low 6), a varint request id unless the frame is one-way, a varint length and the payload.
+//! The streams are interleaved as chunks with a big-endian `u16` header (priority in the top 2
+//! bits, length in the low 14), so a large frame never delays one of higher priority.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+/// The largest payload of one frame.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+pub(crate) const CHANNEL_COUNT: usize = 64;
+
+const PRIORITY_COUNT: usize = 3;
+const MAX_CHUNK_BYTES: usize = (1 << 14) - 1;
+/// Chunk headers without content: a sign of life, and a request for one.
+const KEEPALIVE_HEADER: u16 = 0xC000;
+const PING_HEADER: u16 = 0xC001;
+/// An empty buffer that once held more than this releases its memory.
+const MAX_RETAINED_BYTES: usize = 256 << 10;
+
+/// The order in which queued frames are written. Frames keep their order only within a priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    High,
+    Normal,
+    Low,
+}
+
+/// A numbered destination for frames, with the priority at which they are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Channel {
+    pub number: u8,
+    pub priority: Priority,
+}
+
+impl Channel {
+    /// Declares a channel. `number` must be below 64; 0 belongs to the directory.
+    pub const fn new(number: u8, priority: Priority) -> Self {
+        assert!((number as usize) < CHANNEL_COUNT, "channel number must be below 64");
+        Self { number, priority }
+    }
+
+    /// Returns the same channel at another priority.
+    pub const fn with_priority(self, priority: Priority) -> Self {
+        Self { number: self.number, priority }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FrameKind {
+    OneWay,
+    Request(u64),
+    Response(u64),
+    /// The handler dropped the request.
+    NoResponse(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Signal {
+    Keepalive,
+    Ping,
+}
+
+/// Queues frames and emits them as chunks, highest priority first.
+#[derive(Default)]
+pub(crate) struct Encoder {
+    queues: [Buffer; PRIORITY_COUNT],
+    signal: Option<Signal>,
+}
+
+impl Encoder {
+    pub fn push_frame(&mut self, channel: Channel, kind: FrameKind, payload: &[u8]) {
+        let (kind_bits, request_id) = match kind {
+            FrameKind::OneWay => (0, None),
+            FrameKind::Request(id) => (1, Some(id)),
+            FrameKind::Response(id) => (2, Some(id)),
+            FrameKind::NoResponse(id) => (3, Some(id)),
+        };
+        let queue = &mut self.queues[channel.priority as usize];
+        queue.bytes.put_u8(kind_bits << 6 | channel.number & 0x3F);
+        if let Some(request_id) = request_id {
+            put_varint(&mut queue.bytes, request_id);
+        }
+        put_varint(&mut queue.bytes, payload.len() as u64);
+        queue.append(payload);
+    }
+
+    pub fn push_signal(&mut self, signal: Signal) {
+        self.signal = self.signal.max(Some(signal));
+    }
+
+    pub fn queued_bytes_at(&self, priority: Priority) -> usize {
+        self.queues[priority as usize].bytes.len()
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queues.iter().map(|queue| queue.bytes.len()).sum()
+    }
+
+    /// Moves chunks to `output` until it holds at least `byte_limit` bytes or the queues are empty.
+    /// Every priority that has data gets at least one chunk, so none starves.
+    pub fn drain_chunks(&mut self, output: &mut Vec<u8>, byte_limit: usize) {
+        match self.signal.take() {
+            Some(Signal::Keepalive) => output.put_u16(KEEPALIVE_HEADER),
+            Some(Signal::Ping) => output.put_u16(PING_HEADER),
+            None => {}
+        }
+        for (priority_index, queue) in self.queues.iter_mut().enumerate() {
+            while !queue.bytes.is_empty() {
+                let length = queue.bytes.len().min(MAX_CHUNK_BYTES);
+                output.put_u16((priority_index << 14 | length) as u16);
+                output.extend_from_slice(&queue.bytes[..length]);
+                queue.bytes.advance(length);
+                if output.len() >= byte_limit {
+                    break;
+                }
+            }
+            queue.release_excess_memory();
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct DecodedFrame {
+    pub channel: Channel,
+    pub kind: FrameKind,
+    pub payload: Bytes,
+}
+
+/// Reassembles frames from chunks. It allocates only for bytes that have arrived.
+#[derive(Default)]
+pub(crate) struct Decoder {
+    streams: [Buffer; PRIORITY_COUNT],
+    first_header_byte: Option<u8>,
+    chunk_priority_index: usize,
+    chunk_remaining_bytes: usize,
+}
+
+/// What some received bytes held, beyond keepalives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Received {
+    pub has_data: bool,
+    pub has_ping: bool,
+}
+
+impl Decoder {
+    /// Sorts `input`, which may be cut anywhere, into the priority streams.
+    pub fn push_bytes(&mut self, mut input: &[u8], received: &mut Received) -> io::Result<()> {
+        while !input.is_empty() {
+            if self.chunk_remaining_bytes > 0 {
+                let length = self.chunk_remaining_bytes.min(input.len());
+                self.streams[self.chunk_priority_index].append(&input[..length]);
+                self.chunk_remaining_bytes -= length;
+                input.advance(length);
+                received.has_data = true;
+                continue;
+            }
+            let byte = input.get_u8();
+            let Some(first_byte) = self.first_header_byte.take() else {
+                self.first_header_byte = Some(byte);
+                continue;
+            };
+            match u16::from_be_bytes([first_byte, byte]) {
+                KEEPALIVE_HEADER => {}
+                PING_HEADER => received.has_ping = true,
+                header @ ..KEEPALIVE_HEADER => {
+                    self.chunk_priority_index = usize::from(header >> 14);
+                    self.chunk_remaining_bytes = usize::from(header) & MAX_CHUNK_BYTES;
+                }
+                header => {
+                    return Err(io::Error::other(format!("unknown chunk header {header:#x}")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next complete frame, highest priority first.
+    pub fn pop_frame(&mut self) -> io::Result<Option<DecodedFrame>> {
+        let priorities = [Priority::High, Priority::Normal, Priority::Low];
+        for (stream, priority) in self.streams.iter_mut().zip(priorities) {
+            if let Some(frame) = split_frame(&mut stream.bytes, priority)? {
+                stream.release_excess_memory();
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn split_frame(stream: &mut BytesMut, priority: Priority) -> io::Result<Option<DecodedFrame>> {
+    let Some((&first_byte, mut rest)) = stream.split_first() else { return Ok(None) };
+    let kind = match first_byte >> 6 {
+        0 => Some(FrameKind::OneWay),
+        1 => read_varint(&mut rest)?.map(FrameKind::Request),
+        2 => read_varint(&mut rest)?.map(FrameKind::Response),
+        _ => read_varint(&mut rest)?.map(FrameKind::NoResponse),
+    };
+    let Some(kind) = kind else { return Ok(None) };
+    let Some(length) = read_varint(&mut rest)? else { return Ok(None) };
+    if length > MAX_FRAME_BYTES as u64 {
+        return Err(io::Error::other(format!("frame length {length} exceeds {MAX_FRAME_BYTES}")));
+    }
+    if (rest.len() as u64) < length {
+        return Ok(None);
+    }
+    stream.advance(stream.len() - rest.len());
+    let payload = stream.split_to(length as usize).freeze();
+    Ok(Some(DecodedFrame { channel: Channel::new(first_byte & 0x3F, priority), kind, payload }))
+}
+
+/// A byte queue that does not keep the memory of a past burst.
+#[derive(Default)]
+struct Buffer {
+    bytes: BytesMut,
+    peak_length: usize,
+}
+
+impl Buffer {
+    fn append(&mut self, input: &[u8]) {
+        self.bytes.extend_from_slice(input);
+        self.peak_length = self.peak_length.max(self.bytes.len());
+    }
+
+    fn release_excess_memory(&mut self) {
+        if self.peak_length > MAX_RETAINED_BYTES && self.bytes.is_empty() {
+            *self = Self::default();
+        }
+    }
+}
+
+fn put_varint(output: &mut BytesMut, mut value: u64) {
+    while value >= 0x80 {
+        output.put_u8(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.put_u8(value as u8);
+}
+
+/// Reads a LEB128 integer below 2^63; `None` if `input` ends inside it.
+fn read_varint(input: &mut &[u8]) -> io::Result<Option<u64>> {
+    let mut value = 0;
+    for shift in (0..63).step_by(7) {
+        let Ok(byte) = input.try_get_u8() else { return Ok(None) };
+        value |= u64::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Ok(Some(value));
+        }
+    }
+    Err(io::Error::other("varint is longer than 9 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn decode_frames(decoder: &mut Decoder, input: &[u8]) -> io::Result<Vec<DecodedFrame>> {
+        decoder.push_bytes(input, &mut Received::default())?;
+        std::iter::from_fn(|| decoder.pop_frame().transpose()).collect()
+    }
+
+    #[test]
+    fn frames_keep_their_order_per_priority_under_any_segmentation() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let (mut encoder, mut wire, mut expected) = (Encoder::default(), Vec::new(), Vec::new());
+        for id in 0..400u64 {
+            let priority =
+                [Priority::High, Priority::Normal, Priority::Low][rng.random_range(0..3)];
+            let channel = Channel::new(rng.random_range(0..64), priority);
+            let kinds = [FrameKind::OneWay, FrameKind::Request(id << 40), FrameKind::Response(id)];
+            let kind = kinds[rng.random_range(0..3)];
+            let payload = Bytes::from(vec![id as u8; (1 << rng.random_range(0..17)) - 1]);
+            encoder.push_frame(channel, kind, &payload);
+            expected.push(DecodedFrame { channel, kind, payload });
+            encoder.push_signal(Signal::Ping);
+            encoder.drain_chunks(&mut wire, 0);
+        }
+        encoder.drain_chunks(&mut wire, usize::MAX);
+
+        let (mut decoder, mut actual, mut rest) = (Decoder::default(), Vec::new(), &wire[..]);
+        while !rest.is_empty() {
+            let length = rng.random_range(1..=rest.len().min(40));
+            actual.extend(decode_frames(&mut decoder, &rest[..length]).unwrap());
+            rest = &rest[length..];
+        }
+        expected.sort_by_key(|frame| frame.channel.priority as u8);
+        actual.sort_by_key(|frame| frame.channel.priority as u8);
+        assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn high_priority_frame_overtakes_partly_sent_low_priority_frame() {
+        let (mut encoder, mut wire) = (Encoder::default(), Vec::new());
+        encoder.push_frame(Channel::new(1, Priority::Low), FrameKind::OneWay, &vec![0; 1 << 20]);
+        encoder.drain_chunks(&mut wire, 0);
+        encoder.push_frame(Channel::new(2, Priority::High), FrameKind::OneWay, b"revocation");
+        encoder.drain_chunks(&mut wire, 0);
+        let frames = decode_frames(&mut Decoder::default(), &wire).unwrap();
+        assert_eq!(frames.len(), 1);
+        assert_eq!(frames[0].payload, &b"revocation"[..]);
+    }
+
+    #[test]
+    fn oversized_length_is_refused_before_the_payload_arrives() {
+        let wire = [0, 5, 1, 0xFF, 0xFF, 0xFF, 0x7F];
+        let error = decode_frames(&mut Decoder::default(), &wire).unwrap_err();
+        assert!(error.to_string().contains("exceeds"), "{error}");
+    }
+
+    #[test]
+    fn random_input_never_yields_more_bytes_than_it_holds() {
+        let mut rng = StdRng::seed_from_u64(2);
+        for _ in 0..20_000 {
+            let input: Vec<u8> = (0..rng.random_range(0..200)).map(|_| rng.random()).collect();
+            let frames = decode_frames(&mut Decoder::default(), &input).unwrap_or_default();
+            assert!(frames.iter().map(|frame| frame.payload.len()).sum::<usize>() <= input.len());
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Spreads directory entries between nodes.
+//!
+//! Two nodes reconcile by comparing digests, then versions, then exchanging what differs. That
+//! happens when a session opens with unequal digests, after every change (with all siblings, and
+//! from the gateway with a few random organizations), and periodically with one random organization.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::seq::{IndexedRandom, SliceRandom};
+use realmlog_crypto::Hash;
+use realmlog_protocol::{OrganizationId, encode};
+
+use crate::directory::{Directory, EntryVersion};
+use crate::framing::{Channel, Priority};
+use crate::handler::{Frame, Handler};
+use crate::link::Link;
+use crate::records::DirectoryEntry;
+use crate::session::Session;
+use crate::transport::Transport;
+
+pub(crate) const GOSSIP_CHANNEL: Channel = Channel::new(0, Priority::Low);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Collects the changes of one exchange into one round.
+const CHANGE_DELAY: Duration = Duration::from_millis(100);
+const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(15);
+/// A change misses an organization with probability e^-8; anti-entropy then delivers it.
+const CHANGE_FANOUT: usize = 8;
+/// Bounds the signature checks that one message causes.
+const MAX_ENTRIES_PER_MESSAGE: usize = 32;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Request {
+    /// Answered with the versions of all entries, or `None` if the digests are equal.
+    Compare { digest: Hash },
+    /// Answered with the entries of `requested`.
+    Exchange { offered: Vec<DirectoryEntry>, requested: Vec<OrganizationId> },
+}
+
+type Versions = BTreeMap<OrganizationId, EntryVersion>;
+type GossipResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+pub(crate) struct GossipHandler(pub Arc<Directory>);
+
+impl Handler for GossipHandler {
+    fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
+        for Frame { payload, responder } in frames {
+            match (answer_request(&self.0, session, &payload), responder) {
+                (Ok(response), Some(responder)) => responder.respond(&response),
+                (Ok(_), None) => {}
+                (Err(error), _) => return session.close_with_reason(&error.to_string()),
+            }
+        }
+    }
+
+    fn handle_session_up(&self, session: &Session) {
+        let info = session.info();
+        if info.is_outbound && info.directory_digest != self.0.compute_digest() {
+            tokio::spawn(reconcile_directories(self.0.clone(), session.clone()));
+        }
+    }
+}
+
+fn answer_request(
+    directory: &Directory,
+    session: &Session,
+    payload: &[u8],
+) -> GossipResult<Vec<u8>> {
+    Ok(match borsh::from_slice(payload)? {
+        Request::Compare { digest } => {
+            encode(&(digest != directory.compute_digest()).then(|| directory.list_versions()))
+        }
+        Request::Exchange { offered, requested } => {
+            insert_entries(directory, session, offered)?;
+            encode(&collect_entries(directory, &requested))
+        }
+    })
+}
+
+fn collect_entries(directory: &Directory, ids: &[OrganizationId]) -> Vec<DirectoryEntry> {
+    let ids = ids.iter().take(MAX_ENTRIES_PER_MESSAGE);
+    ids.filter_map(|id| Some(directory.get_organization(id)?.entry.clone())).collect()
+}
+
+fn insert_entries(
+    directory: &Directory,
+    session: &Session,
+    entries: Vec<DirectoryEntry>,
+) -> GossipResult<()> {
+    for entry in entries.into_iter().take(MAX_ENTRIES_PER_MESSAGE) {
+        let record = directory.verify_entry(entry)?;
+        // Only a sibling may change where this node looks for its siblings.
+        if session.is_own_organization() || record.id != session.info().local_node.organization {
+            directory.merge_record(record)?;
+        }
+    }
+    Ok(())
+}
+
+async fn reconcile_directories(directory: Arc<Directory>, session: Session) {
+    if let Err(error) = exchange_entries(&directory, &session).await {
+        tracing::debug!(peer = %session.peer(), %error, "directory exchange failed");
+    }
+}
+
+async fn exchange_entries(directory: &Directory, session: &Session) -> GossipResult<()> {
+    let call = |request: Request| session.call(GOSSIP_CHANNEL, &encode(&request), REQUEST_TIMEOUT);
+    let response = call(Request::Compare { digest: directory.compute_digest() }).await?;
+    let Some(remote) = borsh::from_slice::<Option<Versions>>(&response)? else { return Ok(()) };
+    let local = directory.list_versions();
+    for ids in list_newer_ids(&local, &remote).chunks(MAX_ENTRIES_PER_MESSAGE) {
+        let offered = collect_entries(directory, ids);
+        call(Request::Exchange { offered, requested: Vec::new() }).await?;
+    }
+    for ids in list_newer_ids(&remote, &local).chunks(MAX_ENTRIES_PER_MESSAGE) {
+        let response =
+            call(Request::Exchange { offered: Vec::new(), requested: ids.into() }).await?;
+        insert_entries(directory, session, borsh::from_slice(&response)?)?;
+    }
+    Ok(())
+}
+
+fn list_newer_ids(source: &Versions, destination: &Versions) -> Vec<OrganizationId> {
+    let newer = source.iter().filter(|(id, version)| {
+        destination.get(id).is_none_or(|stored| version.has_newer_part_than(stored))
+    });
+    newer.map(|(id, _)| *id).collect()
+}
+
+/// Starts reconciliations after each change and at every anti-entropy interval.
+pub(crate) async fn run_gossip(transport: Transport) {
+    let mut changes = transport.directory().subscribe();
+    changes.mark_changed();
+    loop {
+        let has_changed =
+            tokio::time::timeout(ANTI_ENTROPY_INTERVAL, changes.changed()).await.is_ok();
+        tokio::time::sleep(CHANGE_DELAY).await;
+        if has_changed {
+            changes.mark_unchanged();
+        }
+        let mut links = transport.0.list_sibling_links();
+        if transport.0.is_gateway() {
+            links.extend(select_random_links(
+                &transport,
+                if has_changed { CHANGE_FANOUT } else { 1 },
+            ));
+        }
+        for link in links {
+            let task_transport = transport.clone();
+            transport.0.spawn(async move {
+                if let Ok(session) = task_transport.connect(link, REQUEST_TIMEOUT).await {
+                    reconcile_directories(task_transport.directory().clone(), session).await;
+                }
+            });
+        }
+    }
+}
+
+/// Selects a link to each of `count` random other organizations, an open one if there is one.
+fn select_random_links(transport: &Transport, count: usize) -> Vec<Link> {
+    let mut records = transport.directory().list_organizations();
+    records.retain(|record| record.id != transport.local_node().organization);
+    records.shuffle(&mut rand::rng());
+    let select_link = |id: OrganizationId| match transport.get_session(Link::Organization(id)) {
+        Some(session) => Some(session.link()),
+        None => {
+            transport.directory().list_nodes(&id).choose(&mut rand::rng()).copied().map(Link::Bulk)
+        }
+    };
+    records.iter().filter_map(|record| select_link(record.id)).take(count).collect()
+}

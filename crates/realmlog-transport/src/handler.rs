@@ -1,0 +1,75 @@
+//! Handlers of received frames, and the table that routes frames to them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use crate::framing::{CHANNEL_COUNT, Channel};
+use crate::session::{Responder, Session};
+
+/// One received frame.
+#[derive(Debug)]
+pub struct Frame {
+    /// A slice of the read buffer: copy what is kept for long.
+    pub payload: Bytes,
+    /// Present if the peer waits for a response.
+    pub responder: Option<Responder>,
+}
+
+/// Receives the frames of one channel. Methods run on the connection's task and must not block.
+pub trait Handler: Send + Sync + 'static {
+    /// Handles consecutive frames of this channel from one socket read.
+    fn handle_frames(&self, session: &Session, frames: Vec<Frame>);
+
+    /// Called before the first frame of every session, once per registered channel.
+    fn handle_session_up(&self, _session: &Session) {}
+
+    /// Called after a session's last frame. On sibling and organization links it precedes the
+    /// next session's [`Handler::handle_session_up`].
+    fn handle_session_down(&self, _session: &Session) {}
+}
+
+impl<F: Fn(&Session, Vec<Frame>) + Send + Sync + 'static> Handler for F {
+    fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
+        self(session, frames);
+    }
+}
+
+/// Which peers may reach a handler.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Audience {
+    Consortium,
+    OwnOrganization,
+}
+
+type Registration = (Audience, Arc<dyn Handler>);
+
+pub(crate) struct HandlerTable(RwLock<[Option<Registration>; CHANNEL_COUNT]>);
+
+impl HandlerTable {
+    pub fn new() -> Self {
+        Self(RwLock::new([const { None }; CHANNEL_COUNT]))
+    }
+
+    pub fn insert(&self, channel: Channel, audience: Audience, handler: Arc<dyn Handler>) {
+        let previous = self.0.write()[usize::from(channel.number)].replace((audience, handler));
+        assert!(previous.is_none(), "channel {} is registered twice", channel.number);
+    }
+
+    /// Returns the handler of `channel_number` if the peer of `session` may reach it.
+    pub fn get(&self, channel_number: u8, session: &Session) -> Option<Arc<dyn Handler>> {
+        let (audience, handler) = self.0.read()[usize::from(channel_number)].clone()?;
+        (audience == Audience::Consortium || session.is_own_organization()).then_some(handler)
+    }
+
+    pub fn list(&self, session: &Session) -> Vec<Arc<dyn Handler>> {
+        (0..CHANNEL_COUNT as u8).filter_map(|number| self.get(number, session)).collect()
+    }
+
+    /// Drops all handlers, which usually hold the transport and would keep it alive.
+    pub fn clear(&self) {
+        let handlers = std::mem::replace(&mut *self.0.write(), [const { None }; CHANNEL_COUNT]);
+        drop(handlers);
+    }
+}

@@ -1,0 +1,152 @@
+//! The greeting that follows the TLS handshake and binds each TLS key to a node.
+//!
+//! The chain is: organization id, genesis, root rotations, station certificate, station key,
+//! [`NodeKey`], TLS key. The dialer sends a [`Request`]; the acceptor answers with a [`Response`].
+
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_crypto::Hash;
+use realmlog_protocol::{KeyEpoch, Signed};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::Instant;
+
+use crate::link::{Link, NodeId, NodeIndex};
+use crate::records::{DirectoryEntry, NodeKey};
+use crate::tls::{TlsStream, get_peer_key};
+use crate::transport::Shared;
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_MESSAGE_BYTES: u32 = 64 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Greeting {
+    entry: DirectoryEntry,
+    node_key: Signed<NodeKey>,
+    gateway_term: u64,
+    directory_digest: Hash,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Purpose {
+    Sibling,
+    /// The dialer looks for the gateway, and cannot reach the node `unreachable`.
+    Gateway {
+        unreachable: Option<NodeIndex>,
+    },
+    Bulk,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Request {
+    pub greeting: Greeting,
+    pub target: NodeId,
+    pub purpose: Purpose,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Response {
+    pub greeting: Greeting,
+    pub verdict: Verdict,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Verdict {
+    Accepted,
+    /// The acceptor is not the gateway; it names the gateway if it knows one.
+    Redirected(Option<NodeIndex>),
+    Refused(String),
+}
+
+/// What a handshake established.
+pub(crate) struct SessionInfo {
+    pub local_node: NodeId,
+    pub peer: NodeId,
+    pub link: Link,
+    pub is_outbound: bool,
+    pub key_epoch: KeyEpoch,
+    /// New in each process of the peer.
+    pub tls_key: Vec<u8>,
+    pub gateway_term: u64,
+    pub directory_digest: Hash,
+    pub opened_at: Instant,
+}
+
+impl Greeting {
+    pub fn new(shared: &Shared) -> Self {
+        let credential = shared.credential.read().clone();
+        let mut entry = shared.directory.get_own_organization().entry.clone();
+        if entry.addresses.content.identity != credential.addresses.content.identity {
+            // A sibling has published a station key that this node does not hold yet.
+            entry.addresses = credential.addresses;
+        }
+        Self {
+            entry,
+            node_key: credential.node_key,
+            gateway_term: shared.gateway.borrow().term,
+            directory_digest: shared.directory.compute_digest(),
+        }
+    }
+
+    /// Checks the chain from the peer's TLS key to its organization id, and stores its entry.
+    pub fn authenticate(
+        self,
+        shared: &Shared,
+        stream: &TlsStream,
+        purpose: Purpose,
+    ) -> io::Result<SessionInfo> {
+        let record = shared.directory.verify_entry(self.entry).map_err(io::Error::other)?;
+        let peer = NodeId { organization: record.id, index: self.node_key.content.index };
+        let fail = |problem: &str| Err(io::Error::other(format!("node {peer} {problem}")));
+        if get_peer_key(stream) != Some(&self.node_key.content.tls_key)
+            || !self.node_key.is_signed_by(&record.station_key)
+        {
+            return fail("presented a TLS key that its station key did not certify");
+        }
+        if shared.is_key_epoch_retired(peer.organization, record.key_epoch) {
+            return fail(&format!("presented the retired key epoch {}", record.key_epoch));
+        }
+        let link = match (purpose, peer.organization == shared.local_node.organization) {
+            _ if peer == shared.local_node => return fail("has this node's own index"),
+            (Purpose::Sibling, true) => Link::Sibling(peer.index),
+            (Purpose::Gateway { .. }, false) => Link::Organization(peer.organization),
+            (Purpose::Bulk, _) => Link::Bulk(peer),
+            _ => return fail("belongs to the wrong organization for this link"),
+        };
+        let key_epoch = record.key_epoch;
+        shared.directory.merge_record(record).map_err(io::Error::other)?;
+        Ok(SessionInfo {
+            local_node: shared.local_node,
+            peer,
+            link,
+            is_outbound: matches!(stream, TlsStream::Client(_)),
+            key_epoch,
+            tls_key: self.node_key.content.tls_key,
+            gateway_term: self.gateway_term,
+            directory_digest: self.directory_digest,
+            opened_at: Instant::now(),
+        })
+    }
+}
+
+pub(crate) async fn write_message(
+    stream: &mut TlsStream,
+    message: &impl BorshSerialize,
+) -> io::Result<()> {
+    let payload = borsh::to_vec(message)?;
+    stream.write_all(&[&(payload.len() as u32).to_le_bytes(), &payload[..]].concat()).await?;
+    stream.flush().await
+}
+
+pub(crate) async fn read_message<T: BorshDeserialize>(stream: &mut TlsStream) -> io::Result<T> {
+    let length = stream.read_u32_le().await?;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(io::Error::other(format!(
+            "greeting length {length} exceeds {MAX_MESSAGE_BYTES}"
+        )));
+    }
+    let mut payload = vec![0; length as usize];
+    stream.read_exact(&mut payload).await?;
+    borsh::from_slice(&payload)
+}

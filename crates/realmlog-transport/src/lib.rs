@@ -1,0 +1,43 @@
+//! Authenticated, framed, prioritized connections between nodes.
+//!
+//! A [`Transport`] keeps one mutual-TLS [`Session`] per [`Link`]. Components register a [`Handler`]
+//! for a numbered [`Channel`] and send one-way frames or requests. Within one session, frames of
+//! one [`Priority`] arrive in order and without gaps; a session that ends loses only a suffix.
+//! Addresses come from the signed [`Directory`], which spreads between nodes by gossip.
+
+mod acceptor;
+mod connection;
+mod counters;
+mod dialer;
+mod directory;
+mod error;
+mod faults;
+mod flush;
+mod framing;
+mod gossip;
+mod handler;
+mod handshake;
+mod link;
+mod liveness;
+mod records;
+mod session;
+mod session_table;
+pub mod testing;
+mod tls;
+mod transport;
+
+pub use counters::TransportCounters;
+pub use directory::Directory;
+pub use error::{DirectoryError, TransportError};
+pub use faults::{LinkFaults, LinkRule, PeerSelector};
+pub use flush::DEFAULT_MAX_FLUSH_INTERVAL;
+pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
+pub use handler::{Frame, Handler};
+pub use link::{Link, NodeId, NodeIndex};
+pub use records::{
+    AddressRecord, ConsortiumMembership, DirectoryEntry, NodeAddress, OrganizationRecord,
+    check_organization_name,
+};
+pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
+pub use session_table::LinkStatus;
+pub use transport::{Transport, TransportConfig};

@@ -1,0 +1,141 @@
+//! The signed objects of the directory, and their verification.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::{
+    Domain, KeyEpoch, OrganizationId, Signable, Signed, StationIdentity, VerifyingKey,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::error::DirectoryError;
+use crate::link::NodeIndex;
+
+const MAX_NAME_BYTES: usize = 63;
+const MAX_ADDRESS_BYTES: usize = 300;
+const MAX_NODES_PER_ORGANIZATION: usize = 16;
+
+/// The consortium's statement that an organization is a member under a name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ConsortiumMembership {
+    pub organization: OrganizationId,
+    pub name: String,
+    /// A higher version replaces a lower one, which renames the organization.
+    pub version: u64,
+}
+
+impl Signable for ConsortiumMembership {
+    const DOMAIN: Domain = Domain::DirectoryName;
+}
+
+/// Where one node listens.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NodeAddress {
+    pub index: NodeIndex,
+    /// `host:port` for other nodes.
+    pub peer_address: String,
+    /// The base URL for clients.
+    pub client_url: String,
+}
+
+/// An organization's own statement of its station identity and nodes, signed by the station key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct AddressRecord {
+    pub identity: StationIdentity,
+    /// Orders the records of one key epoch.
+    pub version: u64,
+    /// In ascending order of index.
+    pub nodes: Vec<NodeAddress>,
+}
+
+impl Signable for AddressRecord {
+    const DOMAIN: Domain = Domain::DirectoryAddresses;
+}
+
+/// The station's statement that a TLS key belongs to one of its nodes.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeKey {
+    pub index: NodeIndex,
+    /// The DER-encoded SubjectPublicKeyInfo.
+    pub tls_key: Vec<u8>,
+}
+
+impl Signable for NodeKey {
+    const DOMAIN: Domain = Domain::NodeKey;
+}
+
+/// Everything that the directory holds about one organization. It authenticates itself.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub addresses: Signed<AddressRecord>,
+    /// Absent until the organization has joined a consortium.
+    pub membership: Option<Signed<ConsortiumMembership>>,
+}
+
+/// A verified [`DirectoryEntry`].
+#[derive(Clone, Debug)]
+pub struct OrganizationRecord {
+    pub id: OrganizationId,
+    pub name: Option<String>,
+    pub key_epoch: KeyEpoch,
+    pub station_key: VerifyingKey,
+    pub nodes: Vec<NodeAddress>,
+    pub entry: DirectoryEntry,
+}
+
+impl DirectoryEntry {
+    /// Checks every signature. A membership that `consortium_key` did not sign is left out.
+    pub fn verify(
+        mut self,
+        consortium_key: Option<&VerifyingKey>,
+    ) -> Result<OrganizationRecord, DirectoryError> {
+        let addresses = &self.addresses.content;
+        check_nodes(&addresses.nodes)?;
+        let station = addresses
+            .identity
+            .verify()
+            .map_err(|error| DirectoryError::InvalidIdentity(error.to_string()))?;
+        let id = station.organization;
+        if !self.addresses.is_signed_by(&station.station_key) {
+            return Err(DirectoryError::InvalidAddressSignature(id));
+        }
+        self.membership = self.membership.filter(|membership| {
+            membership.content.organization == id
+                && check_organization_name(&membership.content.name).is_ok()
+                && consortium_key.is_some_and(|key| membership.is_signed_by(key))
+        });
+        Ok(OrganizationRecord {
+            id,
+            name: self.membership.as_ref().map(|membership| membership.content.name.clone()),
+            key_epoch: station.key_epoch,
+            station_key: station.station_key,
+            nodes: addresses.nodes.clone(),
+            entry: self,
+        })
+    }
+}
+
+/// Checks that `name` is safe in terminals, file names and `person@organization` identities.
+pub fn check_organization_name(name: &str) -> Result<(), DirectoryError> {
+    let is_valid = name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'.'));
+    is_valid.then_some(()).ok_or_else(|| DirectoryError::InvalidName(name.to_owned()))
+}
+
+fn check_nodes(nodes: &[NodeAddress]) -> Result<(), DirectoryError> {
+    let fail = |message| Err(DirectoryError::InvalidAddresses(message));
+    if nodes.len() > MAX_NODES_PER_ORGANIZATION {
+        return fail(format!("{} nodes; the limit is {MAX_NODES_PER_ORGANIZATION}", nodes.len()));
+    }
+    if !nodes.is_sorted_by(|left, right| left.index < right.index) {
+        return fail("node indexes are not strictly ascending".to_owned());
+    }
+    for address in nodes.iter().flat_map(|node| [&node.peer_address, &node.client_url]) {
+        if address.len() > MAX_ADDRESS_BYTES || !address.bytes().all(|byte| byte.is_ascii_graphic())
+        {
+            return fail(format!(
+                "address {address:?} is not at most {MAX_ADDRESS_BYTES} printable ASCII characters"
+            ));
+        }
+    }
+    Ok(())
+}

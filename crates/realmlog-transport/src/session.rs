@@ -1,0 +1,334 @@
+//! The sending side of one connection: bounded queues and outstanding requests.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::TransportError;
+use crate::flush::FlushTick;
+use crate::framing::{Channel, Encoder, FrameKind, MAX_FRAME_BYTES, Received};
+use crate::handshake::SessionInfo;
+use crate::link::{Link, NodeId};
+use crate::liveness::{Action, Liveness};
+
+/// The most bytes that one session queues at one priority.
+pub const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+/// Identifies a session within this process.
+pub type SessionId = u64;
+
+static NEXT_SESSION_ID: AtomicU64 = AtomicU64::new(1);
+
+type ResponseSender = oneshot::Sender<Result<Bytes, TransportError>>;
+
+/// A handle to one authenticated connection.
+#[derive(Clone)]
+pub struct Session(Arc<SharedSession>);
+
+struct SharedSession {
+    id: SessionId,
+    info: SessionInfo,
+    flush_tick: Arc<FlushTick>,
+    state: Mutex<SessionState>,
+    next_request_id: AtomicU64,
+    is_closed: AtomicBool,
+    is_reading_paused: AtomicBool,
+    connection_waker: AtomicWaker,
+    queue_drained: Notify,
+    /// Cancelled once every handler has seen the session go down.
+    finished: CancellationToken,
+}
+
+#[derive(Default)]
+struct SessionState {
+    encoder: Encoder,
+    flush_state: FlushState,
+    pending_requests: HashMap<u64, ResponseSender>,
+    liveness: Liveness,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FlushState {
+    #[default]
+    Empty,
+    WaitingForTick,
+    Flushing,
+}
+
+impl Session {
+    pub fn id(&self) -> SessionId {
+        self.0.id
+    }
+
+    /// The authenticated node at the other end.
+    pub fn peer(&self) -> NodeId {
+        self.0.info.peer
+    }
+
+    pub fn link(&self) -> Link {
+        self.0.info.link
+    }
+
+    pub fn is_own_organization(&self) -> bool {
+        self.0.info.peer.organization == self.0.info.local_node.organization
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed.load(Ordering::Acquire)
+    }
+
+    /// Ends the session, discarding queued frames and failing outstanding requests.
+    pub fn close(&self) {
+        self.close_with_reason("closed by a local component");
+    }
+
+    /// Queues a one-way frame. On an error nothing is queued.
+    pub fn send(&self, channel: Channel, payload: &[u8]) -> Result<(), TransportError> {
+        self.queue_frame(channel, FrameKind::OneWay, payload, None)
+    }
+
+    /// Queues a request now, so that calls pipeline in order, and returns its future response.
+    pub fn call(
+        &self,
+        channel: Channel,
+        payload: &[u8],
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Bytes, TransportError>> + Send + use<> {
+        let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        let request = self
+            .queue_frame(channel, FrameKind::Request(request_id), payload, Some(sender))
+            .map(|()| PendingRequest { session: self.clone(), request_id });
+        async move {
+            let _request = request?;
+            match tokio::time::timeout(timeout, receiver).await {
+                Ok(response) => response.unwrap_or(Err(TransportError::SessionClosed)),
+                Err(_) => Err(TransportError::Timeout(timeout)),
+            }
+        }
+    }
+
+    /// The bytes queued at all priorities that the connection has not yet taken.
+    pub fn queued_bytes(&self) -> usize {
+        self.0.state.lock().encoder.queued_bytes()
+    }
+
+    /// Waits until fewer than `byte_count` bytes are queued, or none at all.
+    pub async fn wait_until_queue_below(&self, byte_count: usize) -> Result<(), TransportError> {
+        loop {
+            let drained = self.0.queue_drained.notified();
+            if self.is_closed() {
+                return Err(TransportError::SessionClosed);
+            }
+            if self.queued_bytes() < byte_count.max(1) {
+                return Ok(());
+            }
+            drained.await;
+        }
+    }
+
+    /// Stops or resumes reading all channels of this session, which applies TCP backpressure.
+    pub fn set_reading_paused(&self, paused: bool) {
+        if self.0.is_reading_paused.swap(paused, Ordering::AcqRel) && !paused {
+            self.wake_connection();
+        }
+    }
+
+    fn queue_frame(
+        &self,
+        channel: Channel,
+        kind: FrameKind,
+        payload: &[u8],
+        response_sender: Option<ResponseSender>,
+    ) -> Result<(), TransportError> {
+        let byte_count = payload.len();
+        if byte_count > MAX_FRAME_BYTES {
+            return Err(TransportError::FrameTooLarge { byte_count, limit: MAX_FRAME_BYTES });
+        }
+        let mut state = self.0.state.lock();
+        if self.is_closed() {
+            return Err(TransportError::SessionClosed);
+        }
+        let queued_bytes = state.encoder.queued_bytes_at(channel.priority);
+        if queued_bytes + byte_count > MAX_QUEUED_BYTES {
+            return Err(TransportError::QueueFull { queued_bytes, limit: MAX_QUEUED_BYTES });
+        }
+        state.encoder.push_frame(channel, kind, payload);
+        state.liveness.record_send();
+        if let (FrameKind::Request(request_id), Some(sender)) = (kind, response_sender) {
+            state.pending_requests.insert(request_id, sender);
+        }
+        if state.flush_state != FlushState::Empty {
+            return Ok(());
+        }
+        if matches!(self.link(), Link::Organization(_)) {
+            state.flush_state = FlushState::WaitingForTick;
+            drop(state);
+            self.0.flush_tick.schedule_session(self.clone());
+        } else {
+            state.flush_state = FlushState::Flushing;
+            drop(state);
+            self.wake_connection();
+        }
+        Ok(())
+    }
+}
+
+/// The interface to the rest of this crate.
+impl Session {
+    pub(crate) fn new(info: SessionInfo, flush_tick: Arc<FlushTick>) -> Self {
+        Self(Arc::new(SharedSession {
+            id: NEXT_SESSION_ID.fetch_add(1, Ordering::Relaxed),
+            info,
+            flush_tick,
+            state: Mutex::default(),
+            next_request_id: AtomicU64::new(0),
+            is_closed: AtomicBool::new(false),
+            is_reading_paused: AtomicBool::new(false),
+            connection_waker: AtomicWaker::new(),
+            queue_drained: Notify::new(),
+            finished: CancellationToken::new(),
+        }))
+    }
+
+    pub(crate) fn info(&self) -> &SessionInfo {
+        &self.0.info
+    }
+
+    pub(crate) fn finished(&self) -> &CancellationToken {
+        &self.0.finished
+    }
+
+    pub(crate) fn is_reading_paused(&self) -> bool {
+        self.0.is_reading_paused.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn register_waker(&self, waker: &Waker) {
+        self.0.connection_waker.register(waker);
+    }
+
+    pub(crate) fn wake_connection(&self) {
+        self.0.connection_waker.wake();
+    }
+
+    pub(crate) fn close_with_reason(&self, reason: &str) {
+        if self.0.is_closed.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        tracing::debug!(peer = %self.peer(), session = self.id(), reason, "session closed");
+        let discarded_state = std::mem::take(&mut *self.0.state.lock());
+        drop(discarded_state);
+        self.0.queue_drained.notify_waiters();
+        self.wake_connection();
+    }
+
+    pub(crate) fn start_flush(&self) {
+        self.0.state.lock().flush_state = FlushState::Flushing;
+        self.wake_connection();
+    }
+
+    /// Moves about `byte_limit` bytes of plaintext to `output`, if a flush is due.
+    pub(crate) fn drain_chunks(&self, output: &mut Vec<u8>, byte_limit: usize) {
+        let mut state = self.0.state.lock();
+        if state.flush_state != FlushState::Flushing {
+            return;
+        }
+        state.encoder.drain_chunks(output, byte_limit);
+        if state.encoder.queued_bytes() == 0 {
+            state.flush_state = FlushState::Empty;
+        }
+        drop(state);
+        self.0.queue_drained.notify_waiters();
+    }
+
+    pub(crate) fn record_receipt(&self, received: Received) {
+        self.0.state.lock().liveness.record_receipt(received);
+    }
+
+    pub(crate) fn complete_request(&self, request_id: u64, result: Result<Bytes, TransportError>) {
+        let sender = self.0.state.lock().pending_requests.remove(&request_id);
+        if let Some(sender) = sender {
+            let _ = sender.send(result);
+        }
+    }
+
+    pub(crate) fn advance_liveness_tick(&self) {
+        let mut state = self.0.state.lock();
+        if self.is_reading_paused() {
+            // Unread bytes may be waiting: the peer is not at fault and needs keepalives.
+            state.liveness.record_receipt(Received { has_data: true, has_ping: false });
+        }
+        let closes_when_idle = matches!(self.link(), Link::Bulk(_))
+            && self.0.info.is_outbound
+            && state.pending_requests.is_empty();
+        let action = state.liveness.advance_tick(closes_when_idle);
+        if let Action::Send(signal) = action {
+            state.encoder.push_signal(signal);
+        }
+        drop(state);
+        match action {
+            Action::None => {}
+            Action::Send(_) => self.start_flush(),
+            Action::Close(reason) => self.close_with_reason(reason),
+        }
+    }
+}
+
+impl fmt::Debug for Session {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Session({} with {})", self.id(), self.peer())
+    }
+}
+
+/// Removes a request from its session when the caller stops waiting.
+struct PendingRequest {
+    session: Session,
+    request_id: u64,
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        self.session.0.state.lock().pending_requests.remove(&self.request_id);
+    }
+}
+
+/// Answers one request, at the request's priority. Dropping it gives the caller
+/// [`TransportError::NoResponse`].
+#[derive(Debug)]
+pub struct Responder {
+    session: Session,
+    channel: Channel,
+    request_id: u64,
+    is_answered: bool,
+}
+
+impl Responder {
+    pub(crate) fn new(session: Session, channel: Channel, request_id: u64) -> Self {
+        Self { session, channel, request_id, is_answered: false }
+    }
+
+    /// Queues the response. If it does not fit, the caller gets [`TransportError::NoResponse`].
+    pub fn respond(mut self, payload: &[u8]) {
+        let kind = FrameKind::Response(self.request_id);
+        self.is_answered = self.session.queue_frame(self.channel, kind, payload, None).is_ok();
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            // If even this frame does not fit, the caller's timeout ends the request.
+            let kind = FrameKind::NoResponse(self.request_id);
+            let _ = self.session.queue_frame(self.channel, kind, &[], None);
+        }
+    }
+}

@@ -1,0 +1,398 @@
+//! The public handle of a node's connections, and the state that its tasks share.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use realmlog_crypto::{SigningKey, VerifyingKey};
+use realmlog_protocol::{KeyEpoch, OrganizationId, Signable, Signed, StationIdentity};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::acceptor::accept_connections;
+use crate::counters::{AtomicCounters, TransportCounters};
+use crate::dialer::{DialOutcome, dial_node, ensure_link};
+use crate::directory::Directory;
+use crate::error::{DirectoryError, TransportError};
+use crate::faults::{FaultState, LinkFaults};
+use crate::flush::FlushTick;
+use crate::framing::Channel;
+use crate::gossip::{GOSSIP_CHANNEL, GossipHandler, run_gossip};
+use crate::handler::{Audience, Handler, HandlerTable};
+use crate::handshake::{Purpose, SessionInfo};
+use crate::link::{Link, NodeId, NodeIndex};
+use crate::liveness::TICK_INTERVAL;
+use crate::records::{AddressRecord, DirectoryEntry, NodeAddress, NodeKey};
+use crate::session::Session;
+use crate::session_table::{LinkStatus, SessionTable};
+use crate::tls::TlsEndpoint;
+
+/// What a node needs to take part in a federation.
+#[derive(Clone)]
+pub struct TransportConfig {
+    pub node_index: NodeIndex,
+    /// The own organization's entry, whose identity certifies `station_key`.
+    pub entry: DirectoryEntry,
+    pub station_key: SigningKey,
+    /// The key that signs memberships. Without one, only siblings can connect.
+    pub consortium_key: Option<VerifyingKey>,
+    /// Usually [`DEFAULT_MAX_FLUSH_INTERVAL`](crate::DEFAULT_MAX_FLUSH_INTERVAL).
+    pub max_flush_interval: Duration,
+}
+
+/// A node's connections. Clones share them.
+#[derive(Clone)]
+pub struct Transport(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub local_node: NodeId,
+    pub tls: TlsEndpoint,
+    pub credential: RwLock<Credential>,
+    pub directory: Arc<Directory>,
+    pub gateway: watch::Sender<Gateway>,
+    pub sessions: SessionTable,
+    pub handlers: HandlerTable,
+    pub flush_tick: Arc<FlushTick>,
+    pub faults: FaultState,
+    pub counters: AtomicCounters,
+    observed_key_epochs: Mutex<HashMap<OrganizationId, KeyEpoch>>,
+    max_flush_interval: Duration,
+    runtime: OnceLock<Handle>,
+    shutdown: CancellationToken,
+}
+
+/// What this node presents in a handshake.
+#[derive(Clone)]
+pub(crate) struct Credential {
+    station_key: SigningKey,
+    pub addresses: Signed<AddressRecord>,
+    pub node_key: Signed<NodeKey>,
+}
+
+impl Credential {
+    fn new(station_key: SigningKey, addresses: AddressRecord, node_key: NodeKey) -> Self {
+        let addresses = addresses.sign(&station_key);
+        Self { addresses, node_key: node_key.sign(&station_key), station_key }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Gateway {
+    pub index: Option<NodeIndex>,
+    pub term: u64,
+}
+
+impl Transport {
+    /// Creates a transport that does nothing until [`Transport::start`].
+    pub fn new(config: TransportConfig) -> Result<Self, DirectoryError> {
+        let tls = TlsEndpoint::generate().expect("aws-lc-rs supports TLS 1.3 with Ed25519");
+        let node_key = NodeKey { index: config.node_index, tls_key: tls.public_key.clone() };
+        let DirectoryEntry { addresses, membership } = config.entry;
+        let credential = Credential::new(config.station_key, addresses.content, node_key);
+        let entry = DirectoryEntry { addresses: credential.addresses.clone(), membership };
+        let record = entry.verify(config.consortium_key.as_ref())?;
+        let local_node = NodeId { organization: record.id, index: config.node_index };
+        let transport = Self(Arc::new(Shared {
+            local_node,
+            tls,
+            credential: RwLock::new(credential),
+            directory: Arc::new(Directory::new(record, config.consortium_key)),
+            gateway: watch::Sender::default(),
+            sessions: SessionTable::default(),
+            handlers: HandlerTable::new(),
+            flush_tick: Arc::default(),
+            faults: FaultState::new(local_node.organization),
+            counters: AtomicCounters::default(),
+            observed_key_epochs: Mutex::default(),
+            max_flush_interval: config.max_flush_interval,
+            runtime: OnceLock::new(),
+            shutdown: CancellationToken::new(),
+        }));
+        transport.register(GOSSIP_CHANNEL, Arc::new(GossipHandler(transport.directory().clone())));
+        Ok(transport)
+    }
+
+    /// Accepts on `listener` and dials, on the current runtime. Register all handlers first.
+    pub fn start(&self, listener: TcpListener) {
+        let shared = &self.0;
+        shared.runtime.set(Handle::current()).expect("the transport is started once");
+        shared.spawn(accept_connections(shared.clone(), listener));
+        shared.spawn(shared.flush_tick.clone().run(shared.max_flush_interval));
+        shared.spawn(run_gossip(self.clone()));
+        shared.spawn(shared.clone().follow_directory());
+        shared.spawn(shared.clone().detect_dead_peers());
+    }
+
+    /// Closes the listener and all sessions, and drops all handlers and hooks.
+    pub fn shutdown(&self) {
+        self.0.shutdown.cancel();
+        self.0.reconcile_sessions();
+        self.0.handlers.clear();
+        self.0.flush_tick.clear();
+    }
+
+    pub fn local_node(&self) -> NodeId {
+        self.0.local_node
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.0.directory
+    }
+
+    /// Routes the frames of `channel` from any consortium member to `handler`.
+    pub fn register(&self, channel: Channel, handler: Arc<dyn Handler>) {
+        self.0.handlers.insert(channel, Audience::Consortium, handler);
+    }
+
+    /// Routes the frames of `channel` from the own organization to `handler`, and drops others.
+    pub fn register_internal(&self, channel: Channel, handler: Arc<dyn Handler>) {
+        self.0.handlers.insert(channel, Audience::OwnOrganization, handler);
+    }
+
+    pub fn get_session(&self, link: Link) -> Option<Session> {
+        self.0.sessions.get(link)
+    }
+
+    pub fn list_sessions(&self) -> Vec<Session> {
+        self.0.sessions.list()
+    }
+
+    /// Lists the sibling links and, on the gateway, the maintained organization links.
+    pub fn list_links(&self) -> Vec<LinkStatus> {
+        self.0.sessions.list_required_links(&self.0)
+    }
+
+    /// Returns the session of `link`. Without one it waits, or makes one attempt for a bulk link.
+    pub async fn connect(&self, link: Link, timeout: Duration) -> Result<Session, TransportError> {
+        if let Ok(session) = self.require_session(link) {
+            return Ok(session);
+        }
+        let opened = tokio::time::timeout(timeout, Box::pin(self.open_session(link))).await;
+        opened.unwrap_or(Err(TransportError::NotConnected))
+    }
+
+    /// Queues a one-way frame on the session of `link`. Nothing is buffered without a session.
+    pub fn send(&self, link: Link, channel: Channel, payload: &[u8]) -> Result<(), TransportError> {
+        self.require_session(link)?.send(channel, payload)
+    }
+
+    /// Connects, sends a request and waits for its response, all within `timeout`.
+    pub async fn call(
+        &self,
+        link: Link,
+        channel: Channel,
+        payload: &[u8],
+        timeout: Duration,
+    ) -> Result<Bytes, TransportError> {
+        let started_at = tokio::time::Instant::now();
+        let session = self.connect(link, timeout).await?;
+        session.call(channel, payload, timeout.saturating_sub(started_at.elapsed())).await
+    }
+
+    /// Names the own organization's gateway. Losing the role closes all organization sessions;
+    /// gaining it dials all maintained links. Peers prefer the gateway of the highest `term`.
+    pub fn set_gateway(&self, gateway: Option<NodeIndex>, term: u64) {
+        self.0.gateway.send_replace(Gateway { index: gateway, term });
+        self.0.reconcile_sessions();
+    }
+
+    pub fn gateway(&self) -> Option<NodeIndex> {
+        self.0.gateway.borrow().index
+    }
+
+    /// Keeps the link to `organization` connected whenever this node is the gateway.
+    pub fn maintain_link(&self, organization: OrganizationId) {
+        let link = Link::Organization(organization);
+        if organization != self.0.local_node.organization
+            && self.0.sessions.set_maintained(link, true)
+        {
+            ensure_link(&self.0, link);
+        }
+    }
+
+    /// Stops redialing `organization`. An open session stays open.
+    pub fn release_link(&self, organization: OrganizationId) {
+        self.0.sessions.set_maintained(Link::Organization(organization), false);
+    }
+
+    /// Runs `hook` at the start of every flush tick. What it sends leaves on the same tick.
+    pub fn add_flush_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
+        self.0.flush_tick.add_hook(Arc::new(hook));
+    }
+
+    /// Asks for a flush tick: at once when idle, within the maximum interval under load.
+    pub fn request_flush(&self) {
+        self.0.flush_tick.request_flush();
+    }
+
+    /// Switches to a rotated station key and publishes the own addresses under it.
+    pub fn replace_identity(
+        &self,
+        identity: StationIdentity,
+        station_key: SigningKey,
+    ) -> Result<(), DirectoryError> {
+        let mut credential = self.0.credential.write();
+        let current = self.0.directory.get_own_organization().entry.addresses.content.clone();
+        let node_key = credential.node_key.content.clone();
+        let replacement =
+            Credential::new(station_key, AddressRecord { identity, ..current }, node_key);
+        self.0.publish_own_record(replacement.addresses.clone())?;
+        *credential = replacement;
+        Ok(())
+    }
+
+    /// Replaces the own organization's nodes in the directory of every member.
+    pub fn publish_addresses(&self, mut nodes: Vec<NodeAddress>) -> Result<(), DirectoryError> {
+        nodes.sort_by_key(|node| node.index);
+        let credential = self.0.credential.write();
+        let current_version =
+            self.0.directory.get_own_organization().entry.addresses.content.version;
+        // The clock outranks versions that a node restored from a backup has forgotten.
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let version = now_ms.max(current_version.saturating_add(1));
+        let identity = credential.addresses.content.identity.clone();
+        let addresses = AddressRecord { identity, version, nodes };
+        self.0.publish_own_record(addresses.sign(&credential.station_key))
+    }
+
+    /// Closes and refuses the sessions of `organization` below `key_epoch`, which must come from
+    /// verified evidence. The directory does this for other organizations by itself. Siblings are
+    /// cut off only by this call, since they switch keys one after another.
+    pub fn observe_key_epoch(&self, organization: OrganizationId, key_epoch: KeyEpoch) {
+        let mut epochs = self.0.observed_key_epochs.lock();
+        if epochs.get(&organization).is_none_or(|&observed| observed < key_epoch) {
+            epochs.insert(organization, key_epoch);
+            drop(epochs);
+            self.0.reconcile_sessions();
+        }
+    }
+
+    /// Replaces the injected link faults.
+    pub fn set_faults(&self, faults: LinkFaults) {
+        self.0.faults.replace_faults(faults);
+        self.list_sessions().iter().for_each(Session::wake_connection);
+    }
+
+    pub fn get_counters(&self) -> TransportCounters {
+        self.0.counters.take_snapshot(self.0.flush_tick.tick_count())
+    }
+
+    fn require_session(&self, link: Link) -> Result<Session, TransportError> {
+        let session = self.get_session(link);
+        if let (None, Link::Organization(organization)) = (&session, link) {
+            self.maintain_link(organization);
+        }
+        session.ok_or(TransportError::NotConnected)
+    }
+
+    async fn open_session(&self, link: Link) -> Result<Session, TransportError> {
+        if let Link::Bulk(target) = link {
+            return self.open_bulk_session(target).await;
+        }
+        loop {
+            let opened = self.0.sessions.session_opened.notified();
+            match self.get_session(link) {
+                Some(session) => return Ok(session),
+                None => opened.await,
+            }
+        }
+    }
+
+    async fn open_bulk_session(&self, target: NodeId) -> Result<Session, TransportError> {
+        let _guard = self.0.sessions.get_bulk_dial_lock(Link::Bulk(target)).lock_owned().await;
+        if let Some(session) = self.get_session(Link::Bulk(target)) {
+            return Ok(session);
+        }
+        match dial_node(&self.0, target, Purpose::Bulk).await {
+            Ok(DialOutcome::Connected(session)) => Ok(session),
+            Ok(DialOutcome::Redirected(_)) => Err(TransportError::NotConnected),
+            Err(error) => Err(TransportError::ConnectFailed(error.to_string())),
+        }
+    }
+}
+
+impl Shared {
+    pub fn is_running(&self) -> bool {
+        self.runtime.get().is_some() && !self.shutdown.is_cancelled()
+    }
+
+    pub fn is_gateway(&self) -> bool {
+        self.gateway.borrow().index == Some(self.local_node.index)
+    }
+
+    /// Runs `task` until it ends or the transport shuts down. Callable from any thread.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(runtime) = self.runtime.get() {
+            runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+        }
+    }
+
+    pub fn list_sibling_links(&self) -> Vec<Link> {
+        let nodes = self.directory.list_nodes(&self.local_node.organization).into_iter();
+        nodes
+            .filter(|&node| node != self.local_node)
+            .map(|node| Link::Sibling(node.index))
+            .collect()
+    }
+
+    pub fn is_key_epoch_retired(&self, organization: OrganizationId, key_epoch: KeyEpoch) -> bool {
+        let observed = self.observed_key_epochs.lock().get(&organization).copied();
+        let record = self.directory.get_organization(&organization);
+        let foreign_record = record.filter(|_| organization != self.local_node.organization);
+        Some(key_epoch) < observed.max(foreign_record.map(|record| record.key_epoch))
+    }
+
+    pub fn find_reason_to_close(&self, info: &SessionInfo) -> Option<&'static str> {
+        if self.shutdown.is_cancelled() {
+            Some("the node is shutting down")
+        } else if matches!(info.link, Link::Organization(_)) && !self.is_gateway() {
+            Some("this node is not the gateway")
+        } else if self.is_key_epoch_retired(info.peer.organization, info.key_epoch) {
+            Some("the key epoch is retired")
+        } else {
+            None
+        }
+    }
+
+    fn publish_own_record(&self, addresses: Signed<AddressRecord>) -> Result<(), DirectoryError> {
+        let record = DirectoryEntry { addresses, membership: None }.verify(None)?;
+        let expected = self.local_node.organization;
+        if record.id != expected {
+            return Err(DirectoryError::WrongOrganization { expected, actual: record.id });
+        }
+        self.directory.merge_record(Arc::new(record))
+    }
+
+    /// Closes the sessions that are no longer allowed and dials the links that lack one.
+    fn reconcile_sessions(self: &Arc<Self>) {
+        for session in self.sessions.list() {
+            if let Some(reason) = self.find_reason_to_close(session.info()) {
+                session.close_with_reason(reason);
+            }
+        }
+        let required =
+            self.sessions.list_required_links(self).into_iter().map(|status| status.link);
+        for link in required.chain(self.list_sibling_links()) {
+            ensure_link(self, link);
+        }
+    }
+
+    async fn follow_directory(self: Arc<Self>) {
+        let mut changes = self.directory.subscribe();
+        changes.mark_changed();
+        while changes.changed().await.is_ok() {
+            self.reconcile_sessions();
+        }
+    }
+
+    async fn detect_dead_peers(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(TICK_INTERVAL).await;
+            self.sessions.list().iter().for_each(Session::advance_liveness_tick);
+        }
+    }
+}

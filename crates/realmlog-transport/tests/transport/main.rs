@@ -1,0 +1,7 @@
+//! Tests of transports that talk over real TLS connections on loopback.
+
+mod authentication;
+mod faults;
+mod gateway;
+mod sessions;
+mod support;
