@@ -1,0 +1,119 @@
+//! Shorthands for the realm, circle, member and message actions.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use realmlog_protocol::{
+    Action, Basis, CircleDescriptor, CircleId, CircleSecret, Genesis, Identity, MessageReference,
+    OrganizationId, Predecessor, RealmId, Role, encode,
+};
+
+use super::RealmPosition;
+use crate::{Client, Committed, Draft, Result};
+
+/// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
+const INITIAL_RULES_VERSION: u32 = 1;
+
+impl Client {
+    /// Creates a realm that `station` orders, with this client's person as its owner.
+    pub async fn create_realm(&self, name: &str, station: OrganizationId) -> Result<RealmId> {
+        self.send_genesis(name, station, None).await
+    }
+
+    /// Creates a realm that names `predecessor` as the state that it continues.
+    pub async fn create_successor_realm(
+        &self,
+        name: &str,
+        station: OrganizationId,
+        predecessor: Predecessor,
+    ) -> Result<RealmId> {
+        self.send_genesis(name, station, Some(predecessor)).await
+    }
+
+    /// Creates a child of `parent`, with this client's person as its owner.
+    pub async fn create_circle(
+        &self,
+        realm: RealmId,
+        parent: CircleId,
+        name: &str,
+    ) -> Result<CircleId> {
+        let committed =
+            self.send(realm, parent, Action::CircleCreate, create_descriptor(name)).await?;
+        Ok(CircleId(committed.event_id.0))
+    }
+
+    /// Adds a member of the parent circle to `circle`. The root circle adds a person to the realm.
+    pub async fn add_member(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        member: Identity,
+        role: Role,
+    ) -> Result<Committed> {
+        self.send(realm, circle, Action::MemberAdd { member, role }, Bytes::new()).await
+    }
+
+    /// Removes `member` from `circle` and its descendants.
+    pub async fn remove_member(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        member: Identity,
+    ) -> Result<Committed> {
+        self.send(realm, circle, Action::MemberRemove { member }, Bytes::new()).await
+    }
+
+    /// Posts a message.
+    pub async fn post_message(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        content: impl Into<Bytes>,
+    ) -> Result<Committed> {
+        self.send(realm, circle, Action::MessagePost, content).await
+    }
+
+    /// Replaces the content of one of this person's messages.
+    pub async fn edit_message(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        message: MessageReference,
+        content: impl Into<Bytes>,
+    ) -> Result<Committed> {
+        self.send(realm, circle, Action::MessageEdit(message), content).await
+    }
+
+    /// Erases the content of a message and its edits.
+    pub async fn redact_message(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        message: MessageReference,
+    ) -> Result<Committed> {
+        self.send(realm, circle, Action::MessageRedact(message), Bytes::new()).await
+    }
+
+    async fn send_genesis(
+        &self,
+        name: &str,
+        station: OrganizationId,
+        predecessor: Option<Predecessor>,
+    ) -> Result<RealmId> {
+        let owner = self.credential().identity();
+        let genesis = Genesis { station, owner, rules_version: INITIAL_RULES_VERSION, predecessor };
+        let draft = Draft::new(
+            CircleId::ZERO,
+            Action::RealmCreate(Box::new(genesis)),
+            create_descriptor(name),
+        );
+        let position = RealmPosition { basis: Basis::ZERO, station, observed_at: Instant::now() };
+        let committed =
+            self.sign_and_submit(RealmId::ZERO, position, vec![draft]).await.swap_remove(0)?;
+        Ok(RealmId(committed.event_id.0))
+    }
+}
+
+fn create_descriptor(name: &str) -> Vec<u8> {
+    encode(&CircleDescriptor { secret: CircleSecret::generate(), name: name.to_owned() })
+}

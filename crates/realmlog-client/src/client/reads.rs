@@ -1,0 +1,181 @@
+//! Authenticated reads, and the resolution of names to ids.
+
+use realmlog_protocol::{Action, CircleId, EventId, GrantKind, Identity, OrganizationId, RealmId};
+
+use crate::transport::Request;
+use crate::{
+    CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery, ExplainRequest,
+    Explanation, GrantQuery, Head, MemberList, OrganizationView, ReadQuery, RealmView, Result,
+    Subscription, select_by_name,
+};
+
+impl Client {
+    /// Returns the newest commit of `realm` that the node has applied.
+    pub async fn get_head(&self, realm: RealmId) -> Result<Head> {
+        self.fetch_head(realm, None).await
+    }
+
+    /// Waits, for at most `retry_timeout`, until the node has applied commit `commit_number`.
+    pub async fn wait_for_commit(&self, realm: RealmId, commit_number: u64) -> Result<Head> {
+        self.fetch_head(realm, Some(commit_number)).await
+    }
+
+    /// Returns the realms of this client's person that its scope includes.
+    pub async fn list_realms(&self) -> Result<Vec<RealmView>> {
+        self.get_json("/v1/realms", &()).await
+    }
+
+    /// Returns the name and settings of `realm`.
+    pub async fn get_realm(&self, realm: RealmId) -> Result<RealmView> {
+        let view = self.get_json(&format!("/v1/realms/{realm}"), &self.create_query(realm)).await;
+        view.inspect(|RealmView { head, .. }| _ = self.observe_head(realm, head))
+    }
+
+    /// Returns the circles of `realm` that this client may see, parents first.
+    pub async fn list_circles(&self, realm: RealmId) -> Result<CircleList> {
+        let list: CircleList = self
+            .get_json(&format!("/v1/realms/{realm}/circles"), &self.create_query(realm))
+            .await?;
+        self.observe_head(realm, &list.head);
+        let secrets = list.circles.iter().filter_map(|circle| Some((circle.id, circle.secret?)));
+        self.state.lock().secrets.extend(secrets);
+        Ok(list)
+    }
+
+    /// Returns the members of `circle`.
+    pub async fn list_members(&self, realm: RealmId, circle: CircleId) -> Result<MemberList> {
+        let path = format!("/v1/realms/{realm}/circles/{circle}/members");
+        let list = self.get_json(&path, &self.create_query(realm)).await;
+        list.inspect(|MemberList { head, .. }| _ = self.observe_head(realm, head))
+    }
+
+    /// Returns one page of the events that this client may read.
+    pub async fn list_events(&self, realm: RealmId, query: &EventQuery) -> Result<EventPage> {
+        let query =
+            EventQuery { min_commit: query.min_commit.max(self.get_min_commit(realm)), ..*query };
+        let page = self.get_json(&format!("/v1/realms/{realm}/events"), &query).await;
+        page.inspect(|EventPage { head, .. }| _ = self.observe_head(realm, head))
+    }
+
+    /// Returns one event with its signed header and delegation chain.
+    pub async fn get_event(&self, realm: RealmId, event_id: EventId) -> Result<EventDetail> {
+        let path = format!("/v1/realms/{realm}/events/{event_id}");
+        let detail = self.get_json(&path, &self.create_query(realm)).await;
+        detail.inspect(|EventDetail { head, .. }| _ = self.observe_head(realm, head))
+    }
+
+    /// Follows the events after `query.after`. The stream opens when it is first read.
+    pub fn subscribe(&self, realm: RealmId, query: EventQuery) -> Subscription {
+        Subscription::new(self.clone(), realm, query)
+    }
+
+    /// Asks whether this client could perform `action` (`None`: read) in `circle`, and why not.
+    pub async fn explain(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        action: Option<Action>,
+    ) -> Result<Explanation> {
+        let request =
+            ExplainRequest { realm, circle, action, min_commit: self.get_min_commit(realm) };
+        self.fetch_json(Request::post_json("/v1/explain", &request)).await
+    }
+
+    /// Returns the node's recent refusals of events signed under this client's grant, newest first.
+    pub async fn list_denials(&self) -> Result<Vec<Denial>> {
+        self.get_json("/v1/denials", &()).await
+    }
+
+    /// Returns the consortium's directory.
+    pub async fn list_organizations(&self) -> Result<Vec<OrganizationView>> {
+        self.get_json("/v1/organizations", &()).await
+    }
+
+    /// Returns the node's station health and peer lag.
+    pub async fn get_status(&self) -> Result<serde_json::Value> {
+        self.get_json("/v1/status", &()).await
+    }
+
+    /// Resolves an organization's name, id or id prefix.
+    pub async fn resolve_organization(&self, reference: &str) -> Result<OrganizationId> {
+        if let Ok(id) = reference.parse() {
+            return Ok(id);
+        }
+        let views = self.list_organizations().await?;
+        Ok(select_by_name("organization", reference, views, |view| (view.id, Some(&view.name)))?.id)
+    }
+
+    /// Resolves a realm's name, id or id prefix.
+    pub async fn resolve_realm(&self, reference: &str) -> Result<RealmId> {
+        if let Ok(id) = reference.parse() {
+            return Ok(id);
+        }
+        let views = self.list_realms().await?;
+        let view =
+            select_by_name("realm", reference, views, |view| (view.id, view.name.as_deref()))?;
+        self.observe_head(view.id, &view.head);
+        Ok(view.id)
+    }
+
+    /// Resolves `REALM`, which is the root circle, or `REALM/CIRCLE/CHILD`. A whole circle id can
+    /// follow the realm directly.
+    pub async fn resolve_circle(&self, path: &str) -> Result<(RealmId, CircleId)> {
+        let (realm, circle_path) = path.split_once('/').unwrap_or((path, ""));
+        let realm = self.resolve_realm(realm).await?;
+        let mut circle = realm.get_root_circle();
+        if circle_path.is_empty() {
+            return Ok((realm, circle));
+        }
+        if let Ok(circle) = circle_path.parse() {
+            return Ok((realm, circle));
+        }
+        let views = self.list_circles(realm).await?.circles;
+        for reference in circle_path.split_terminator('/') {
+            let children = views.iter().filter(|view| view.parent == Some(circle));
+            circle = select_by_name("circle", reference, children, |view| {
+                (view.id, view.name.as_deref())
+            })?
+            .id;
+        }
+        Ok((realm, circle))
+    }
+
+    /// Resolves `PERSON@ORGANIZATION`, or `PERSON` in this client's organization. A person of
+    /// another organization needs their whole id, because names never leave an organization.
+    pub async fn resolve_person(&self, reference: &str) -> Result<Identity> {
+        let own_organization = self.credential().organization_id();
+        let (person, organization) = match reference.rsplit_once('@') {
+            Some((person, suffix)) => match self.resolve_organization(suffix).await {
+                // The whole reference can be a name, such as an email address.
+                Err(ClientError::NotFound(_)) => (reference, own_organization),
+                organization => (person, organization?),
+            },
+            None => (reference, own_organization),
+        };
+        if let Ok(person) = person.parse() {
+            return Ok(Identity { organization, person });
+        }
+        if organization != own_organization {
+            return Err(ClientError::NotFound(format!(
+                "{reference:?} is in another organization, whose names are private; \
+                 use the identity that `realmlog whoami` prints for that person"
+            )));
+        }
+        let query = GrantQuery { kind: Some(GrantKind::Person), ..GrantQuery::default() };
+        let views = self.list_grants(query).await?;
+        let view = select_by_name("person", person, views, |view| {
+            (view.grant.person, view.name.as_deref())
+        })?;
+        Ok(view.grant.get_identity())
+    }
+
+    fn create_query(&self, realm: RealmId) -> ReadQuery {
+        ReadQuery { min_commit: self.get_min_commit(realm) }
+    }
+
+    async fn fetch_head(&self, realm: RealmId, min_commit: Option<u64>) -> Result<Head> {
+        let query = ReadQuery { min_commit: min_commit.max(self.get_min_commit(realm)) };
+        let head = self.get_json(&format!("/v1/realms/{realm}/head"), &query).await;
+        head.inspect(|head| _ = self.observe_head(realm, head))
+    }
+}

@@ -1,0 +1,239 @@
+//! Records: compare-and-set writes, claims, proven reads and list-then-watch.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use realmlog_protocol::{
+    Action, Body, CircleId, ErrorCode, ExpectedVersion, RealmId, Record, RecordBody, RecordKey,
+    StateKey, StateProof, StateValue, encode, reject,
+};
+
+use crate::{
+    Client, ClientError, Committed, Draft, EventQuery, RecordListQuery, RecordPage, RecordQuery,
+    RecordResponse, RecordView, Result, Subscription, get_time_after,
+};
+
+/// The conditions of a record write. An [`ExpectedVersion`] converts to one.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordWrite {
+    /// The version that the record must have.
+    pub expected: ExpectedVersion,
+    /// Makes the signer the holder for this long, by the local clock. A put without it releases
+    /// the signer's hold.
+    pub hold: Option<Duration>,
+    /// Ignores another actor's hold. It needs the admin role.
+    pub override_hold: bool,
+}
+
+impl From<ExpectedVersion> for RecordWrite {
+    fn from(expected: ExpectedVersion) -> Self {
+        Self { expected, hold: None, override_hold: false }
+    }
+}
+
+impl Client {
+    /// Hashes `key` with the secret of `circle`, as actions and the state hold it.
+    pub async fn hash_record_key(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+    ) -> Result<RecordKey> {
+        let mut backoff = self.connection.transport().start_backoff();
+        loop {
+            if let Some(secret) = self.state.lock().secrets.get(&circle) {
+                return Ok(secret.hash_record_key(key));
+            }
+            let circles = self.list_circles(realm).await?.circles;
+            let reason = match circles.iter().find(|view| view.id == circle) {
+                Some(view) if view.secret.is_some() => continue,
+                Some(view) if view.name.is_none() => {
+                    reject!(ReplicaBehind, "the node does not have the secret of circle {circle}")
+                }
+                Some(_) => {
+                    reject!(OutOfScope, "the scope does not include the records of circle {circle}")
+                }
+                None => {
+                    reject!(NotCircleMember, "circle {circle} is not visible to this credential")
+                }
+            };
+            backoff.wait_or_fail(ClientError::Refused(reason)).await?;
+        }
+    }
+
+    /// Builds a `record.put` for [`Self::send_all`].
+    pub async fn create_record_draft(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+        value: impl Into<Bytes>,
+        write: impl Into<RecordWrite>,
+    ) -> Result<Draft> {
+        let RecordWrite { expected, hold, override_hold } = write.into();
+        let content = encode(&RecordBody { key: key.to_owned(), value: value.into() });
+        let key = self.hash_record_key(realm, circle, key).await?;
+        let action = Action::RecordPut {
+            key,
+            expected,
+            hold_until: hold.map(get_time_after),
+            override_hold,
+        };
+        Ok(Draft::new(circle, action, content))
+    }
+
+    /// Writes a record. [`Committed::get_record_version`] gives its new version.
+    pub async fn put_record(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+        value: impl Into<Bytes>,
+        write: impl Into<RecordWrite>,
+    ) -> Result<Committed> {
+        let draft = self.create_record_draft(realm, circle, key, value, write).await?;
+        self.send(realm, circle, draft.action, draft.content).await
+    }
+
+    /// Deletes a record. The event's body holds the plaintext key, for subscribers.
+    pub async fn delete_record(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+        write: impl Into<RecordWrite>,
+    ) -> Result<Committed> {
+        let RecordWrite { expected, override_hold, .. } = write.into();
+        let content = encode(&RecordBody { key: key.to_owned(), value: Bytes::new() });
+        let key = self.hash_record_key(realm, circle, key).await?;
+        self.send(realm, circle, Action::RecordDelete { key, expected, override_hold }, content)
+            .await
+    }
+
+    /// Holds the record for `hold` and sets its `value`, if it still has `version` and no other
+    /// actor holds it. Returns the new version, or `None` if the claim was lost.
+    ///
+    /// Finish with a write that expects the returned version: it fails if the hold ended and
+    /// another actor took the record.
+    pub async fn claim_record(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+        value: impl Into<Bytes>,
+        version: u64,
+        hold: Duration,
+    ) -> Result<Option<u64>> {
+        let write = RecordWrite { hold: Some(hold), ..ExpectedVersion::Exact(version).into() };
+        match self.put_record(realm, circle, key, value, write).await {
+            Ok(committed) => Ok(Some(committed.get_record_version())),
+            Err(error)
+                if matches!(error.code(), ErrorCode::VersionConflict | ErrorCode::RecordHeld) =>
+            {
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads a record and verifies the proof of its value, or of its absence, under the station's
+    /// certificate.
+    pub async fn get_record(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+    ) -> Result<Option<RecordView>> {
+        let state_key = StateKey::Record(circle, self.hash_record_key(realm, circle, key).await?);
+        let query = RecordQuery {
+            key: key.to_owned(),
+            proof: true,
+            min_commit: self.get_min_commit(realm),
+        };
+        let RecordResponse { head, record, proof, former_station } =
+            self.get_json(&format!("/v1/realms/{realm}/circles/{circle}/record"), &query).await?;
+        let is_valid = |proof: &StateProof| {
+            proof.summary.realm == realm
+                && Some(proof.summary.number) >= query.min_commit
+                && proves_record(proof, &state_key, key, record.as_ref())
+        };
+        let proof = proof.filter(is_valid).ok_or_else(|| {
+            ClientError::InvalidResponse(format!("the state proof does not prove record {key:?}"))
+        })?;
+        let header = proof.summary.compute_header(proof.previous_hash);
+        self.verify_commit(&header, &proof.certificate, former_station.unwrap_or(head.station))
+            .await?;
+        self.observe_head(realm, &head);
+        Ok(record)
+    }
+
+    /// Reads all records whose key starts with `prefix`. The result's `head` is that of the first
+    /// page; later pages can reflect later commits.
+    pub async fn list_records(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+    ) -> Result<RecordPage> {
+        let mut result = self.read_record_page(realm, circle, prefix, None).await?;
+        while result.next.is_some() {
+            let page = self.read_record_page(realm, circle, prefix, result.next).await?;
+            result.records.extend(page.records);
+            result.next = page.next;
+        }
+        Ok(result)
+    }
+
+    /// Lists the records of `circle` and follows its events from the listing's commit, with no gap.
+    /// A change made during a listing of several pages can appear in both.
+    pub async fn list_then_watch(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+    ) -> Result<(Vec<RecordView>, Subscription)> {
+        let RecordPage { head, records, .. } = self.list_records(realm, circle, "").await?;
+        let query = EventQuery {
+            after: Some(head.get_cursor()),
+            circle: Some(circle),
+            ..EventQuery::default()
+        };
+        Ok((records, self.subscribe(realm, query)))
+    }
+
+    async fn read_record_page(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+        after: Option<RecordKey>,
+    ) -> Result<RecordPage> {
+        let query = RecordListQuery {
+            prefix: Some(prefix.to_owned()),
+            after,
+            limit: None,
+            min_commit: self.get_min_commit(realm),
+        };
+        let page =
+            self.get_json(&format!("/v1/realms/{realm}/circles/{circle}/records"), &query).await;
+        page.inspect(|RecordPage { head, .. }| _ = self.observe_head(realm, head))
+    }
+}
+
+/// Returns whether `proof` covers `view`, including the plaintext key and value that it shows.
+fn proves_record(
+    proof: &StateProof,
+    state_key: &StateKey,
+    key: &str,
+    view: Option<&RecordView>,
+) -> bool {
+    let Some(view) = view else {
+        return proof.proves_value(state_key, None);
+    };
+    let matches_digest = view.value.as_ref().is_none_or(|value| {
+        let content = encode(&RecordBody { key: key.to_owned(), value: value.0.clone() }).into();
+        Body { salt: view.salt, content }.compute_digest() == view.body_digest
+    });
+    let record =
+        Record { version: view.version, body: view.body_digest, hold: view.hold.map(Box::new) };
+    matches_digest && proof.proves_value(state_key, Some(&StateValue::Record(record)))
+}

@@ -1,0 +1,200 @@
+//! The path of every write: choose a basis, sign, submit and verify the receipt.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use realmlog_protocol::{
+    Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, OrganizationId,
+    Outcome, RealmId, Receipt, Submission,
+};
+
+use super::RealmPosition;
+use crate::{Client, ClientError, Result};
+
+/// The head is read again before a write if the known one is older than this.
+const MAX_BASIS_AGE: Duration = Duration::from_secs(60);
+
+/// An event before it has a basis and a signature.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    /// The circle that the action applies to.
+    pub circle: CircleId,
+    /// What the event does.
+    pub action: Action,
+    /// The body's content.
+    pub content: Bytes,
+}
+
+impl Draft {
+    /// Creates a draft.
+    pub fn new(circle: CircleId, action: Action, content: impl Into<Bytes>) -> Self {
+        Self { circle, action, content: content.into() }
+    }
+}
+
+/// A committed event with its verified receipt.
+#[derive(Clone, Debug)]
+pub struct Committed {
+    /// The event's id.
+    pub event_id: EventId,
+    /// The commit that holds the event.
+    pub commit_number: u64,
+    /// The event's index in that commit.
+    pub entry_index: u32,
+    /// The station's proof.
+    pub receipt: Box<Receipt>,
+}
+
+impl Committed {
+    /// Returns the event's position.
+    pub fn get_cursor(&self) -> Cursor {
+        self.receipt.get_cursor()
+    }
+
+    /// Returns the version that a `record.put` gave its record.
+    pub fn get_record_version(&self) -> u64 {
+        self.get_cursor().to_record_version()
+    }
+}
+
+impl Client {
+    /// Commits one event. Concurrent calls for one realm share a request, in no particular order.
+    pub async fn send(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        action: Action,
+        content: impl Into<Bytes>,
+    ) -> Result<Committed> {
+        self.send_all(realm, vec![Draft::new(circle, action, content)]).await?.swap_remove(0)
+    }
+
+    /// Commits `drafts` in order and returns one result for each. The outer error means that
+    /// nothing was sent.
+    ///
+    /// A draft is signed again, and then follows the others, only if its basis was too old and no
+    /// copy of the first event can commit.
+    pub async fn send_all(
+        &self,
+        realm: RealmId,
+        drafts: Vec<Draft>,
+    ) -> Result<Vec<Result<Committed>>> {
+        let mut position = match self.get_position(realm) {
+            Some(position) if position.observed_at.elapsed() < MAX_BASIS_AGE => position,
+            _ => self.observe_head(realm, &self.get_head(realm).await?),
+        };
+        let mut backoff = self.connection.transport().start_backoff();
+        let mut results = self.sign_and_submit(realm, position, drafts.clone()).await;
+        loop {
+            let outdated: Vec<_> =
+                (0..results.len()).filter(|index| needs_new_basis(&results[*index])).collect();
+            if outdated.is_empty() || !backoff.wait().await {
+                return Ok(results);
+            }
+            let Ok(head) = self.wait_for_commit(realm, position.basis.commit_number + 1).await
+            else {
+                return Ok(results);
+            };
+            position = self.observe_head(realm, &head);
+            let replacements = outdated.iter().map(|index| drafts[*index].clone()).collect();
+            let new_results = self.sign_and_submit(realm, position, replacements).await;
+            for (index, result) in outdated.into_iter().zip(new_results) {
+                results[index] = result;
+            }
+        }
+    }
+
+    pub(super) async fn sign_and_submit(
+        &self,
+        realm: RealmId,
+        position: RealmPosition,
+        drafts: Vec<Draft>,
+    ) -> Vec<Result<Committed>> {
+        let credential = self.credential();
+        let sign = |draft: Draft| {
+            credential.sign_event(realm, draft.circle, position.basis, draft.action, draft.content)
+        };
+        let submissions: Vec<_> = drafts.into_iter().map(sign).collect();
+        let outcomes = match submissions.as_slice() {
+            [only] => vec![self.connection.submit_batched(only.clone()).await],
+            all => self.connection.submit(all).await,
+        };
+        let mut results = Vec::with_capacity(outcomes.len());
+        for (submission, outcome) in submissions.into_iter().zip(outcomes) {
+            results.push(self.accept_outcome(submission, outcome, position.station).await);
+        }
+        results
+    }
+
+    async fn accept_outcome(
+        &self,
+        submission: Submission,
+        outcome: Outcome,
+        station: OrganizationId,
+    ) -> Result<Committed> {
+        let reason = match outcome {
+            Outcome::Refused(reason) => return Err(ClientError::Refused(reason)),
+            Outcome::Expired(reason) => return Err(ClientError::Expired(reason)),
+            Outcome::Unknown(reason) => reason,
+            Outcome::Committed(receipt) => {
+                match self.verify_receipt(&submission, receipt, station).await {
+                    Ok(committed) => return Ok(committed),
+                    Err(error) => error.to_rejection(),
+                }
+            }
+        };
+        Err(ClientError::Unknown { reason, submission: Box::new(submission) })
+    }
+
+    async fn verify_receipt(
+        &self,
+        submission: &Submission,
+        receipt: Box<Receipt>,
+        station: OrganizationId,
+    ) -> Result<Committed> {
+        let event_id = submission.event.compute_id();
+        let (realm, header) = (submission.event.get_target_realm(event_id), receipt.header);
+        if header.realm != realm || !receipt.includes_event(&event_id) {
+            let message = format!("the receipt does not prove event {event_id} in realm {realm}");
+            return Err(ClientError::InvalidResponse(message));
+        }
+        let station = self.verify_commit(&header, &receipt.certificate, station).await?;
+        self.observe_commit(realm, header.get_basis(), station);
+        Ok(Committed {
+            event_id,
+            commit_number: header.number,
+            entry_index: receipt.entry_index,
+            receipt,
+        })
+    }
+
+    /// Checks that `known_station`, or after a transfer the current station, certified `header`.
+    /// Returns that station.
+    pub(super) async fn verify_commit(
+        &self,
+        header: &CommitHeader,
+        certificate: &CommitCertificate,
+        known_station: OrganizationId,
+    ) -> Result<OrganizationId> {
+        let signer = self.connection.verify_certificate(header.compute_hash(), certificate).await?;
+        let CommitHeader { realm, number, .. } = *header;
+        if signer == known_station
+            || self.get_position(realm).is_some_and(|position| position.station == signer)
+            || Box::pin(self.wait_for_commit(realm, number)).await?.station == signer
+        {
+            return Ok(signer);
+        }
+        let message = format!(
+            "commit {number} is certified by {signer}, which is not the station of realm {realm}"
+        );
+        Err(ClientError::InvalidResponse(message))
+    }
+}
+
+fn needs_new_basis(result: &Result<Committed>) -> bool {
+    match result {
+        Err(ClientError::Expired(_)) => true,
+        Err(ClientError::Refused(reason)) => reason.code == ErrorCode::RoleNewerThanBasis,
+        _ => false,
+    }
+}

@@ -1,0 +1,78 @@
+//! A connection to the nodes of one organization, and the calls that need no credential.
+
+mod batcher;
+mod control;
+mod submit;
+mod verifier;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+
+use self::batcher::Batcher;
+pub(crate) use self::control::Issuer;
+use self::verifier::Verifier;
+use crate::transport::{Request, Transport};
+use crate::{ClientError, NodeInfo, Result};
+
+/// The settings of a [`Connection`].
+#[derive(Clone, Debug)]
+pub struct ConnectionOptions {
+    /// Client URLs of the nodes. With one URL every request goes to that node.
+    pub endpoints: Vec<String>,
+    /// The certificates to trust instead of the system's.
+    pub ca_certificate_pem: Option<String>,
+    /// The limit of one attempt.
+    pub request_timeout: Duration,
+    /// No attempt starts later than this after the first. Zero disables retries.
+    pub retry_timeout: Duration,
+}
+
+impl ConnectionOptions {
+    /// Returns options with a `request_timeout` of 6 s and a `retry_timeout` of 30 s.
+    pub fn new(endpoints: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            endpoints: endpoints.into_iter().map(Into::into).collect(),
+            ca_certificate_pem: None,
+            request_timeout: Duration::from_secs(6),
+            retry_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Reaches one organization, for any number of signers. Clones share one HTTP/2 connection per
+/// node. Writes move to the leader, and a failed request moves to the next node.
+#[derive(Clone)]
+pub struct Connection(Arc<ConnectionState>);
+
+struct ConnectionState {
+    transport: Transport,
+    batcher: Batcher,
+    verifier: Verifier,
+}
+
+impl Connection {
+    /// Validates `options`. Sockets are opened on first use.
+    pub fn new(options: ConnectionOptions) -> Result<Self> {
+        Ok(Self(Arc::new(ConnectionState {
+            transport: Transport::new(&options)?,
+            batcher: Batcher::default(),
+            verifier: Verifier::default(),
+        })))
+    }
+
+    /// Returns the organization and role of the node in use.
+    pub async fn get_node_info(&self) -> Result<NodeInfo> {
+        self.fetch_json(&Request::get("/v1/node", &())?).await
+    }
+
+    pub(crate) fn transport(&self) -> &Transport {
+        &self.0.transport
+    }
+
+    pub(crate) async fn fetch_json<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        serde_json::from_slice(&self.transport().send(request).await?)
+            .map_err(ClientError::from_response)
+    }
+}

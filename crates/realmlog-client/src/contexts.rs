@@ -1,0 +1,131 @@
+//! Named contexts: the endpoints and credential that a command uses.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::write_private_file;
+use crate::{Client, ClientError, Connection, ConnectionOptions, Credential, Result};
+
+/// The nodes of one organization, and the credential to use there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Context {
+    /// Client URLs of the organization's nodes.
+    pub endpoints: Vec<String>,
+    /// The credential file.
+    pub credential_path: Option<PathBuf>,
+    /// A PEM file of the certificates to trust instead of the system's.
+    pub ca_certificate_path: Option<PathBuf>,
+}
+
+impl Context {
+    /// Returns the default options with this context's endpoints and CA certificate.
+    pub fn load_connection_options(&self) -> Result<ConnectionOptions> {
+        let mut options = ConnectionOptions::new(&self.endpoints);
+        if let Some(path) = &self.ca_certificate_path {
+            let pem = fs::read_to_string(path).map_err(|error| ClientError::from_file(path, error));
+            options.ca_certificate_pem = Some(pem?);
+        }
+        Ok(options)
+    }
+
+    /// Reads the credential file.
+    pub fn load_credential(&self) -> Result<Credential> {
+        let path = self.credential_path.as_ref().ok_or_else(|| {
+            ClientError::InvalidInput("the context has no credential file".into())
+        })?;
+        Credential::load(path)
+    }
+
+    /// Creates a client with this context's endpoints and credential.
+    pub fn create_client(&self) -> Result<Client> {
+        Ok(Client::new(Connection::new(self.load_connection_options()?)?, self.load_credential()?))
+    }
+}
+
+/// The content of `contexts.toml`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contexts {
+    current: Option<String>,
+    #[serde(default)]
+    contexts: BTreeMap<String, Context>,
+    #[serde(skip)]
+    path: PathBuf,
+}
+
+/// Returns `$REALMLOG_HOME`, else `$XDG_CONFIG_HOME/realmlog`, else `~/.config/realmlog`.
+pub fn get_home_directory() -> Result<PathBuf> {
+    let get_path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+    let config_directory =
+        get_path("XDG_CONFIG_HOME").or(env::home_dir().map(|home| home.join(".config")));
+    get_path("REALMLOG_HOME").or(config_directory.map(|path| path.join("realmlog"))).ok_or_else(
+        || ClientError::InvalidInput("found no home directory; set REALMLOG_HOME".into()),
+    )
+}
+
+impl Contexts {
+    /// Reads `contexts.toml` in [`get_home_directory`].
+    pub fn load_default() -> Result<Self> {
+        Self::load(&get_home_directory()?.join("contexts.toml"))
+    }
+
+    /// Reads `path`. A missing file has no contexts.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = match fs::read_to_string(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+            result => result.map_err(|error| ClientError::from_file(path, error))?,
+        };
+        let contexts =
+            toml::from_str(&text).map_err(|error| ClientError::from_file(path, error))?;
+        Ok(Self { path: path.to_owned(), ..contexts })
+    }
+
+    /// Writes the contexts back to the file that they were loaded from.
+    pub fn save(&self) -> Result<()> {
+        let text =
+            toml::to_string(self).map_err(|error| ClientError::from_file(&self.path, error))?;
+        write_private_file(&self.path, text.as_bytes())
+    }
+
+    /// Adds or replaces a context. It becomes current if there is no current context.
+    pub fn insert(&mut self, name: impl Into<String>, context: Context) {
+        let name = name.into();
+        self.current.get_or_insert_with(|| name.clone());
+        self.contexts.insert(name, context);
+    }
+
+    /// Removes a context and returns it. Its files stay.
+    pub fn remove(&mut self, name: &str) -> Option<Context> {
+        self.current.take_if(|current| current == name);
+        self.contexts.remove(name)
+    }
+
+    /// Makes the existing context `name` the default.
+    pub fn set_current(&mut self, name: &str) -> Result<()> {
+        self.get(name)?;
+        self.current = Some(name.to_owned());
+        Ok(())
+    }
+
+    /// Returns the name of the default context.
+    pub fn get_current_name(&self) -> Option<&str> {
+        self.current.as_deref()
+    }
+
+    /// Returns the context `name`. The error lists the existing names.
+    pub fn get(&self, name: &str) -> Result<&Context> {
+        self.contexts.get(name).ok_or_else(|| {
+            let (path, names) = (self.path.display(), Vec::from_iter(self.contexts.keys()));
+            ClientError::InvalidInput(format!("{path} has no context {name:?}; it has {names:?}"))
+        })
+    }
+
+    /// Iterates over the contexts in order of name.
+    pub fn iter(&self) -> impl Iterator<Item = (&String, &Context)> {
+        self.contexts.iter()
+    }
+}

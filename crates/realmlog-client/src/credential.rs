@@ -1,0 +1,147 @@
+//! A signer's private key and evidence bundle, and everything that is signed with them.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use bytes::Bytes;
+use realmlog_protocol::{
+    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, Grant, GrantId, Identity,
+    OrganizationId, ReadToken, RealmId, Signable, SigningKey, Submission, Timestamp, encode,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{KeyFile, read_json_file, write_json_file};
+use crate::types::encoding::base64_borsh;
+use crate::{ClientError, Result};
+
+/// Returns the local clock's time.
+pub fn get_current_time() -> Timestamp {
+    get_time_after(Duration::ZERO)
+}
+
+/// Returns the local clock's time plus `duration`.
+pub fn get_time_after(duration: Duration) -> Timestamp {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(duration);
+    time.as_millis().try_into().unwrap_or(Timestamp::MAX)
+}
+
+/// A private key and the evidence of its grant. Clones share one copy.
+#[derive(Clone, Debug)]
+pub struct Credential(Arc<CredentialData>);
+
+#[derive(Debug)]
+struct CredentialData {
+    key: SigningKey,
+    bundle: EvidenceBundle,
+    evidence_id: EvidenceId,
+    grant: Grant,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CredentialFile {
+    #[serde(flatten)]
+    key: KeyFile,
+    #[serde(with = "base64_borsh")]
+    bundle: EvidenceBundle,
+}
+
+impl Credential {
+    /// Pairs `key` with `bundle`, whose last grant must be for that key.
+    pub fn new(key: SigningKey, bundle: EvidenceBundle) -> Result<Self> {
+        let public_key = key.public_key();
+        let grant =
+            bundle.list_grants().next_back().filter(|grant| grant.subject_key == public_key);
+        let (Some(grant), Some(evidence_id)) = (grant.cloned(), bundle.compute_id()) else {
+            let message = format!("the bundle does not end in a grant for key {public_key}");
+            return Err(ClientError::InvalidInput(message));
+        };
+        Ok(Self(Arc::new(CredentialData { key, bundle, evidence_id, grant })))
+    }
+
+    /// Reads a credential file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let file: CredentialFile = read_json_file(path)?;
+        Self::new(file.key.into_key(path)?, file.bundle)
+            .map_err(|error| ClientError::from_file(path, error))
+    }
+
+    /// Writes a credential file with mode 0600, replacing `path` atomically.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
+        let file = CredentialFile { key: KeyFile::new(self.key()), bundle: self.bundle().clone() };
+        write_json_file(path.as_ref(), &file)
+    }
+
+    /// Returns the private key.
+    pub fn key(&self) -> &SigningKey {
+        &self.0.key
+    }
+
+    /// Returns the public evidence.
+    pub fn bundle(&self) -> &EvidenceBundle {
+        &self.0.bundle
+    }
+
+    /// Returns the id that this signer's events carry.
+    pub fn evidence_id(&self) -> EvidenceId {
+        self.0.evidence_id
+    }
+
+    /// Returns the signer's own grant.
+    pub fn grant(&self) -> &Grant {
+        &self.0.grant
+    }
+
+    /// Returns the id of the signer's own grant.
+    pub fn grant_id(&self) -> GrantId {
+        self.grant().compute_id()
+    }
+
+    /// Returns the signer's organization.
+    pub fn organization_id(&self) -> OrganizationId {
+        self.grant().organization
+    }
+
+    /// Returns the signer's person, as realms name members.
+    pub fn identity(&self) -> Identity {
+        self.grant().get_identity()
+    }
+
+    /// Signs an event with a random nonce and salt. The event has no body if `content` is empty
+    /// and the action needs none.
+    pub fn sign_event(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        basis: Basis,
+        action: Action,
+        content: Bytes,
+    ) -> Submission {
+        let is_message = matches!(action, Action::MessagePost | Action::MessageEdit(_));
+        let body = (is_message || !content.is_empty()).then(|| Body::new(content));
+        let event = Event {
+            realm,
+            circle,
+            evidence_id: self.evidence_id(),
+            basis,
+            nonce: rand::random(),
+            not_after: None,
+            action,
+            body: body.as_ref().map(Body::compute_digest),
+        };
+        Submission { event: event.sign(self.key()), body }
+    }
+
+    /// Returns a bearer token that reads as this signer until `lifetime` has passed.
+    pub fn create_read_token(&self, lifetime: Duration) -> String {
+        let token = ReadToken {
+            evidence_id: self.evidence_id(),
+            audience: self.organization_id(),
+            expires_at: get_time_after(lifetime),
+        };
+        BASE64_URL_SAFE_NO_PAD.encode(encode(&token.sign(self.key())))
+    }
+}

@@ -1,0 +1,101 @@
+//! The SDK's error type.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use realmlog_protocol::{ErrorCode, Rejection, Submission};
+
+use crate::Problem;
+
+/// The result of an SDK call.
+pub type Result<T, E = ClientError> = std::result::Result<T, E>;
+
+/// Why an SDK call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No copy of the event committed, and none will.
+    #[error("refused: {0}")]
+    Refused(Rejection),
+    /// The event is not in the log, and it is too old to commit.
+    #[error("expired: {0}")]
+    Expired(Rejection),
+    /// The event may have committed or may still commit. Pass `submission` to
+    /// [`Connection::submit`](crate::Connection::submit) to find out; a newly signed event could
+    /// commit beside it.
+    #[error("the outcome of event {} is unknown: {reason}", submission.event.compute_id())]
+    Unknown {
+        /// The last failure.
+        reason: Rejection,
+        /// The signed event.
+        submission: Box<Submission>,
+    },
+    /// The server answered with a problem document.
+    #[error("{}: {}", .0.code, .0.detail)]
+    Api(Box<Problem>),
+    /// No response arrived.
+    #[error("request to {url} failed: {cause}")]
+    Transport {
+        /// The node of the last attempt.
+        url: String,
+        /// The failure of that attempt.
+        cause: io::Error,
+    },
+    /// A response could not be decoded, or its receipt or proof is wrong.
+    #[error("invalid response: {0}")]
+    InvalidResponse(String),
+    /// An argument or setting is invalid.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// Nothing visible to the caller has the given name.
+    #[error("{0}")]
+    NotFound(String),
+    /// A local file could not be read, parsed or written.
+    #[error("{}: {reason}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What went wrong.
+        reason: String,
+    },
+}
+
+impl ClientError {
+    /// Returns the stable error code.
+    pub fn code(&self) -> ErrorCode {
+        match self {
+            Self::Refused(reason) | Self::Expired(reason) | Self::Unknown { reason, .. } => {
+                reason.code
+            }
+            Self::Api(problem) => problem.code,
+            Self::Transport { cause, .. } if cause.kind() == io::ErrorKind::TimedOut => {
+                ErrorCode::Timeout
+            }
+            Self::Transport { .. } => ErrorCode::StationUnavailable,
+            Self::InvalidResponse(_) => ErrorCode::Malformed,
+            Self::InvalidInput(_) | Self::File { .. } => ErrorCode::InvalidRequest,
+            Self::NotFound(_) => ErrorCode::NotFound,
+        }
+    }
+
+    /// Returns whether the cause is transient.
+    pub fn is_retryable(&self) -> bool {
+        self.code().is_retryable()
+    }
+
+    /// Returns the code, and a message that does not repeat it.
+    pub fn to_rejection(&self) -> Rejection {
+        match self {
+            Self::Refused(reason) | Self::Expired(reason) => reason.clone(),
+            Self::Api(problem) => Rejection::new(problem.code, &problem.detail),
+            _ => Rejection::new(self.code(), self.to_string()),
+        }
+    }
+
+    pub(crate) fn from_file(path: &Path, reason: impl ToString) -> Self {
+        Self::File { path: path.to_owned(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn from_response(reason: impl ToString) -> Self {
+        Self::InvalidResponse(reason.to_string())
+    }
+}

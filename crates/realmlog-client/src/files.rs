@@ -1,0 +1,78 @@
+//! Private files: atomic writes with mode 0600, and the key file format.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use realmlog_protocol::SigningKey;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::{ClientError, Result};
+
+/// The `version` of key files and credential files.
+const FILE_VERSION: u32 = 1;
+
+/// A key file. A credential file has the same fields and more, so it is also a key file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KeyFile {
+    version: u32,
+    #[serde(with = "hex")]
+    secret_key: [u8; 32],
+}
+
+impl KeyFile {
+    pub fn new(key: &SigningKey) -> Self {
+        Self { version: FILE_VERSION, secret_key: key.to_seed() }
+    }
+
+    pub fn into_key(self, path: &Path) -> Result<SigningKey> {
+        if self.version != FILE_VERSION {
+            let reason = format!("version is {}, expected {FILE_VERSION}", self.version);
+            return Err(ClientError::from_file(path, reason));
+        }
+        Ok(SigningKey::from_seed(self.secret_key))
+    }
+}
+
+/// Reads the private key of a key file or a credential file.
+pub fn load_key(path: impl AsRef<Path>) -> Result<SigningKey> {
+    read_json_file::<KeyFile>(path.as_ref())?.into_key(path.as_ref())
+}
+
+/// Writes `key` to a key file with mode 0600.
+pub fn save_key(path: impl AsRef<Path>, key: &SigningKey) -> Result<()> {
+    write_json_file(path.as_ref(), &KeyFile::new(key))
+}
+
+/// Reads a JSON file. The error names `path`.
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = fs::read_to_string(path).map_err(|error| ClientError::from_file(path, error))?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| ClientError::from_file(path, error))
+}
+
+/// Writes `value` as JSON, like [`write_private_file`].
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let text =
+        serde_json::to_string_pretty(value).map_err(|error| ClientError::from_file(path, error))?;
+    write_private_file(path, (text + "\n").as_bytes())
+}
+
+/// Replaces `path` atomically and durably with a file of mode 0600. Creates missing parent
+/// directories with mode 0700.
+pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
+    let write = || -> io::Result<()> {
+        let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        let directory = parent.unwrap_or(Path::new("."));
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(content)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(|error| ClientError::from_file(path, error))
+}

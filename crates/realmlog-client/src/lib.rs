@@ -1,0 +1,44 @@
+//! The Rust SDK of realmlog.
+//!
+//! A [`Connection`] reaches the nodes of one organization. A [`Client`] adds a [`Credential`]: it
+//! signs events locally, retries without duplicates and verifies receipts. [`types`] holds the
+//! requests and responses of the HTTP API, which `docs/api.md` describes.
+//!
+//! ```no_run
+//! use realmlog_client::{Client, Connection, ConnectionOptions, Credential, EventQuery};
+//!
+//! # async fn run() -> realmlog_client::Result<()> {
+//! let connection = Connection::new(ConnectionOptions::new(["http://127.0.0.1:7000"]))?;
+//! let client = Client::new(connection, Credential::load("agent.json")?);
+//! let (realm, circle) = client.resolve_circle("project/tasks").await?;
+//! client.post_message(realm, circle, "ready").await?;
+//!
+//! let mut subscription = client.subscribe(realm, EventQuery::default());
+//! println!("{:?}", subscription.next_event().await?.content);
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+pub mod coalescing;
+mod connection;
+mod contexts;
+mod credential;
+mod error;
+pub mod files;
+mod grant_request;
+mod names;
+mod subscription;
+mod transport;
+pub mod types;
+
+pub use client::{Client, Committed, Draft, RecordWrite};
+pub use connection::{Connection, ConnectionOptions};
+pub use contexts::{Context, Contexts, get_home_directory};
+pub use credential::{Credential, get_current_time, get_time_after};
+pub use error::{ClientError, Result};
+pub use grant_request::GrantRequest;
+pub use names::select_by_name;
+pub use realmlog_protocol as protocol;
+pub use subscription::{Subscription, SubscriptionItem};
+pub use types::*;

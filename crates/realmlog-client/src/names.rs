@@ -1,0 +1,69 @@
+//! Selects an object by its name, its id or a prefix of its id.
+
+use std::fmt::Display;
+
+use crate::{ClientError, Result};
+
+const MIN_ID_PREFIX_LENGTH: usize = 8;
+
+/// Returns the only item that `reference` names. `describe` gives an item's id and name, and
+/// `kind` is the noun for error messages.
+///
+/// A whole id always wins, so a name cannot capture another object's id. Any other reference that
+/// matches two items is an error.
+pub fn select_by_name<T, I: Display>(
+    kind: &str,
+    reference: &str,
+    items: impl IntoIterator<Item = T>,
+    describe: impl Fn(&T) -> (I, Option<&str>),
+) -> Result<T> {
+    let (mut ids, mut selected) = (Vec::new(), None);
+    for item in items {
+        let (id, name) = describe(&item);
+        let id = id.to_string();
+        if id == reference {
+            return Ok(item);
+        }
+        let is_prefix = reference.len() >= MIN_ID_PREFIX_LENGTH && id.starts_with(reference);
+        let is_name =
+            name == Some(reference) && reference.parse::<realmlog_protocol::Hash>().is_err();
+        if (is_prefix || is_name) && !ids.contains(&id) {
+            ids.push(id);
+            selected = Some(item);
+        }
+    }
+    if ids.len() > 1 {
+        let message =
+            format!("{kind} {reference:?} is ambiguous; use one of these ids: {}", ids.join(", "));
+        return Err(ClientError::InvalidInput(message));
+    }
+    selected.ok_or_else(|| {
+        ClientError::NotFound(format!(
+            "found no {kind} {reference:?} that is visible to this credential"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::{ErrorCode, Hash};
+
+    use super::*;
+
+    #[test]
+    fn references_select_one_item_or_fail() {
+        let (whole_id, absent_id) = (Hash([1; 32]).to_string(), Hash([9; 32]).to_string());
+        let items = [(4, &*whole_id), (1, "alpha"), (2, "twin"), (3, "twin"), (5, &*absent_id)];
+        let select = |reference: &str| {
+            select_by_name("realm", reference, items, |(id, name)| (Hash([*id; 32]), Some(*name)))
+                .map(|(id, _)| id)
+                .map_err(|error| error.code())
+        };
+        assert_eq!(select("alpha"), Ok(1));
+        assert_eq!(select(&whole_id), Ok(1));
+        assert_eq!(select("03030303"), Ok(3));
+        assert_eq!(select("0303"), Err(ErrorCode::NotFound));
+        assert_eq!(select(&absent_id), Err(ErrorCode::NotFound));
+        assert_eq!(select("twin"), Err(ErrorCode::InvalidRequest));
+    }
+}

@@ -1,0 +1,129 @@
+//! A stream of a realm's events that resumes on any node with no gap or repeat.
+
+use std::io;
+
+use http::HeaderValue;
+use realmlog_protocol::{Cursor, RealmId};
+use serde::de::DeserializeOwned;
+
+use crate::transport::{Message, MessageDecoder, OpenStream, Request, read_chunk};
+use crate::{Client, ClientError, EventQuery, EventView, HEARTBEAT_INTERVAL, Progress, Result};
+
+/// A stream counts as broken after this many heartbeat intervals without data.
+const MAX_MISSED_HEARTBEATS: u32 = 3;
+
+/// One message of a [`Subscription`].
+#[derive(Clone, Debug)]
+pub enum SubscriptionItem {
+    /// A committed event.
+    Event(Box<EventView>),
+    /// The stream is alive and has reached this position.
+    Progress(Progress),
+}
+
+/// Follows a realm. Reading is cancel-safe, and a subscription that is not read costs bounded
+/// memory on both sides.
+pub struct Subscription {
+    client: Client,
+    realm: RealmId,
+    query: EventQuery,
+    stream: Option<(OpenStream, MessageDecoder)>,
+    /// The token with which the stream was last opened.
+    authorization: Option<HeaderValue>,
+}
+
+impl Subscription {
+    pub(crate) fn new(client: Client, realm: RealmId, query: EventQuery) -> Self {
+        Self { client, realm, query, stream: None, authorization: None }
+    }
+
+    /// Returns the position after which a new subscription would continue this one.
+    pub fn get_cursor(&self) -> Option<Cursor> {
+        self.query.after
+    }
+
+    /// Waits for the next event. Fails like [`Self::next_item`].
+    pub async fn next_event(&mut self) -> Result<EventView> {
+        loop {
+            if let SubscriptionItem::Event(event) = self.next_item().await? {
+                return Ok(*event);
+            }
+        }
+    }
+
+    /// Waits for the next message, reconnecting as needed. Fails if the reader was revoked or
+    /// removed, or if no node served the stream for `retry_timeout`. A later call tries again.
+    pub async fn next_item(&mut self) -> Result<SubscriptionItem> {
+        let mut backoff = None;
+        loop {
+            let error =
+                match self.read_message().await.and_then(|message| self.accept_message(&message)) {
+                    Ok(Some(item)) => return Ok(item),
+                    Ok(None) => continue,
+                    Err(error) => error,
+                };
+            self.stream = None;
+            // A token or grant that has been renewed since the stream opened gets a new attempt.
+            if self.authorization == Some(self.client.get_authorization()) {
+                let transport = self.client.connection().transport();
+                backoff
+                    .get_or_insert_with(|| transport.start_backoff())
+                    .wait_or_fail(error)
+                    .await?;
+            }
+        }
+    }
+
+    /// Advances the cursor. Returns `None` for a kind of message that this version does not know.
+    fn accept_message(&mut self, message: &Message) -> Result<Option<SubscriptionItem>> {
+        match &message.name[..] {
+            b"event" => {
+                let event: Box<EventView> = parse_data(message)?;
+                self.query.after = Some(event.cursor);
+                Ok(Some(SubscriptionItem::Event(event)))
+            }
+            b"progress" => {
+                let progress: Progress = parse_data(message)?;
+                self.query.after = progress.cursor;
+                Ok(Some(SubscriptionItem::Progress(progress)))
+            }
+            b"close" => Err(ClientError::Api(parse_data(message)?)),
+            _ => Ok(None),
+        }
+    }
+
+    async fn read_message(&mut self) -> Result<Message> {
+        let transport = self.client.connection().transport();
+        let (stream, decoder) = match &mut self.stream {
+            Some(open) => open,
+            closed => {
+                self.authorization = Some(self.client.get_authorization());
+                self.query.min_commit =
+                    self.query.min_commit.max(self.client.get_min_commit(self.realm));
+                let request =
+                    Request::get(&format!("/v1/realms/{}/subscription", self.realm), &self.query)?;
+                let request = Request { authorization: self.authorization.clone(), ..request };
+                closed.insert((transport.open_stream(&request).await?, MessageDecoder::default()))
+            }
+        };
+        loop {
+            if let Some(message) = decoder.pop_message() {
+                return Ok(message);
+            }
+            match read_chunk_with_timeout(stream).await {
+                Ok(chunk) => decoder.push_chunk(&chunk),
+                Err(error) => return Err(transport.report_broken_stream(stream, error)),
+            }
+        }
+    }
+}
+
+async fn read_chunk_with_timeout(stream: &mut OpenStream) -> io::Result<bytes::Bytes> {
+    let timeout = HEARTBEAT_INTERVAL * MAX_MISSED_HEARTBEATS;
+    let chunk = tokio::time::timeout(timeout, read_chunk(&mut stream.body)).await??;
+    chunk.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+}
+
+fn parse_data<T: DeserializeOwned>(message: &Message) -> Result<T> {
+    serde_json::from_slice(&message.data).map_err(ClientError::from_response)
+}

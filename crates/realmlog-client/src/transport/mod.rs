@@ -1,0 +1,239 @@
+//! HTTP requests to the nodes of one organization: node selection, failover and retries.
+
+mod address;
+mod channel;
+mod event_stream;
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use h2::RecvStream;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::uri::PathAndQuery;
+use http::{HeaderValue, Method};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use self::address::Address;
+pub(crate) use self::channel::read_chunk;
+use self::channel::{Channel, read_body};
+pub(crate) use self::event_stream::{Message, MessageDecoder};
+use crate::types::{LEADER_HEADER, Problem};
+use crate::{ClientError, ConnectionOptions, Result};
+
+const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
+/// How long a leader hint is ignored after a request to that node failed.
+const FAILED_NODE_AVOIDANCE: Duration = Duration::from_secs(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+/// A request that can be sent to any node, any number of times.
+#[derive(Clone)]
+pub(crate) struct Request {
+    pub method: Method,
+    pub path: PathAndQuery,
+    pub content_type: Option<HeaderValue>,
+    pub authorization: Option<HeaderValue>,
+    pub body: Bytes,
+}
+
+impl Request {
+    /// `path` must consist of valid path characters. `query` is a flat struct or `&()`.
+    pub fn get(path: &str, query: &impl Serialize) -> Result<Self> {
+        let create_error = |error: &dyn std::fmt::Display| {
+            ClientError::InvalidInput(format!("cannot encode the query of {path}: {error}"))
+        };
+        let query = serde_urlencoded::to_string(query).map_err(|error| create_error(&error))?;
+        let separator = if query.is_empty() { "" } else { "?" };
+        let path = PathAndQuery::try_from(format!("{path}{separator}{query}"))
+            .map_err(|error| create_error(&error))?;
+        let body = Bytes::new();
+        Ok(Self { method: Method::GET, path, content_type: None, authorization: None, body })
+    }
+
+    pub fn post(path: &'static str, body: Vec<u8>) -> Self {
+        let (path, body) = (PathAndQuery::from_static(path), body.into());
+        Self { method: Method::POST, path, content_type: None, authorization: None, body }
+    }
+
+    pub fn post_json(path: &'static str, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("API types serialize to JSON");
+        let content_type = Some(HeaderValue::from_static("application/json"));
+        Self { content_type, ..Self::post(path, body) }
+    }
+
+    fn build_head(&self, address: &Address) -> http::Request<()> {
+        let mut head = http::Request::new(());
+        *head.method_mut() = self.method.clone();
+        *head.uri_mut() = address.build_uri(self.path.clone());
+        for (name, value) in
+            [(CONTENT_TYPE, &self.content_type), (AUTHORIZATION, &self.authorization)]
+        {
+            if let Some(value) = value {
+                head.headers_mut().insert(name, value.clone());
+            }
+        }
+        head
+    }
+}
+
+struct Node {
+    address: Address,
+    channel: Channel,
+    last_failure: Mutex<Option<Instant>>,
+}
+
+pub(crate) struct Transport {
+    nodes: Vec<Node>,
+    preferred_index: AtomicUsize,
+    request_timeout: Duration,
+    retry_timeout: Duration,
+}
+
+/// The body of a response that is still arriving.
+pub(crate) struct OpenStream {
+    pub body: RecvStream,
+    node_index: usize,
+}
+
+impl Transport {
+    pub fn new(options: &ConnectionOptions) -> Result<Self> {
+        if options.endpoints.is_empty() {
+            return Err(ClientError::InvalidInput("endpoints is empty".into()));
+        }
+        let create_node = |url: &String| {
+            let address = Address::parse(url, options.ca_certificate_pem.as_deref())?;
+            Ok(Node { address, channel: Channel::default(), last_failure: Mutex::new(None) })
+        };
+        Ok(Self {
+            nodes: options.endpoints.iter().map(create_node).collect::<Result<_>>()?,
+            preferred_index: AtomicUsize::new(0),
+            request_timeout: options.request_timeout,
+            retry_timeout: options.retry_timeout,
+        })
+    }
+
+    /// Makes one attempt and returns the whole response body.
+    pub async fn send_once(&self, request: &Request) -> Result<Bytes> {
+        self.attempt(request, |stream| read_body(stream.body, MAX_RESPONSE_BYTES)).await
+    }
+
+    /// Makes one attempt and returns once the response's headers have arrived.
+    pub async fn open_stream(&self, request: &Request) -> Result<OpenStream> {
+        self.attempt(request, |stream| std::future::ready(Ok(stream))).await
+    }
+
+    /// Sends an idempotent request until it succeeds, fails permanently or `retry_timeout` passes.
+    pub async fn send(&self, request: &Request) -> Result<Bytes> {
+        let mut backoff = self.start_backoff();
+        loop {
+            match self.send_once(request).await {
+                Err(error) => backoff.wait_or_fail(error).await?,
+                body => return body,
+            }
+        }
+    }
+
+    pub fn start_backoff(&self) -> Backoff {
+        Backoff { start: Instant::now(), timeout: self.retry_timeout, delay: MIN_RETRY_DELAY }
+    }
+
+    /// Prefers another node than the one that served `stream`, and returns the error to report.
+    pub fn report_broken_stream(&self, stream: &OpenStream, cause: io::Error) -> ClientError {
+        self.fail_over(stream.node_index);
+        ClientError::Transport { url: self.nodes[stream.node_index].address.url.clone(), cause }
+    }
+
+    async fn attempt<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        request: &Request,
+        read_response: impl FnOnce(OpenStream) -> F,
+    ) -> Result<T> {
+        let node_index = self.preferred_index.load(Ordering::Relaxed);
+        let Node { address, channel, .. } = &self.nodes[node_index];
+        let response_count = channel.get_response_count();
+        let exchange = async {
+            let head = request.build_head(address);
+            let (head, body) =
+                channel.send(address, head, request.body.clone()).await?.into_parts();
+            if !head.status.is_success() {
+                return read_problem(head.status, body).await.map(Err);
+            }
+            // Any node serves reads, so only a write moves the connection to the leader.
+            if request.method == Method::POST
+                && let Some(url) = head.headers.get(LEADER_HEADER)
+            {
+                self.follow_leader_hint(url);
+            }
+            read_response(OpenStream { body, node_index }).await.map(Ok)
+        };
+        let result =
+            tokio::time::timeout(self.request_timeout, exchange).await.unwrap_or_else(|_| {
+                channel.reset_if_silent(response_count);
+                let message = format!("no response within {:?}", self.request_timeout);
+                Err(io::Error::new(io::ErrorKind::TimedOut, message))
+            });
+        let error = match result {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(problem)) => ClientError::Api(Box::new(problem)),
+            Err(cause) => ClientError::Transport { url: address.url.clone(), cause },
+        };
+        if error.is_retryable() {
+            self.fail_over(node_index);
+        }
+        Err(error)
+    }
+
+    pub fn get_preferred_index(&self) -> usize {
+        self.preferred_index.load(Ordering::Relaxed)
+    }
+
+    /// Prefers the node after `failed_index`, unless another request has already moved on.
+    pub fn fail_over(&self, failed_index: usize) {
+        *self.nodes[failed_index].last_failure.lock() = Some(Instant::now());
+        let (next_index, order) = ((failed_index + 1) % self.nodes.len(), Ordering::Relaxed);
+        let _ = self.preferred_index.compare_exchange(failed_index, next_index, order, order);
+    }
+
+    /// A hint selects among the configured endpoints. It never adds one.
+    fn follow_leader_hint(&self, url: &HeaderValue) {
+        let Some(index) = self.nodes.iter().position(|node| node.address.url == *url) else {
+            return;
+        };
+        let last_failure = *self.nodes[index].last_failure.lock();
+        if last_failure.is_none_or(|time| time.elapsed() > FAILED_NODE_AVOIDANCE) {
+            self.preferred_index.store(index, Ordering::Relaxed);
+        }
+    }
+}
+
+async fn read_problem(status: http::StatusCode, body: RecvStream) -> io::Result<Problem> {
+    serde_json::from_slice(&read_body(body, MAX_RESPONSE_BYTES).await?)
+        .map_err(|_| io::Error::other(format!("HTTP status {status} without a problem document")))
+}
+
+/// Exponential backoff with jitter, limited by `retry_timeout`.
+pub(crate) struct Backoff {
+    start: Instant,
+    timeout: Duration,
+    delay: Duration,
+}
+
+impl Backoff {
+    /// Sleeps before the next attempt. Returns `false` at once if the timeout has passed.
+    pub async fn wait(&mut self) -> bool {
+        if self.start.elapsed() >= self.timeout {
+            return false;
+        }
+        tokio::time::sleep(self.delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
+        true
+    }
+
+    /// Sleeps before the next attempt, or returns `error` if there should be none.
+    pub async fn wait_or_fail(&mut self, error: ClientError) -> Result<()> {
+        if error.is_retryable() && self.wait().await { Ok(()) } else { Err(error) }
+    }
+}

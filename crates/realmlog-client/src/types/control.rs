@@ -1,0 +1,172 @@
+//! The node, the directory and the control realm.
+
+use realmlog_protocol::{
+    AgentId, EventId, EvidenceBundle, Grant, GrantId, GrantKind, Hash, Identity, OrganizationId,
+    PersonId, Rejection, SignedControlEvent, hash_name,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::RejectionSchema;
+use super::encoding::{base64_borsh, optional_bundle};
+
+/// Public facts about a node.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeInfo {
+    #[schema(value_type = String)]
+    pub organization: OrganizationId,
+    pub organization_name: Option<String>,
+    /// Whether this node leads its organization's station.
+    pub is_leader: bool,
+    /// The software version.
+    pub version: String,
+}
+
+/// An entry of the consortium's directory.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OrganizationView {
+    #[schema(value_type = String)]
+    pub id: OrganizationId,
+    pub name: String,
+}
+
+/// A person, or one of a person's agents. Person and agent names are known only inside their own
+/// organization.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Author {
+    #[schema(value_type = String)]
+    pub organization: OrganizationId,
+    #[schema(value_type = String)]
+    pub person: PersonId,
+    /// Null for the person's own key.
+    #[schema(value_type = Option<String>)]
+    pub agent: Option<AgentId>,
+    pub organization_name: Option<String>,
+    pub person_name: Option<String>,
+    pub agent_name: Option<String>,
+}
+
+impl Author {
+    /// Returns the person, as realms name members.
+    pub fn get_identity(&self) -> Identity {
+        Identity { organization: self.organization, person: self.person }
+    }
+}
+
+/// The preimage of a grant's `name_hash`. It never leaves the organization.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SaltedName {
+    /// 16 random bytes in hexadecimal.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub salt: [u8; 16],
+    pub text: String,
+}
+
+impl SaltedName {
+    /// Returns the value for a grant's `name_hash`.
+    pub fn compute_hash(&self) -> Hash {
+        hash_name(&self.salt, &self.text)
+    }
+}
+
+/// A grant or revocation to commit.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ControlSubmission {
+    /// The base64 of a Borsh `SignedControlEvent`.
+    #[serde(with = "base64_borsh")]
+    #[schema(value_type = String)]
+    pub event: SignedControlEvent,
+    /// For a grant, the name of its subject.
+    pub name: Option<SaltedName>,
+}
+
+impl From<SignedControlEvent> for ControlSubmission {
+    fn from(event: SignedControlEvent) -> Self {
+        Self { event, name: None }
+    }
+}
+
+/// How a control submission ended.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum ControlOutcome {
+    /// The action has taken effect.
+    Committed(ControlCommit),
+    /// The event is invalid.
+    Refused {
+        #[schema(value_type = RejectionSchema)]
+        error: Rejection,
+    },
+    /// The event may or may not commit. Submit it again.
+    Unknown {
+        #[schema(value_type = RejectionSchema)]
+        error: Rejection,
+    },
+}
+
+/// A committed control event.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ControlCommit {
+    #[schema(value_type = String)]
+    pub event_id: EventId,
+    /// The commit of the control realm.
+    pub commit_number: u64,
+    /// The length of the revocation log after the event.
+    pub revocation_count: u64,
+    /// For a grant, the base64 of its Borsh `EvidenceBundle`.
+    #[serde(with = "optional_bundle")]
+    #[schema(value_type = Option<String>)]
+    pub bundle: Option<EvidenceBundle>,
+}
+
+/// A grant, with its subject's name if this organization knows it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct GrantView {
+    #[schema(value_type = String)]
+    pub id: GrantId,
+    pub name: Option<String>,
+    /// The fields of the protocol's `Grant`.
+    #[schema(value_type = Object)]
+    pub grant: Grant,
+}
+
+/// Selects live grants.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct GrantQuery {
+    /// `administrator`, `person` or `agent`.
+    #[param(value_type = Option<String>)]
+    pub kind: Option<GrantKind>,
+    /// Only this person's grants and those of their agents.
+    #[param(value_type = Option<String>)]
+    pub person: Option<PersonId>,
+    /// The `next` value of the previous page.
+    #[param(value_type = Option<String>)]
+    pub after: Option<GrantId>,
+    /// The maximum number of grants.
+    pub limit: Option<usize>,
+}
+
+/// Live grants in order of id.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct GrantPage {
+    /// The commit of the control realm that the page reflects.
+    pub commit_number: u64,
+    pub grants: Vec<GrantView>,
+    /// The `after` value for the next page, or null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next: Option<GrantId>,
+}
+
+/// Which stations have durably stored a revocation.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RevocationDelivery {
+    #[schema(value_type = Vec<String>)]
+    pub stored: Vec<OrganizationId>,
+    #[schema(value_type = Vec<String>)]
+    pub unreachable: Vec<OrganizationId>,
+}

@@ -1,0 +1,38 @@
+//! The requests, responses and limits of the HTTP API. The server uses the same types.
+
+mod control;
+pub(crate) mod encoding;
+mod events;
+mod problem;
+mod realms;
+mod records;
+mod submissions;
+
+use std::time::Duration;
+
+pub use control::*;
+pub use encoding::Content;
+pub use events::*;
+pub use problem::*;
+pub use realms::*;
+pub use records::*;
+pub use submissions::*;
+
+/// The response header in which a follower gives the client URL of its leader.
+pub const LEADER_HEADER: &str = "realmlog-leader";
+/// The path of the binary submission endpoint.
+pub const BATCH_PATH: &str = "/v1/batch";
+/// Bytes in one request body.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// Events or control events in one request.
+pub const MAX_BATCH_EVENTS: usize = 4_096;
+/// Items in one page.
+pub const MAX_PAGE_ITEMS: usize = 10_000;
+/// Items in a page whose request has no `limit`.
+pub const DEFAULT_PAGE_ITEMS: usize = 1_000;
+/// Bytes in the name of a grant's subject.
+pub const MAX_NAME_BYTES: usize = 256;
+/// How far in the future a read token may expire.
+pub const MAX_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+/// An idle subscription sends a `progress` message at this interval.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);

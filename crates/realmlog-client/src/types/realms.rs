@@ -1,0 +1,110 @@
+//! Realms, circles and members.
+
+use realmlog_protocol::{
+    Basis, CircleId, CircleSecret, Cursor, Hash, OrganizationId, RealmId, RealmSettings, Role,
+    Timestamp, limits::MAX_ENTRIES_PER_COMMIT,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Author;
+
+/// The commit that a read reflects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Head {
+    pub commit_number: u64,
+    #[schema(value_type = String)]
+    pub commit_hash: Hash,
+    #[schema(value_type = String)]
+    pub state_digest: Hash,
+    /// Commit time in milliseconds since the Unix epoch.
+    #[schema(value_type = u64)]
+    pub timestamp: Timestamp,
+    /// The number of events in the log through this commit.
+    pub event_count: u64,
+    /// The organization that orders the realm.
+    #[schema(value_type = String)]
+    pub station: OrganizationId,
+}
+
+impl Head {
+    /// Returns the basis of an event that follows this commit.
+    pub fn get_basis(&self) -> Basis {
+        Basis { commit_number: self.commit_number, state_digest: self.state_digest }
+    }
+
+    /// Returns the cursor after which the next commit begins.
+    pub fn get_cursor(&self) -> Cursor {
+        Cursor { commit_number: self.commit_number, entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1 }
+    }
+}
+
+/// Demands a commit of a read.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ReadQuery {
+    /// The read reflects at least this commit, or fails with `replica_behind`.
+    pub min_commit: Option<u64>,
+}
+
+/// A realm of which the caller's person is a member.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RealmView {
+    #[schema(value_type = String)]
+    pub id: RealmId,
+    /// Null while the genesis body is unavailable.
+    pub name: Option<String>,
+    /// The person's role in the root circle.
+    #[schema(value_type = String)]
+    pub role: Role,
+    pub head: Head,
+    /// The fields of the protocol's `RealmSettings`.
+    #[schema(value_type = Object)]
+    pub settings: RealmSettings,
+}
+
+/// A circle of which the caller's person is a member.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CircleView {
+    #[schema(value_type = String)]
+    pub id: CircleId,
+    /// Null for the root circle.
+    #[schema(value_type = Option<String>)]
+    pub parent: Option<CircleId>,
+    /// Null while the body that created the circle is unavailable.
+    pub name: Option<String>,
+    /// The person's role.
+    #[schema(value_type = String)]
+    pub role: Role,
+    /// Whether the caller's scope allows reading the circle.
+    pub readable: bool,
+    /// Hashes record keys. Null unless the caller may read the circle or write its records.
+    #[schema(value_type = Option<String>)]
+    pub secret: Option<CircleSecret>,
+}
+
+/// The circles in the caller's scope and their ancestors, parents first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CircleList {
+    pub head: Head,
+    pub circles: Vec<CircleView>,
+}
+
+/// A member of a circle.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MemberView {
+    pub member: Author,
+    /// `reader`, `writer`, `admin` or `owner`.
+    #[schema(value_type = String)]
+    pub role: Role,
+    /// The commit that added the member.
+    pub since: u64,
+}
+
+/// The members of one circle.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MemberList {
+    pub head: Head,
+    pub members: Vec<MemberView>,
+}

@@ -1,0 +1,85 @@
+//! Records.
+
+use realmlog_protocol::{BodyDigest, Hold, OrganizationId, RecordKey, StateProof};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::encoding::optional_proof;
+use super::{BodyStatus, Content, Head};
+
+/// The current version of a record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordView {
+    /// The plaintext key. Null unless `body_status` is `available`.
+    pub key: Option<String>,
+    #[schema(value_type = String)]
+    pub hashed_key: RecordKey,
+    /// Pass it as the expected version to compare and set.
+    pub version: u64,
+    /// `holder` and `until`. A hold has ended once commit time reaches `until`.
+    #[schema(value_type = Option<Object>)]
+    pub hold: Option<Hold>,
+    pub body_status: BodyStatus,
+    pub value: Option<Content>,
+    /// The `hash` and `length` of the body, as the state holds them.
+    #[schema(value_type = Object)]
+    pub body_digest: BodyDigest,
+    /// The body's salt in hexadecimal. Zero unless `body_status` is `available`.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub salt: [u8; 16],
+}
+
+/// Selects one record.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RecordQuery {
+    /// The plaintext key.
+    pub key: String,
+    /// Include a proof of the record or of its absence.
+    #[serde(default)]
+    pub proof: bool,
+    /// The read reflects at least this commit, or fails with `replica_behind`.
+    pub min_commit: Option<u64>,
+}
+
+/// One record, or its absence.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecordResponse {
+    pub head: Head,
+    pub record: Option<RecordView>,
+    /// The base64 of a Borsh `StateProof` at `head`.
+    #[serde(with = "optional_proof")]
+    #[schema(value_type = Option<String>)]
+    pub proof: Option<StateProof>,
+    /// The organization that certified `proof`, if `head` is the commit that transferred the realm.
+    #[schema(value_type = Option<String>)]
+    pub former_station: Option<OrganizationId>,
+}
+
+/// Selects a page of records.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RecordListQuery {
+    /// Omit records whose plaintext key does not start with this text.
+    pub prefix: Option<String>,
+    /// The `next` value of the previous page.
+    #[param(value_type = Option<String>)]
+    pub after: Option<RecordKey>,
+    /// The maximum number of records to examine.
+    pub limit: Option<usize>,
+    /// The read reflects at least this commit, or fails with `replica_behind`.
+    pub min_commit: Option<u64>,
+}
+
+/// Records of one circle in order of hashed key.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecordPage {
+    pub head: Head,
+    pub records: Vec<RecordView>,
+    /// The `after` value for the next page, or null on the last page.
+    #[schema(value_type = Option<String>)]
+    pub next: Option<RecordKey>,
+}
