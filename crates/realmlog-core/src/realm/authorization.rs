@@ -42,7 +42,7 @@ impl RealmState {
     }
 
     /// An unknown circle gives the same error as a circle that `member` is not in.
-    fn find_membership(
+    pub fn find_membership(
         &self,
         circle: &CircleId,
         member: &Identity,
@@ -83,7 +83,8 @@ impl RealmState {
         }
     }
 
-    fn check_scope(
+    /// Checks that every grant of `bundle`'s chain allows `permission` in `circle`.
+    pub fn check_scope(
         &self,
         bundle: &VerifiedBundle,
         circle: &CircleId,

@@ -1,0 +1,12 @@
+//! Each rule of `docs/protocol.md`, judged both by a station and by a mirror.
+
+mod admission;
+mod authorization;
+mod basis;
+mod commits;
+mod control;
+mod evidence;
+mod fixture;
+mod preconditions;
+mod structure;
+mod vectors;

@@ -1,0 +1,171 @@
+//! Pins the signed format. `REALMLOG_UPDATE_VECTORS=1` rewrites the file instead of comparing.
+
+use borsh::BorshSerialize;
+use realmlog_core::{SignaturePolicy, Verifier, testing::*};
+use realmlog_protocol::*;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/format-1.json");
+
+fn encode_hex(value: &impl BorshSerialize) -> String {
+    hex::encode(encode(value))
+}
+
+fn describe_signed<T: Signable>(signed: &Signed<T>, key: &SigningKey, fields: Value) -> Value {
+    json!({ "fields": fields, "signer_seed": hex::encode(key.to_seed()), "hash": signed.compute_hash(), "signed_bytes": encode_hex(signed) })
+}
+
+/// Commits every action in a new realm, with a revocation, a root rotation and a transfer.
+fn build_history(
+    fixture: &mut Fixture,
+    Signers { owner, writer, agent }: &Signers,
+) -> CertifiedRun {
+    fixture.realm = TestRealm::create(&fixture.station, owner, &fixture.station);
+    let revoked = fixture.partner.add_agent(writer);
+    fixture.partner.revoke_grant(None, revoked.grant_id).unwrap();
+    fixture.partner.rotate_root_key();
+    let message = MessageReference { author: writer.get_identity(), post: EventId(Hash([3; 32])) };
+    let commits = [
+        (owner, vec![build_add(writer, Role::Reader), build_set_role(writer, Role::Admin)]),
+        (
+            agent,
+            vec![
+                Action::CircleCreate,
+                Action::MessagePost,
+                Action::MessageEdit(message),
+                Action::MessageRedact(message),
+                build_put(ExpectedVersion::Absent, None),
+            ],
+        ),
+        (agent, vec![build_put(ExpectedVersion::Exact(8196), Some(START_TIME + 60_000))]),
+        (agent, vec![build_delete(true), Action::MemberLeave]),
+        (
+            owner,
+            vec![
+                build_add(writer, Role::Writer),
+                build_remove(writer),
+                build_add(writer, Role::Owner),
+            ],
+        ),
+        (
+            owner,
+            vec![
+                Action::OrganizationRemove { organization: fixture.partner.id },
+                fixture.build_transfer(&fixture.partner, 1),
+            ],
+        ),
+        (owner, vec![Action::RealmClose]),
+    ];
+    for (signer, actions) in commits {
+        fixture.realm.time += 1_000;
+        fixture.realm.handoff = Some(fixture.station.sign_leaf(fixture.realm.get_head().hash));
+        let is_agent = signer.grant.kind == GrantKind::Agent;
+        let set_not_after =
+            |event: &mut Event| event.not_after = is_agent.then_some(START_TIME + 600_000);
+        let events = actions
+            .into_iter()
+            .map(|action| fixture.build_entry(signer, action, set_not_after).event)
+            .collect();
+        let organization = if is_agent { &fixture.partner } else { &fixture.station };
+        let verdicts = fixture.realm.commit_entries(organization.admit_events(events));
+        assert!(verdicts.iter().all(Result::is_ok), "{verdicts:?}");
+    }
+    fixture.realm.take_run(&fixture.partner)
+}
+
+fn describe_history(fixture: &mut Fixture, signers: &Signers) -> Value {
+    let run = build_history(fixture, signers);
+    TestMirror::new(run.run.realm, &fixture.cache).apply_run(run.clone()).unwrap();
+    let verified = Verifier::new(&fixture.cache, SignaturePolicy::Verify)
+        .verify_runs(vec![run.clone()])
+        .remove(0)
+        .unwrap();
+    let describe_event = |entry: &Entry| {
+        let signer = if entry.event.evidence_id == signers.agent.evidence_id {
+            &signers.agent
+        } else {
+            &signers.owner
+        };
+        describe_signed(&entry.event, &signer.key, json!(entry.event.content))
+    };
+    let evidence = fixture.station.evidence.iter().chain(&fixture.partner.evidence);
+    let commit = &verified.commits[2];
+    let receipt =
+        commit.to_receipt_builder().build_receipt(2, fixture.station.sign_leaf(commit.get_hash()));
+    let settings = StateValue::Settings(*fixture.realm.state.get_settings().unwrap());
+    let absent_key = StateKey::Record(fixture.realm.get_root_circle(), RECORD_KEY);
+    let state_proofs = [(StateKey::Settings, Some(settings)), (absent_key, None)].map(|(key, value)| {
+        let proof = fixture.realm.state.build_proof(&key, run.certificate.clone()).unwrap();
+        json!({ "key_bytes": encode_hex(&key), "value_bytes": value.as_ref().map(encode_hex), "bytes": encode_hex(&proof) })
+    });
+    json!({
+        "realm": run.run.realm,
+        "evidence": Value::from_iter(evidence.map(|object| json!({ "id": object.compute_id(), "bytes": encode_hex(object) }))),
+        "certified_run_bytes": encode_hex(&run),
+        "commits": Value::from_iter(verified.commits.iter().map(|commit| json!({ "header": commit.get_header(), "hash": commit.get_hash() }))),
+        "events": Value::from_iter(run.run.commits.iter().flat_map(|commit| &commit.entries).map(describe_event)),
+        "receipt": { "event_id": commit.get_entries()[2].get_event_id(), "bytes": encode_hex(&receipt) },
+        "state_proofs": state_proofs,
+    })
+}
+
+fn describe_client_objects(
+    fixture: &mut Fixture,
+    Signers { writer, agent, .. }: &Signers,
+) -> Value {
+    let (realm, circle) = (fixture.realm.id, fixture.realm.get_root_circle());
+    let scope = Scope {
+        realms: Selection::Only(vec![realm]),
+        circles: Selection::Only(vec![CircleScope { circle, include_descendants: true }]),
+        actions: Selection::Only(vec![Permission::Read, Permission::RecordPut]),
+    };
+    let partner = &mut fixture.partner;
+    let terms = GrantTerms {
+        scope,
+        expires_at: Some(START_TIME + 3_600_000),
+        name_hash: hash_name(&[5; 16], "triage"),
+        ..partner.build_terms(GrantKind::Agent).1
+    };
+    let grant = Grant::new(partner.id, Some(&writer.grant), terms).sign(&writer.key);
+    let control_events =
+        [ControlAction::Grant(Box::new(grant.clone())), ControlAction::Revoke(agent.grant_id)].map(
+            |action| {
+                let event = partner.sign_control_event(Some(writer), action);
+                describe_signed(&event, &writer.key, json!(event.content))
+            },
+        );
+    let token =
+        ReadToken { evidence_id: agent.evidence_id, audience: partner.id, expires_at: START_TIME }
+            .sign(&agent.key);
+    let token_fields = json!({ "evidence_id": token.evidence_id, "audience": token.audience, "expires_at": token.expires_at });
+    let body = TestRealm::build_default_body();
+    let secret = CircleSecret([7; 32]);
+    let message = MessageReference { author: writer.get_identity(), post: EventId(Hash([3; 32])) };
+    json!({
+        "grant": describe_signed(&grant, &writer.key, json!(grant.content)),
+        "control_events": control_events,
+        "read_token": describe_signed(&token, &agent.key, token_fields),
+        "name": { "salt": hex::encode([5; 16]), "name": "triage", "hash": grant.name_hash },
+        "body": { "salt": hex::encode(body.salt), "content": hex::encode(&body.content), "digest": body.compute_digest() },
+        "record_key": { "secret": secret, "key": "tasks/é", "hash": secret.hash_record_key("tasks/é") },
+        "message": { "realm": realm, "circle": circle, "reference": message, "id": message.compute_message_id(realm, circle) },
+    })
+}
+
+#[test]
+fn the_format_matches_the_golden_vectors() {
+    let (mut fixture, signers) = Fixture::create();
+    let vectors = json!({
+        "format_version": FORMAT_VERSION,
+        "error_codes": Value::from_iter(ErrorCode::ALL.iter().map(|code| (code.as_str(), *code as u8))),
+        "history": describe_history(&mut fixture, &signers),
+        "client_objects": describe_client_objects(&mut fixture, &signers),
+    });
+    if std::env::var_os("REALMLOG_UPDATE_VECTORS").is_some() {
+        std::fs::write(VECTORS_PATH, format!("{vectors:#}\n")).unwrap();
+    }
+    let expected: Value = serde_json::from_slice(&std::fs::read(VECTORS_PATH).unwrap()).unwrap();
+    assert!(vectors == expected, "the format differs from {VECTORS_PATH}");
+}
