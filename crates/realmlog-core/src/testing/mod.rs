@@ -19,9 +19,11 @@
 //! assert_eq!(realm.take_run(&station).run.commits.len(), 3);
 //! ```
 
+mod churn;
 mod organization;
 mod realm;
 
+pub use churn::ChurnGenerator;
 pub use organization::{TestOrganization, TestSigner};
 pub use realm::{TestMirror, TestRealm};
 use realmlog_protocol::Timestamp;

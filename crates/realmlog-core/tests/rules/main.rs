@@ -3,6 +3,7 @@
 mod admission;
 mod authorization;
 mod basis;
+mod churn;
 mod commits;
 mod control;
 mod evidence;
