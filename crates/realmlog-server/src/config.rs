@@ -1,0 +1,174 @@
+//! The node's TOML configuration file.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use realmlog_transport::NodeIndex;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+
+use crate::identity::IdentityDirectory;
+
+/// The name of the configuration file in a node's directory.
+pub const CONFIG_FILE_NAME: &str = "node.toml";
+
+/// The settings of one node. Relative paths start at the configuration file's directory.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub node_index: NodeIndex,
+    pub peer_listen_address: SocketAddr,
+    pub client_listen_address: SocketAddr,
+    /// Logs and ledgers. A node that loses them recovers from its siblings.
+    #[serde(default = "get_default_data_directory")]
+    pub data_directory: PathBuf,
+    /// Keys, the operator token and the consortium directory.
+    #[serde(default = "get_default_identity_directory")]
+    pub identity_directory: PathBuf,
+    /// The default is one per available core, at most 8.
+    pub worker_threads: Option<Bounded<1, 256>>,
+    /// The longest that traffic to other organizations waits to be batched.
+    pub max_flush_interval_ms: Option<Bounded<0, 1000>>,
+    /// Present or not, clients use TLS unless `client_listen_address` is a loopback address.
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub log: LogConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+}
+
+/// A certificate for clients, instead of one from the organization's built-in authority.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+/// What the node writes to standard error.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    pub level: LogLevel,
+    pub format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Overrides of the defaults in [`realmlog_consensus::ConsensusConfig`].
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    pub checkpoint_log_bytes: Option<Bounded<4096, { 1 << 40 }>>,
+    pub checkpoint_interval_seconds: Option<Bounded<1, 86_400>>,
+    pub reserved_disk_bytes: Option<u64>,
+}
+
+/// An integer that is checked while the file is parsed, so that the error names its line.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounded<const MIN: u64, const MAX: u64>(pub u64);
+
+impl<'de, const MIN: u64, const MAX: u64> Deserialize<'de> for Bounded<MIN, MAX> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match u64::deserialize(deserializer)? {
+            value if (MIN..=MAX).contains(&value) => Ok(Self(value)),
+            value => Err(D::Error::custom(format!("{value} is not between {MIN} and {MAX}"))),
+        }
+    }
+}
+
+fn get_default_data_directory() -> PathBuf {
+    "data".into()
+}
+
+fn get_default_identity_directory() -> PathBuf {
+    "identity".into()
+}
+
+impl NodeConfig {
+    /// Reads `path`: a configuration file, or a directory that holds [`CONFIG_FILE_NAME`].
+    pub fn load(path: &Path) -> Result<Self> {
+        let path = if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
+        let text = fs::read_to_string(&path)
+            .with_context(|| format!("cannot read configuration file {}", path.display()))?;
+        Self::parse(&text, path.parent().unwrap_or(Path::new("")))
+            .with_context(|| format!("invalid configuration file {}", path.display()))
+    }
+
+    pub(crate) fn parse(text: &str, base_directory: &Path) -> Result<Self> {
+        let mut config: Self = toml::from_str(text)?;
+        let mut paths = vec![&mut config.data_directory, &mut config.identity_directory];
+        if let Some(tls) = &mut config.tls {
+            paths.extend([&mut tls.certificate_file, &mut tls.private_key_file]);
+        }
+        for path in paths {
+            *path = base_directory.join(&path);
+        }
+        Ok(config)
+    }
+
+    pub fn identity(&self) -> IdentityDirectory {
+        IdentityDirectory::new(self.identity_directory.clone())
+    }
+
+    pub fn uses_client_tls(&self) -> bool {
+        self.tls.is_some() || !self.client_listen_address.ip().is_loopback()
+    }
+
+    pub(crate) fn raft_directory(&self) -> PathBuf {
+        self.data_directory.join("raft")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUIRED_KEYS: &str = "node_index = 0\n\
+        peer_listen_address = \"127.0.0.1:7401\"\n\
+        client_listen_address = \"127.0.0.1:7400\"\n";
+
+    #[test]
+    fn errors_name_the_key_and_the_line() {
+        for (extra_lines, key, line) in [
+            ("worker_treads = 2", "worker_treads", 4),
+            ("worker_threads = 0", "worker_threads", 4),
+            ("worker_threads = \"two\"", "worker_threads", 4),
+            ("[log]\nlevel = \"loud\"", "level", 5),
+            ("[tls]\ncertificate_file = \"a.pem\"", "private_key_file", 4),
+            ("node_index = 1", "node_index", 4),
+        ] {
+            let text = format!("{REQUIRED_KEYS}{extra_lines}");
+            let message = NodeConfig::parse(&text, Path::new("")).unwrap_err().to_string();
+            assert!(
+                message.contains(key) && message.contains(&format!("line {line}")),
+                "{message}"
+            );
+        }
+    }
+
+    #[test]
+    fn file_saved_on_windows_resolves_paths_from_its_directory() {
+        let text = format!("\u{feff}{}", REQUIRED_KEYS.replace('\n', "\r\n"));
+        let config = NodeConfig::parse(&text, Path::new("/srv/node")).unwrap();
+        assert_eq!(config.data_directory, Path::new("/srv/node/data"));
+    }
+}

@@ -1,0 +1,11 @@
+//! A realmlog node: its files, its assembly from the other crates, and its operator interface.
+//!
+//! `docs/operations.md` is the operator's manual.
+
+mod client_tls;
+pub mod config;
+pub mod data_lock;
+pub mod identity;
+pub mod operator;
+pub mod process;
+pub mod provisioning;

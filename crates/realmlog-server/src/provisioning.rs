@@ -1,0 +1,61 @@
+//! Writes the directory from which a new node starts.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use realmlog_client::files::write_private_file;
+use realmlog_transport::NodeIndex;
+
+use crate::config::{CONFIG_FILE_NAME, NodeConfig};
+use crate::identity::{DirectoryFile, NodeSecrets};
+
+/// The sockets on which a node listens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListenAddresses {
+    pub peer: SocketAddr,
+    pub client: SocketAddr,
+}
+
+/// The content of a new node's directory.
+pub struct NodeSetup<'a> {
+    pub node_index: NodeIndex,
+    pub listen: ListenAddresses,
+    pub secrets: &'a NodeSecrets,
+    pub directory: &'a DirectoryFile,
+    /// The nodes of a new station. Empty for a node that joins an existing one.
+    pub initial_voters: &'a [NodeIndex],
+    /// TOML appended to the configuration file.
+    pub extra_config: &'a str,
+}
+
+impl NodeSetup<'_> {
+    /// Writes the configuration file, `identity/` and `data/` into `node_directory`.
+    pub fn write(&self, node_directory: &Path) -> Result<NodeConfig> {
+        check_directory_is_unused(node_directory)?;
+        let ListenAddresses { peer, client } = self.listen;
+        let text = format!(
+            "node_index = {}\npeer_listen_address = \"{peer}\"\nclient_listen_address = \"{client}\"\n{}",
+            self.node_index, self.extra_config
+        );
+        let config = NodeConfig::parse(&text, node_directory)?;
+        config.identity().save_secrets(self.secrets)?;
+        config.identity().save_directory(self.directory)?;
+        if !self.initial_voters.is_empty() {
+            realmlog_consensus::initialize(&config.raft_directory(), self.initial_voters)?;
+        }
+        write_private_file(&node_directory.join(CONFIG_FILE_NAME), text.as_bytes())?;
+        Ok(config)
+    }
+}
+
+/// Fails if writing a node into `node_directory` would replace another node's files.
+pub fn check_directory_is_unused(node_directory: &Path) -> Result<()> {
+    for path in [CONFIG_FILE_NAME, "identity", "data"].map(|name| node_directory.join(name)) {
+        let exists =
+            fs::exists(&path).with_context(|| format!("cannot access {}", path.display()))?;
+        ensure!(!exists, "{} already exists; choose an empty directory", path.display());
+    }
+    Ok(())
+}

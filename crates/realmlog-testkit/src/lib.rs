@@ -1,0 +1,36 @@
+//! Federations of real node processes, with real sockets, TLS and disks, and their faults.
+//!
+//! ```no_run
+//! use realmlog_testkit::{FederationOptions, LocalFederation};
+//!
+//! # async fn run() -> anyhow::Result<()> {
+//! let options = FederationOptions::new("target/release/realmlog");
+//! let federation = LocalFederation::start(options, 3, 3).await?;
+//! let organization = federation.organization(0);
+//! let alice = organization.enroll_person("alice").await?;
+//! organization.wait_for_leader().await?.kill()?;
+//! alice.create_realm("project", organization.id()).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod federation;
+mod node;
+mod options;
+mod organization;
+mod process;
+mod wait;
+
+pub use federation::{LocalFederation, partition_nodes, partition_nodes_one_way};
+pub use node::Node;
+pub use options::{FederationOptions, NodeSpec, OrganizationSpec};
+pub use organization::Organization;
+pub use process::build_server_command;
+pub use realmlog_server::operator::{
+    Counters, Faults, Feed, FeedRecord, HeadView, NodeStatus, OperatorClient,
+};
+pub use realmlog_server::process::ResourceUsage;
+pub use realmlog_server::provisioning::ListenAddresses;
+pub use realmlog_store::disk::DiskFaults;
+pub use realmlog_transport::{LinkFaults, LinkRule, NodeId, PeerSelector};
+pub use wait::retry_until_ok;

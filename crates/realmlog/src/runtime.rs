@@ -1,0 +1,37 @@
+//! Runs a command's future, and ends it cleanly on SIGINT or SIGTERM.
+
+use anyhow::{Result, bail};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs `command` on a single-threaded runtime. See [`run_on_runtime`].
+pub fn run_until_interrupted(command: impl Future<Output = Result<()>>) -> Result<()> {
+    run_on_runtime(&mut Builder::new_current_thread(), command)
+}
+
+/// Runs `command` to its end. A signal drops it and all tasks, so that their destructors remove
+/// child processes and temporary files.
+pub fn run_on_runtime(
+    builder: &mut Builder,
+    command: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    builder.enable_all().build()?.block_on(async {
+        let termination = listen_for_termination()?;
+        tokio::select! {
+            result = command => result,
+            () = termination => bail!("interrupted by a signal"),
+        }
+    })
+}
+
+/// Installs the handlers now and returns a future of the first SIGINT or SIGTERM.
+pub fn listen_for_termination() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
