@@ -44,6 +44,7 @@ pub enum Domain {
     DirectoryName = 0x42,
     DirectoryAddresses = 0x43,
     Enrolment = 0x44,
+    Annotation = 0x45,
 }
 
 impl Domain {

@@ -1,6 +1,7 @@
 //! One signer's view of its organization: the credential, the read token and each realm's basis.
 
 mod actions;
+mod enrolment;
 mod grants;
 mod reads;
 mod records;

@@ -131,7 +131,7 @@ impl Connection {
             if !outcomes.iter().any(is_unknown) || !backoff.wait().await {
                 return Ok(outcomes);
             }
-            self.transport().fail_over(node_index);
+            self.transport().prefer_next_node(node_index);
         }
     }
 }

@@ -25,7 +25,7 @@ impl Connection {
             return Err(ClientError::InvalidResponse(message));
         }
         if outcomes.iter().any(indicates_node_failure) {
-            self.transport().fail_over(node_index);
+            self.transport().prefer_next_node(node_index);
         }
         Ok(outcomes)
     }
@@ -110,10 +110,12 @@ fn needs_retry(outcome: &Outcome) -> bool {
     }
 }
 
-/// Returns whether another node of the organization might give a better outcome.
+/// Returns whether another node of the organization might give a better outcome. The other
+/// transient codes concern the realm's station, which is the same from every node.
 fn indicates_node_failure(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Refused(reason) | Outcome::Unknown(reason)
-        if reason.code.is_retryable() && reason.code != ErrorCode::Overloaded)
+    use ErrorCode::{AuthorityUnavailable, Internal, ReplicaBehind};
+    matches!(outcome, Outcome::Unknown(reason)
+        if matches!(reason.code, AuthorityUnavailable | ReplicaBehind | Internal))
 }
 
 /// Returns the outcome of all copies so far, given that of the earlier copies and the latest one.

@@ -142,8 +142,7 @@ impl Transport {
 
     /// Prefers another node than the one that served `stream`, and returns the error to report.
     pub fn report_broken_stream(&self, stream: &OpenStream, cause: io::Error) -> ClientError {
-        self.fail_over(stream.node_index);
-        ClientError::Transport { url: self.nodes[stream.node_index].address.url.clone(), cause }
+        self.report_unreachable_node(stream.node_index, cause)
     }
 
     async fn attempt<T, F: Future<Output = io::Result<T>>>(
@@ -175,24 +174,29 @@ impl Transport {
                 let message = format!("no response within {:?}", self.request_timeout);
                 Err(io::Error::new(io::ErrorKind::TimedOut, message))
             });
-        let error = match result {
-            Ok(Ok(response)) => return Ok(response),
-            Ok(Err(problem)) => ClientError::Api(Box::new(problem)),
-            Err(cause) => ClientError::Transport { url: address.url.clone(), cause },
-        };
-        if error.is_retryable() {
-            self.fail_over(node_index);
-        }
-        Err(error)
+        result.map_err(|cause| self.report_unreachable_node(node_index, cause))?.map_err(
+            |problem: Problem| {
+                if problem.retryable {
+                    self.prefer_next_node(node_index);
+                }
+                ClientError::Api(Box::new(problem))
+            },
+        )
     }
 
     pub fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Ordering::Relaxed)
     }
 
+    /// Moves away from a node that did not answer, and ignores leader hints for it for a time.
+    fn report_unreachable_node(&self, index: usize, cause: io::Error) -> ClientError {
+        *self.nodes[index].last_failure.lock() = Some(Instant::now());
+        self.prefer_next_node(index);
+        ClientError::Transport { url: self.nodes[index].address.url.clone(), cause }
+    }
+
     /// Prefers the node after `failed_index`, unless another request has already moved on.
-    pub fn fail_over(&self, failed_index: usize) {
-        *self.nodes[failed_index].last_failure.lock() = Some(Instant::now());
+    pub fn prefer_next_node(&self, failed_index: usize) {
         let (next_index, order) = ((failed_index + 1) % self.nodes.len(), Ordering::Relaxed);
         let _ = self.preferred_index.compare_exchange(failed_index, next_index, order, order);
     }

@@ -25,6 +25,13 @@ pub struct EventQuery {
     pub min_commit: Option<u64>,
 }
 
+impl EventQuery {
+    /// Returns the commit that a node needs to serve this query: the cursor's or `min_commit`.
+    pub fn get_required_commit(&self) -> Option<u64> {
+        self.min_commit.max(self.after.map(|cursor| cursor.commit_number))
+    }
+}
+
 /// Whether a body's content is in the response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -2,6 +2,7 @@
 
 mod control;
 pub(crate) mod encoding;
+mod enrolment;
 mod events;
 mod problem;
 mod realms;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 pub use control::*;
 pub use encoding::Content;
+pub use enrolment::*;
 pub use events::*;
 pub use problem::*;
 pub use realms::*;

@@ -1,7 +1,7 @@
 //! The JSON form of submissions and their outcomes, and dry runs.
 
 use realmlog_protocol::{
-    Action, Body, CircleId, EventId, Outcome, RealmId, Receipt, Rejection, SignedEvent, Submission,
+    Action, Body, CircleId, Outcome, RealmId, Receipt, Rejection, SignedEvent, Submission,
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -113,8 +113,6 @@ pub struct Denial {
     /// The node's time of the refusal.
     #[schema(value_type = u64)]
     pub timestamp: Timestamp,
-    #[schema(value_type = String)]
-    pub event_id: EventId,
     #[schema(value_type = String)]
     pub realm: RealmId,
     pub author: Author,
