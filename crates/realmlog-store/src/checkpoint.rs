@@ -94,7 +94,8 @@ impl Store {
                 }
             }
         }
-        files.iter().try_for_each(|file| self.directory.sync_file(file))
+        files.iter().try_for_each(|file| self.directory.sync_file(file))?;
+        self.directory.sync_names()
     }
 
     fn write_run(

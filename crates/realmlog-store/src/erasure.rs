@@ -15,9 +15,8 @@ const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
 
 impl Store {
     /// Durably zeroes `bodies` in place and frees the file blocks that they cover entirely.
-    pub fn erase_bodies(&self, bodies: &[BodyLocation]) -> Result<()> {
+    pub fn erase_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<()> {
         self.state.lock().flush()?;
-        let mut bodies = bodies.to_vec();
         bodies.sort_unstable();
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
             let log = bodies[0].log;

@@ -68,6 +68,13 @@ pub fn replace_directory(
     recover_directory(store_directory, disk)
 }
 
+/// Atomically and durably empties `store_directory`.
+pub fn clear_directory(store_directory: &Path, disk: &Disk) -> Result<()> {
+    let empty_directory = store_directory.with_added_extension("empty");
+    fs::create_dir_all(&empty_directory)?;
+    replace_directory(store_directory, &empty_directory, disk)
+}
+
 /// Completes an interrupted [`replace_directory`], and creates `store_directory` if it is absent.
 pub(crate) fn recover_directory(store_directory: &Path, disk: &Disk) -> Result<()> {
     let replacement_path = get_replacement_path(store_directory);

@@ -20,7 +20,7 @@ mod writer;
 
 pub use checkpoint::CheckpointPosition;
 pub use error::{Result, StoreError};
-pub use export::{ExportedFile, replace_directory};
+pub use export::{ExportedFile, clear_directory, replace_directory};
 pub use index::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
 pub use manifest::STORAGE_FORMAT_VERSION;
 pub use reader::{RecordDecoder, StoreReader};

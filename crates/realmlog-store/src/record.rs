@@ -68,8 +68,15 @@ pub struct RecordEncoder<'a> {
     pub(crate) reference_checksum: u32,
 }
 
-impl EncodeDictionary for RecordEncoder<'_> {
-    fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
+impl RecordEncoder<'_> {
+    /// Appends the plain 32 bytes of `value`, and lets later values refer to them.
+    pub fn write_referable(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
+        let location = self.buffer_location + output.len() as u64;
+        *self.get_slot(class, hash_value(value)) = (*value, location);
+        output.extend_from_slice(value);
+    }
+
+    fn get_slot(&mut self, class: ValueClass, hash: u32) -> &mut ([u8; 32], u64) {
         let slot_bits = match class {
             ValueClass::Identifier => IDENTIFIER_SLOT_BITS,
             ValueClass::Transient => TRANSIENT_SLOT_BITS,
@@ -78,9 +85,15 @@ impl EncodeDictionary for RecordEncoder<'_> {
         if slots.is_empty() {
             slots.resize(1 << slot_bits, ([0; 32], 0));
         }
+        &mut slots[(hash >> (u32::BITS - slot_bits)) as usize]
+    }
+}
+
+impl EncodeDictionary for RecordEncoder<'_> {
+    fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
         let hash = hash_value(value);
-        let (literal, literal_location) = &mut slots[(hash >> (u32::BITS - slot_bits)) as usize];
         let location = self.buffer_location + output.len() as u64;
+        let (literal, literal_location) = self.get_slot(class, hash);
         let distance = location - *literal_location;
         if *literal_location != 0 && literal == value && distance <= MAX_REFERENCE_DISTANCE {
             write_varint(distance, output);

@@ -20,15 +20,17 @@ impl Store {
         self.find_in_key_range(key.0..=key.0, min_location, |(_, location)| confirm(location))
     }
 
-    /// Lists the entries, not below `min_location`, of `first_key` and the later keys of its
-    /// sequence group, in ascending order.
+    /// Lists the entries, not below `min_location`, of `key_count` consecutive keys of one
+    /// sequence group, in ascending order. `key_count` is at least 1.
     pub fn list_sequence_group(
         &self,
         first_key: IndexKey,
+        key_count: u64,
         min_location: u64,
     ) -> Result<Vec<(IndexKey, u64)>> {
         let mut entries = Vec::new();
-        let keys = first_key.0..=first_key.0 | (SEQUENCE_GROUP_SIZE - 1);
+        let keys = first_key.0..=first_key.0 + (key_count - 1);
+        debug_assert_eq!(keys.start() / SEQUENCE_GROUP_SIZE, keys.end() / SEQUENCE_GROUP_SIZE);
         self.find_in_key_range(keys, min_location, |(key, location)| {
             entries.push((IndexKey(key), location));
             Ok(None::<()>)

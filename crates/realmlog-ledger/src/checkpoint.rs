@@ -1,0 +1,201 @@
+//! Checkpoints of the realms that changed, and exporting and installing them.
+//!
+//! A checkpoint fixes its content when it begins and serializes realms later. A writer that
+//! reaches a realm first serializes it for the checkpoint before changing it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use realmlog_protocol::{Hash, RealmId, encode};
+use realmlog_store::{CheckpointPosition, ExportedFile, SnapshotWriter, StoreError};
+
+use crate::changes::ChangeCursor;
+use crate::content::{Content, LedgerState};
+use crate::error::Result;
+use crate::keys::{
+    CALLER_BLOB_KEY, LEDGER_STATE_KEY, REALM_STATE_NAMESPACE, REALM_SUMMARY_NAMESPACE,
+};
+use crate::ledger::{Ledger, Shared};
+use crate::realm::{Realm, ResidentState, SharedRealm, list_member_fingerprints};
+
+pub(crate) struct RealmSnapshot {
+    summary: Vec<u8>,
+    /// `None` if the state is unloaded, and so unchanged since an earlier checkpoint.
+    state: Option<Vec<u8>>,
+}
+
+/// Receives a realm's snapshot from a writer that is about to change the realm.
+pub(crate) type RealmCapture = Mutex<Option<RealmSnapshot>>;
+
+/// The content of a checkpoint that has begun.
+pub(crate) struct CheckpointPlan {
+    position: CheckpointPosition,
+    cursor: ChangeCursor,
+    state: LedgerState,
+    caller_blob: Option<Bytes>,
+    realm_ids: HashSet<RealmId>,
+    changed_realms: Vec<(SharedRealm, Arc<RealmCapture>)>,
+}
+
+/// A checkpoint whose content is fixed and not yet durable. Dropping it loses nothing.
+#[must_use = "the checkpoint is durable only after `write`"]
+pub struct PendingCheckpoint {
+    ledger: Arc<Ledger>,
+    plan: CheckpointPlan,
+}
+
+impl PendingCheckpoint {
+    /// Makes the checkpoint durable. Blocks, while batches and reads continue. Does nothing if a
+    /// later checkpoint is durable or the ledger's content has been replaced.
+    pub fn write(self) -> Result<()> {
+        self.ledger.shared.read(|content| content.write_checkpoint(self.plan))?;
+        self.ledger.maintenance.wake();
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Begins a checkpoint of every write that has returned, together with `caller_blob`.
+    pub fn begin_checkpoint(self: &Arc<Self>, caller_blob: Bytes) -> PendingCheckpoint {
+        let plan = self.shared.lock_content().plan_checkpoint(Some(caller_blob));
+        PendingCheckpoint { ledger: Arc::clone(self), plan }
+    }
+
+    /// Reads the caller's blob of the last durable checkpoint.
+    pub fn get_checkpoint_blob(&self) -> Result<Option<Bytes>> {
+        let blob =
+            self.shared.read(|content| content.store.read_snapshot_value(&CALLER_BLOB_KEY))?;
+        Ok(blob.map(Bytes::from))
+    }
+
+    /// Returns the bytes appended after the last durable checkpoint.
+    pub fn get_bytes_since_checkpoint(&self) -> u64 {
+        let content = self.shared.lock_content();
+        let checkpoint_bytes = content.store.get_checkpoint_ends().get_total_bytes();
+        content.store.get_ends().get_total_bytes() - checkpoint_bytes
+    }
+
+    /// Opens the files of the last durable checkpoint. Blocks while a checkpoint is being written.
+    pub fn export_checkpoint(&self) -> Result<Vec<ExportedFile>> {
+        self.shared.read(|content| content.store.export_checkpoint())
+    }
+
+    /// Replaces all content by the exported files in `input_directory`, which is moved and must be
+    /// on the ledger's file system. Returns that checkpoint's blob. Blocks.
+    pub fn install_checkpoint(&self, input_directory: &Path) -> Result<Option<Bytes>> {
+        let Shared { directory, disk, .. } = &*self.shared;
+        self.replace_content(|| {
+            realmlog_store::replace_directory(directory, input_directory, disk)
+        })?;
+        self.get_checkpoint_blob()
+    }
+
+    /// Durably discards all content. Blocks.
+    pub fn reset(&self) -> Result<()> {
+        let Shared { directory, disk, .. } = &*self.shared;
+        self.replace_content(|| realmlog_store::clear_directory(directory, disk))
+    }
+
+    fn replace_content(
+        &self,
+        replace_files: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<()> {
+        let Shared { directory, kind, evidence_cache, disk, options, .. } = &*self.shared;
+        let mut content = self.shared.content.write();
+        content.failure.get_or_init(|| "replacing the ledger's content failed".to_owned());
+        replace_files()?;
+        *content = Content::open(directory, *kind, evidence_cache, disk, options)?;
+        Ok(())
+    }
+}
+
+impl Content {
+    /// Fixes the content of a checkpoint. Without `caller_blob`, the previous blob stays.
+    pub fn plan_checkpoint(&self, caller_blob: Option<Bytes>) -> CheckpointPlan {
+        let _gate = self.write_gate.write();
+        let changes = self.changes.lock();
+        let (cursor, changed_ids) =
+            (changes.cursor, changes.list_realms_after(changes.saved_sequence));
+        drop(changes);
+        let register_capture = |realm: SharedRealm| {
+            let capture = Arc::new(RealmCapture::default());
+            let mut exclusive = realm.write();
+            exclusive.pending_captures.retain(|capture| capture.strong_count() > 0);
+            exclusive.pending_captures.push(Arc::downgrade(&capture));
+            drop(exclusive);
+            (realm, capture)
+        };
+        let changed_realms = changed_ids.iter().filter_map(|id| self.get_realm(id));
+        let changed_realms = changed_realms.map(register_capture).collect();
+        let realm_ids = self.realms.read().keys().copied().collect();
+        let state = self.state.lock().clone();
+        let position = self.store.begin_checkpoint();
+        CheckpointPlan { position, cursor, state, caller_blob, realm_ids, changed_realms }
+    }
+
+    pub fn write_checkpoint(&self, mut plan: CheckpointPlan) -> Result<(), StoreError> {
+        if plan.cursor.epoch != self.changes.lock().cursor.epoch {
+            return Ok(());
+        }
+        self.check_not_failed()?;
+        let changed_realms = std::mem::take(&mut plan.changed_realms);
+        self.store.write_checkpoint(&plan.position, |writer| {
+            for (realm, capture) in changed_realms {
+                self.write_realm_snapshot(writer, &realm, capture)?;
+            }
+            for id in self.store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
+                if !plan.realm_ids.contains(&RealmId(Hash(id))) {
+                    writer.remove_value(&(REALM_SUMMARY_NAMESPACE, id));
+                    writer.remove_value(&(REALM_STATE_NAMESPACE, id));
+                }
+            }
+            if let Some(blob) = &plan.caller_blob {
+                writer.put_value(CALLER_BLOB_KEY, blob)?;
+            }
+            writer.put_value(LEDGER_STATE_KEY, &encode(&plan.state))
+        })?;
+        let mut changes = self.changes.lock();
+        changes.saved_sequence = changes.saved_sequence.max(plan.cursor.sequence);
+        Ok(())
+    }
+
+    /// Serializes `realm` for the checkpoints that have not reached it yet.
+    pub fn complete_captures(&self, realm: &mut Realm) {
+        while let Some(capture) = realm.pending_captures.pop() {
+            if let Some(capture) = capture.upgrade() {
+                *capture.lock() = Some(self.serialize_realm(realm));
+            }
+        }
+    }
+
+    fn write_realm_snapshot(
+        &self,
+        writer: &mut SnapshotWriter,
+        realm: &SharedRealm,
+        capture: Arc<RealmCapture>,
+    ) -> Result<(), StoreError> {
+        let realm = realm.read();
+        let id = *realm.get_head().realm.as_bytes();
+        let snapshot = capture.lock().take().unwrap_or_else(|| self.serialize_realm(&realm));
+        // In this order, so that the next writer finds no capture to complete.
+        drop((capture, realm));
+        writer.put_value((REALM_SUMMARY_NAMESPACE, id), &snapshot.summary)?;
+        snapshot.state.map_or(Ok(()), |state| writer.put_value((REALM_STATE_NAMESPACE, id), &state))
+    }
+
+    fn serialize_realm(&self, realm: &Realm) -> RealmSnapshot {
+        match &realm.state {
+            ResidentState::Loaded(state) => {
+                let members = list_member_fingerprints(self.store.get_key_hasher(), state);
+                let summary = encode(&(&realm.summary, members));
+                RealmSnapshot { summary, state: Some(encode(state)) }
+            }
+            ResidentState::Unloaded(members) => {
+                RealmSnapshot { summary: encode(&(&realm.summary, members)), state: None }
+            }
+        }
+    }
+}

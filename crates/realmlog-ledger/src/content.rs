@@ -1,0 +1,176 @@
+//! Everything in a ledger that an installed checkpoint replaces, and access to its realms.
+//!
+//! Locks are taken in this order: `write_gate`, `creation_lock`, one realm, then any one of the
+//! others. Read locks are recursive, so a caller's closure may read from the ledger again.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockWriteGuard, RwLock};
+use realmlog_core::RealmState;
+use realmlog_protocol::RealmId;
+use realmlog_store::{IndexKey, SnapshotKey, Store, StoreError};
+
+use crate::changes::ChangeLog;
+use crate::erasure::{DroppedRealm, ErasureQueue};
+use crate::error::{LedgerError, Result};
+use crate::evidence::RecentIdSet;
+use crate::keys::{Key, REALM_STATE_NAMESPACE};
+use crate::realm::{Realm, ResidentState, SharedRealm};
+
+/// The checkpointed state that belongs to no single realm.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LedgerState {
+    pub control_record_count: u64,
+    /// Callers' values by name and realm.
+    pub metadata: BTreeMap<String, BTreeMap<RealmId, Bytes>>,
+    pub erasures: ErasureQueue,
+}
+
+pub(crate) struct Content {
+    pub store: Store,
+    pub realms: RwLock<HashMap<RealmId, SharedRealm>>,
+    pub changes: Mutex<ChangeLog>,
+    pub state: Mutex<LedgerState>,
+    /// Ids that are known to be in the store.
+    pub stored_evidence: Mutex<RecentIdSet>,
+    /// Each write holds it shared, and the beginning of a checkpoint holds it exclusively.
+    pub write_gate: RwLock<()>,
+    /// Serializes the creation of realms and the numbering of control records.
+    pub creation_lock: Mutex<()>,
+    /// Why the content can no longer be trusted. Once set, writes and checkpoints fail.
+    pub failure: OnceLock<String>,
+}
+
+impl Content {
+    #[inline]
+    pub fn hash_key(&self, key: Key) -> IndexKey {
+        key.hash(self.store.get_key_hasher())
+    }
+
+    pub fn insert_key(&self, key: Key, location: u64) {
+        self.store.lock_writer().insert_key(self.hash_key(key), location);
+    }
+
+    pub fn build_corruption_error(&self, reason: impl Into<String>) -> StoreError {
+        StoreError::corrupt(self.store.get_path(), reason)
+    }
+
+    pub fn check_not_failed(&self) -> Result<(), StoreError> {
+        self.failure.get().map_or(Ok(()), |reason| Err(self.build_corruption_error(reason)))
+    }
+
+    pub fn get_realm(&self, id: &RealmId) -> Option<SharedRealm> {
+        self.realms.read().get(id).cloned()
+    }
+
+    pub fn list_realms(&self) -> Vec<SharedRealm> {
+        self.realms.read().values().cloned().collect()
+    }
+
+    /// Calls `read` with the realm's lock held. Its state may be unloaded.
+    pub fn inspect_realm<R>(&self, id: &RealmId, read: impl FnOnce(&Realm) -> R) -> Option<R> {
+        self.get_realm(id).map(|realm| read(&realm.read()))
+    }
+
+    /// Calls `read` with the realm's lock held and its state loaded.
+    pub fn read_realm<R>(
+        &self,
+        id: &RealmId,
+        read: impl FnOnce(&Realm, &RealmState) -> R,
+    ) -> Result<R> {
+        let shared = self.get_realm(id).ok_or(LedgerError::UnknownRealm(*id))?;
+        let mut realm = shared.read();
+        loop {
+            if let Some(state) = realm.get_loaded_state() {
+                realm.is_in_use.store(true, Ordering::Relaxed);
+                return Ok(read(&realm, state));
+            }
+            drop(realm);
+            let mut exclusive = shared.write();
+            self.load_state(&mut exclusive)?;
+            realm = RecursiveRwLockWriteGuard::downgrade(exclusive);
+        }
+    }
+
+    /// Calls `write` to add commits to a loaded realm. An unknown realm starts empty, and is kept
+    /// only if it gains a commit.
+    pub fn extend_realm<R>(
+        &self,
+        id: &RealmId,
+        write: impl FnOnce(&mut Realm) -> Result<R>,
+    ) -> Result<R> {
+        let mut creation_guard = None;
+        let existing = self.get_realm(id).or_else(|| {
+            creation_guard = Some(self.creation_lock.lock());
+            self.get_realm(id)
+        });
+        let shared =
+            existing.unwrap_or_else(|| Arc::new(RecursiveRwLock::new(Realm::create_empty(*id))));
+        let mut realm = shared.write();
+        self.load_state(&mut realm)?;
+        self.complete_captures(&mut realm);
+        let previous_count = realm.get_commit_count();
+        let result = write(&mut realm);
+        if realm.get_commit_count() > previous_count {
+            if previous_count == 0 {
+                self.realms.write().insert(*id, Arc::clone(&shared));
+            }
+            self.changes.lock().record_change(&mut realm);
+        }
+        result
+    }
+
+    /// Calls `update` to change the summary of a realm, if it exists.
+    pub fn update_realm<R>(&self, id: &RealmId, update: impl FnOnce(&mut Realm) -> R) -> Option<R> {
+        let shared = self.get_realm(id)?;
+        let mut realm = Some(shared.write()).filter(|realm| !realm.is_dropped)?;
+        self.complete_captures(&mut realm);
+        self.changes.lock().record_change(&mut realm);
+        Some(update(&mut realm))
+    }
+
+    /// Forgets a realm, whose records all precede `end_location`, and queues its bodies for erasure.
+    pub fn remove_realm(&self, id: &RealmId, end_location: u64) {
+        let Some(shared) = self.realms.write().remove(id) else { return };
+        let mut realm = shared.write();
+        realm.is_dropped = true;
+        self.changes.lock().remove_realm(&realm);
+        let locations = realm.summary.view.start_location..end_location;
+        self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));
+    }
+
+    /// Loads the realm's state from the last checkpoint, unless it is in memory.
+    pub fn load_state<'a>(&self, realm: &'a mut Realm) -> Result<&'a mut RealmState> {
+        let id = realm.get_head().realm;
+        if realm.is_dropped {
+            return Err(LedgerError::UnknownRealm(id));
+        }
+        *realm.is_in_use.get_mut() = true;
+        if realm.get_loaded_state().is_none() {
+            let state = read_snapshot(&self.store, &(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
+            let build_error = || self.build_corruption_error(format!("realm {id} has no state"));
+            realm.state = ResidentState::Loaded(state.ok_or_else(build_error)?);
+        }
+        match &mut realm.state {
+            ResidentState::Loaded(state) => Ok(state),
+            ResidentState::Unloaded(_) => unreachable!("the state was loaded above"),
+        }
+    }
+}
+
+/// Reads and decodes a snapshot value of the last checkpoint.
+pub(crate) fn read_snapshot<T: BorshDeserialize>(
+    store: &Store,
+    key: &SnapshotKey,
+) -> Result<Option<T>, StoreError> {
+    let decoded = store.read_snapshot_value(key)?.map(|bytes| borsh::from_slice(&bytes));
+    decoded.transpose().map_err(|error| {
+        let reason = format!("a snapshot value in namespace {} is malformed: {error}", key.0);
+        StoreError::corrupt(store.get_path(), reason)
+    })
+}

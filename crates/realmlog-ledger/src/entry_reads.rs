@@ -1,0 +1,244 @@
+//! Reading entries: by page, by position and by event id.
+
+use std::ops::ControlFlow;
+
+use realmlog_protocol::{BodyDigest, CircleId, Cursor, Entry, Event, EventId, RealmId, Timestamp};
+use realmlog_store::StoreError;
+
+use crate::bodies::BodyStatus;
+use crate::error::{LedgerError, Result};
+use crate::history::LedgerHistory;
+use crate::ledger::Ledger;
+use crate::realm::RealmHead;
+use crate::realm_reader::{LocatedEntry, RealmReader};
+
+/// Bounds the time of one page when a filter skips most entries.
+const MAX_SCANNED_ENTRIES: usize = 4096;
+/// What an entry without its body counts toward a page's `max_bytes`.
+pub(crate) const ENTRY_BYTES_ESTIMATE: usize = 512;
+
+/// The range and size of a page of entries.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryRequest {
+    /// The first position to consider. An index past the end of its commit means the next commit.
+    pub start: Cursor,
+    /// The page ends at this many entries.
+    pub max_entries: usize,
+    /// The page ends with the entry that reaches this many bytes.
+    pub max_bytes: usize,
+}
+
+/// How much of an entry a page includes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryAccess {
+    /// Nothing.
+    Skip,
+    /// The entry, with [`BodyStatus::Unavailable`].
+    HeaderOnly,
+    /// The entry and its body.
+    WithBody,
+}
+
+/// An entry of a realm's log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredEntry {
+    /// The entry's position.
+    pub position: Cursor,
+    /// Its commit's timestamp.
+    pub timestamp: Timestamp,
+    /// The id of its event.
+    pub event_id: EventId,
+    /// The event and its admission.
+    pub entry: Entry,
+    /// The event's body.
+    pub body: BodyStatus,
+}
+
+/// The result of [`Ledger::read_entry_page`].
+#[derive(Clone, Debug)]
+pub struct EntryPage {
+    /// The entries in log order. The page may be short or empty before the head is reached.
+    pub entries: Vec<StoredEntry>,
+    /// The start of the next page. Its commit number exceeds the head's once the log is exhausted.
+    pub next: Cursor,
+    /// The head that the page reflects.
+    pub head: RealmHead,
+}
+
+/// An entry whose body this node has never received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingBody {
+    /// The entry's position.
+    pub position: Cursor,
+    /// The circle whose members may read the body.
+    pub circle: CircleId,
+    /// The body's hash and length.
+    pub digest: BodyDigest,
+}
+
+/// The result of [`Ledger::list_missing_bodies`]. `next` and `head` are as in [`EntryPage`].
+#[derive(Clone, Debug)]
+pub struct MissingBodyPage {
+    /// The missing bodies in log order.
+    pub bodies: Vec<MissingBody>,
+    /// The start of the next page.
+    pub next: Cursor,
+    /// The head that the page reflects.
+    pub head: RealmHead,
+}
+
+impl Ledger {
+    /// Reads the entries from `request.start` that `filter` selects.
+    pub fn read_entry_page(
+        &self,
+        realm: &RealmId,
+        request: &EntryRequest,
+        mut filter: impl FnMut(&Event) -> EntryAccess,
+    ) -> Result<EntryPage> {
+        let page = self.read_log(realm, request.start.commit_number, |reader| {
+            let (mut entries, mut byte_count) = (Vec::new(), 0);
+            let next = reader.scan_entries(request.start, |reader, entry| {
+                if entries.len() >= request.max_entries || byte_count >= request.max_bytes.max(1) {
+                    return Ok(ControlFlow::Break(()));
+                }
+                let body = match filter(&entry.stored.entry.event) {
+                    EntryAccess::Skip => return Ok(ControlFlow::Continue(())),
+                    EntryAccess::HeaderOnly => BodyStatus::Unavailable,
+                    EntryAccess::WithBody => reader.read_body_status(&entry)?,
+                };
+                byte_count += ENTRY_BYTES_ESTIMATE;
+                if let BodyStatus::Present(body) = &body {
+                    byte_count += body.content.len();
+                }
+                entries.push(entry.into_stored_entry(body));
+                Ok(ControlFlow::Continue(()))
+            })?;
+            Ok(Some(EntryPage { entries, next, head: reader.view.head }))
+        })?;
+        page.ok_or(LedgerError::UnknownRealm(*realm))
+    }
+
+    /// Lists the unredacted entries from `start` whose body was never stored, in the circles for
+    /// which `includes_circle` returns `true`. Scans a bounded number of entries and reads no body.
+    pub fn list_missing_bodies(
+        &self,
+        realm: &RealmId,
+        start: Cursor,
+        mut includes_circle: impl FnMut(&CircleId) -> bool,
+    ) -> Result<MissingBodyPage> {
+        let page = self.read_log(realm, start.commit_number, |reader| {
+            let mut bodies = Vec::new();
+            let next = reader.scan_entries(start, |reader, entry| {
+                let event = &entry.stored.entry.event;
+                if let (Some(digest), None) = (event.body, entry.stored.body)
+                    && let circle = event.get_body_circle(event.compute_id())
+                    && includes_circle(&circle)
+                    && reader.locate_body(&entry)?.is_none()
+                    && !reader.is_redacted(event)?
+                {
+                    bodies.push(MissingBody { position: entry.position, circle, digest });
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+            Ok(Some(MissingBodyPage { bodies, next, head: reader.view.head }))
+        })?;
+        page.ok_or(LedgerError::UnknownRealm(*realm))
+    }
+
+    /// Returns the position of an event of any age.
+    pub fn find_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<Cursor>> {
+        self.read_log(realm, u64::MAX, |reader| {
+            Ok(reader.find_event(event_id, 0)?.map(|entry| entry.position))
+        })
+    }
+
+    /// Like [`Ledger::find_event`] for an event whose basis is commit `basis_number`. With a recent
+    /// basis it reads no file.
+    pub fn find_event_after(
+        &self,
+        realm: &RealmId,
+        event_id: &EventId,
+        basis_number: u64,
+    ) -> Result<Option<Cursor>> {
+        self.shared.read(|content| {
+            let position = content.inspect_realm(realm, |realm| {
+                LedgerHistory::new(content, &realm.summary.view, &realm.recent_commits)
+                    .find_event(event_id, basis_number)
+            });
+            position.unwrap_or(Ok(None))
+        })
+    }
+
+    /// Reads an event of any age, with its body.
+    pub fn read_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<StoredEntry>> {
+        self.read_log(realm, u64::MAX, |reader| {
+            reader.find_event(event_id, 0)?.map(|entry| reader.attach_body(entry)).transpose()
+        })
+    }
+
+    /// Reads the entry at `position`, with its body.
+    pub fn read_entry(&self, realm: &RealmId, position: Cursor) -> Result<Option<StoredEntry>> {
+        self.read_log(realm, position.commit_number, |reader| {
+            reader.read_entry(position)?.map(|entry| reader.attach_body(entry)).transpose()
+        })
+    }
+
+    /// Calls `read` with a reader that is likely to start at commit `first_number`. Returns `None`
+    /// for an unknown realm.
+    pub(crate) fn read_log<T>(
+        &self,
+        realm: &RealmId,
+        first_number: u64,
+        read: impl FnOnce(&mut RealmReader) -> Result<Option<T>, StoreError>,
+    ) -> Result<Option<T>> {
+        self.shared.read(|content| {
+            content
+                .inspect_realm(realm, |realm| {
+                    RealmReader::starting_at(content, realm, first_number)
+                })
+                .map_or(Ok(None), |mut reader| read(&mut reader))
+        })
+    }
+}
+
+impl LocatedEntry {
+    fn into_stored_entry(self, body: BodyStatus) -> StoredEntry {
+        let Self { position, timestamp, stored, .. } = self;
+        let event_id = stored.entry.event.compute_id();
+        StoredEntry { position, timestamp, event_id, entry: stored.entry, body }
+    }
+}
+
+impl RealmReader<'_> {
+    fn attach_body(&mut self, entry: LocatedEntry) -> Result<StoredEntry, StoreError> {
+        let body = self.read_body_status(&entry)?;
+        Ok(entry.into_stored_entry(body))
+    }
+
+    /// Offers `visit` a bounded number of entries from `start`, and returns the position of the
+    /// first entry that it declined or was not offered.
+    fn scan_entries(
+        &mut self,
+        start: Cursor,
+        mut visit: impl FnMut(&mut Self, LocatedEntry) -> Result<ControlFlow<()>, StoreError>,
+    ) -> Result<Cursor, StoreError> {
+        let head_number = self.view.head.number;
+        let (mut next, mut scanned_count) = (start, 0);
+        while next.commit_number <= head_number {
+            let mut current = Some(self.seek_chunk(next, head_number)?);
+            while let Some(chunk) = current {
+                let entries = self.decode_chunk(&chunk)?.into_located_entries();
+                for entry in entries.filter(|entry| entry.position >= start) {
+                    let position = entry.position;
+                    if scanned_count == MAX_SCANNED_ENTRIES || visit(self, entry)?.is_break() {
+                        return Ok(position);
+                    }
+                    scanned_count += 1;
+                }
+                current = self.read_next_chunk(&chunk)?;
+            }
+            next = Cursor { commit_number: next.commit_number + 1, entry_index: 0 };
+        }
+        Ok(next)
+    }
+}

@@ -1,0 +1,103 @@
+//! The queue of bodies that must leave the files: redacted ones, and those of dropped realms.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::RealmId;
+use realmlog_store::{BodyLocation, Result};
+
+use crate::commit_record::{ChunkHeader, decode_chunk};
+use crate::content::Content;
+use crate::side_record::SideRecord;
+
+/// Bounds the record bytes that one maintenance pass scans for a dropped realm's bodies.
+const MAX_SCANNED_BYTES: u64 = 256 * 1024 * 1024;
+
+/// A dropped realm whose bodies are not all erased yet.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DroppedRealm {
+    id: RealmId,
+    start_location: u64,
+    unscanned_locations: Range<u64>,
+}
+
+impl DroppedRealm {
+    /// `locations` starts at the realm's commit 0 and includes all its records.
+    pub fn new(id: RealmId, locations: Range<u64>) -> Self {
+        Self { id, start_location: locations.start, unscanned_locations: locations }
+    }
+}
+
+/// Checkpoints save the queue, and erasing twice is harmless, so a crash never skips an erasure.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ErasureQueue {
+    redacted_bodies: BTreeSet<BodyLocation>,
+    pub dropped_realms: Vec<DroppedRealm>,
+    /// The bodies of the last pass, which a read in progress may still have in its buffer.
+    #[borsh(skip)]
+    recently_erased: BTreeSet<BodyLocation>,
+}
+
+impl ErasureQueue {
+    /// Returns whether reads must treat `body` as erased, whatever its bytes are.
+    pub fn hides_body(&self, body: &BodyLocation) -> bool {
+        self.redacted_bodies.contains(body) || self.recently_erased.contains(body)
+    }
+
+    /// Queues a redacted `body` and returns whether it was visible until now.
+    pub fn queue_body(&mut self, body: BodyLocation) -> bool {
+        !self.hides_body(&body) && self.redacted_bodies.insert(body)
+    }
+}
+
+impl Content {
+    /// Erases all redacted bodies and a bounded part of those of dropped realms. One thread at a
+    /// time may call it.
+    pub fn erase_queued_bodies(&self) -> Result<()> {
+        let bodies = self.state.lock().erasures.redacted_bodies.clone();
+        self.store.erase_bodies(bodies.iter().copied().collect())?;
+        let mut state = self.state.lock();
+        state.erasures.redacted_bodies.retain(|body| !bodies.contains(body));
+        state.erasures.recently_erased = bodies;
+        drop(state);
+
+        let mut remaining_bytes = MAX_SCANNED_BYTES;
+        while remaining_bytes > 0 {
+            let first = self.state.lock().erasures.dropped_realms.first().cloned();
+            let Some(mut realm) = first else { break };
+            let bodies = self.scan_dropped_realm(&mut realm, &mut remaining_bytes)?;
+            self.store.erase_bodies(bodies)?;
+            let unfinished = (!realm.unscanned_locations.is_empty()).then_some(realm);
+            self.state.lock().erasures.dropped_realms.splice(..1, unfinished);
+        }
+        Ok(())
+    }
+
+    fn scan_dropped_realm(
+        &self,
+        realm: &mut DroppedRealm,
+        remaining_bytes: &mut u64,
+    ) -> Result<Vec<BodyLocation>> {
+        let mut reader = self.store.create_reader();
+        let mut bodies = Vec::new();
+        while !realm.unscanned_locations.is_empty() && *remaining_bytes > 0 {
+            let record = reader.read_record(realm.unscanned_locations.start)?;
+            realm.unscanned_locations.start = record.next_location;
+            *remaining_bytes = remaining_bytes.saturating_sub(record.payload.len() as u64);
+            let header = ChunkHeader::parse(&record.payload);
+            if header.is_some_and(|header| header.realm_start == realm.start_location) {
+                let chunk = reader.decode_record(&record, |input, dictionary| {
+                    decode_chunk(realm.id, record.location, input, dictionary)
+                })?;
+                bodies.extend(chunk.entries.iter().filter_map(|entry| entry.body));
+            } else if let Some(SideRecord::LateBody { realm: id, body, .. }) =
+                SideRecord::decode(&mut reader, &record)?
+                && id == realm.id
+            {
+                bodies.push(body);
+            }
+        }
+        Ok(bodies)
+    }
+}

@@ -1,0 +1,46 @@
+//! Ledger errors.
+
+use realmlog_core::Pending;
+use realmlog_protocol::{EvidenceId, RealmId};
+use realmlog_store::StoreError;
+
+/// The result of a ledger operation.
+pub type Result<T, E = LedgerError> = std::result::Result<T, E>;
+
+/// Why a ledger operation failed. None of these is a verdict on an event or a commit.
+#[derive(Debug, thiserror::Error)]
+pub enum LedgerError {
+    /// Reading or writing the files failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The ledger holds no commit of the realm.
+    #[error("realm {0} is not stored on this node")]
+    UnknownRealm(RealmId),
+    /// A required evidence object is absent.
+    #[error("evidence {0} is missing")]
+    MissingEvidence(EvidenceId),
+    /// The check could not reach a verdict, for another reason than missing evidence.
+    #[error(transparent)]
+    Pending(Pending),
+}
+
+impl From<Pending> for LedgerError {
+    fn from(pending: Pending) -> Self {
+        match pending {
+            Pending::MissingEvidence(id) => Self::MissingEvidence(id),
+            other => Self::Pending(other),
+        }
+    }
+}
+
+impl LedgerError {
+    /// Returns whether stored data is damaged, so that the ledger must be reset or replaced.
+    pub fn is_corruption(&self) -> bool {
+        matches!(self, Self::Store(error) if error.is_corruption())
+    }
+
+    /// Returns whether the operation can succeed once disk space is free.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Store(error) if error.is_disk_full())
+    }
+}

@@ -1,0 +1,89 @@
+//! The view of earlier commits that rules V6 and V7 need.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+
+use realmlog_core::{CommitSummary, History, Pending};
+use realmlog_protocol::{Cursor, EventId};
+use realmlog_store::{Result, StoreError};
+
+use crate::content::Content;
+use crate::keys::Key;
+use crate::realm::{RealmView, RecentCommit};
+use crate::realm_reader::{RealmReader, find_recent_index};
+
+/// The applied commits of one realm. With a recent basis, neither lookup reads a file.
+pub struct LedgerHistory<'a> {
+    content: &'a Content,
+    view: &'a RealmView,
+    recent_commits: &'a VecDeque<RecentCommit>,
+    /// The last commit read from the store, since V6 and V7 ask for the same basis.
+    last_read: Cell<Option<(u64, RecentCommit)>>,
+    error: Cell<Option<StoreError>>,
+}
+
+impl<'a> LedgerHistory<'a> {
+    pub(crate) fn new(
+        content: &'a Content,
+        view: &'a RealmView,
+        recent_commits: &'a VecDeque<RecentCommit>,
+    ) -> Self {
+        Self { content, view, recent_commits, last_read: Cell::new(None), error: Cell::new(None) }
+    }
+
+    /// Returns the storage error behind a [`Pending::HistoryUnavailable`], if there was one.
+    pub(crate) fn into_result(self) -> Result<()> {
+        self.error.into_inner().map_or(Ok(()), Err)
+    }
+
+    /// Finds an event in commit `basis_number` or later.
+    pub(crate) fn find_event(&self, id: &EventId, basis_number: u64) -> Result<Option<Cursor>> {
+        if basis_number > self.view.head.number {
+            return Ok(None);
+        }
+        let min_location = self.locate_commit(basis_number)?.location;
+        // Nearly every event is new, so a reader is set up only if the index has a candidate.
+        let key = self.content.hash_key(Key::Event(id));
+        if self.content.store.find_by_key(key, min_location, |_| Ok(Some(())))?.is_none() {
+            return Ok(None);
+        }
+        let entry = RealmReader::new(self.content, self.view).find_event(id, min_location)?;
+        Ok(entry.map(|entry| entry.position))
+    }
+
+    fn locate_commit(&self, number: u64) -> Result<RecentCommit> {
+        if let Some(index) = find_recent_index(self.recent_commits, self.view.head.number, number) {
+            return Ok(self.recent_commits[index]);
+        }
+        if let Some((_, commit)) = self.last_read.get().filter(|(read, _)| *read == number) {
+            return Ok(commit);
+        }
+        let chunk = RealmReader::new(self.content, self.view).read_first_chunk(number, number)?;
+        let commit =
+            RecentCommit { summary: chunk.header.summary, location: chunk.record.location };
+        self.last_read.set(Some((number, commit)));
+        Ok(commit)
+    }
+
+    fn record_error(&self, error: StoreError) -> Pending {
+        let pending = Pending::HistoryUnavailable(error.to_string());
+        self.error.set(Some(error));
+        pending
+    }
+}
+
+impl History for LedgerHistory<'_> {
+    fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
+        if commit_number > self.view.head.number {
+            let reason = format!("commit {commit_number} is after the head");
+            return Err(Pending::HistoryUnavailable(reason));
+        }
+        let commit = self.locate_commit(commit_number).map_err(|error| self.record_error(error))?;
+        Ok(commit.summary)
+    }
+
+    fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending> {
+        let position = self.find_event(event_id, basis_number);
+        Ok(position.map_err(|error| self.record_error(error))?.is_some())
+    }
+}

@@ -1,0 +1,209 @@
+//! The ledger handle: opening, options, listeners and error reporting.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
+use realmlog_core::EvidenceCache;
+use realmlog_store::disk::Disk;
+use realmlog_store::{DEFAULT_SEGMENT_BYTES, StoreError};
+
+use crate::batch::AppliedBatch;
+use crate::content::Content;
+use crate::error::{LedgerError, Result};
+use crate::maintenance::MaintenanceThread;
+
+/// Which of a node's two ledgers this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LedgerKind {
+    /// The station's state machine. Its owner makes the checkpoints, and it reopens exactly at the
+    /// last one.
+    Governed,
+    /// Foreign realms. It makes its own checkpoints, and reopens at the last one plus the valid
+    /// records after it.
+    Mirror,
+}
+
+/// A ledger's tuning and retention settings.
+#[derive(Clone, Debug)]
+pub struct LedgerOptions {
+    /// The length at which a log continues in a new file.
+    pub segment_bytes: u64,
+    /// How often redacted bodies are erased and expired ones removed.
+    pub maintenance_interval: Duration,
+    /// Record bytes after which a mirror makes a checkpoint. Bounds its restart time and the
+    /// memory of its index.
+    pub mirror_checkpoint_bytes: u64,
+    /// Time after which a mirror makes a checkpoint of fewer bytes.
+    pub mirror_checkpoint_interval: Duration,
+    /// A realm's state leaves memory after being unused for between one and two such periods.
+    pub idle_realm_timeout: Duration,
+    /// Removes message bodies this long after they were stored, which bounds their disk use. Off
+    /// by default, because it destroys data: turn it on where a retention policy requires it. See
+    /// `journal/body-erasure.md`.
+    pub message_retention: Option<Duration>,
+}
+
+impl Default for LedgerOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: DEFAULT_SEGMENT_BYTES,
+            maintenance_interval: Duration::from_secs(10),
+            mirror_checkpoint_bytes: 64 * 1024 * 1024,
+            mirror_checkpoint_interval: Duration::from_secs(60),
+            idle_realm_timeout: Duration::from_secs(300),
+            message_retention: None,
+        }
+    }
+}
+
+/// Called once per finished batch that has commits, on the writer's thread, with no lock held.
+pub type BatchListener = Arc<dyn Fn(&Arc<AppliedBatch>) + Send + Sync>;
+
+/// Called with the reason when a ledger finds that its content cannot be trusted. It runs on the
+/// thread that found it, so it must only signal another thread to reset or replace the ledger.
+pub type CorruptionHandler = Box<dyn Fn(&str) + Send + Sync>;
+
+/// The realms, evidence and control log of one storage directory.
+pub struct Ledger {
+    pub(crate) maintenance: MaintenanceThread,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) listeners: RwLock<Arc<Vec<BatchListener>>>,
+    pub(crate) last_flush_time: Mutex<Option<Instant>>,
+}
+
+/// The part of a ledger that its maintenance thread also uses.
+pub(crate) struct Shared {
+    pub directory: PathBuf,
+    pub kind: LedgerKind,
+    pub evidence_cache: Arc<EvidenceCache>,
+    pub disk: Disk,
+    pub options: LedgerOptions,
+    pub content: RecursiveRwLock<Content>,
+    corruption_handler: RwLock<Option<CorruptionHandler>>,
+}
+
+impl Ledger {
+    /// Opens or creates the ledger in `directory`, which must hold nothing else. Blocks.
+    pub fn open(
+        directory: &Path,
+        kind: LedgerKind,
+        evidence_cache: Arc<EvidenceCache>,
+        disk: Disk,
+        options: LedgerOptions,
+    ) -> Result<Arc<Self>> {
+        let content = Content::open(directory, kind, &evidence_cache, &disk, &options)?;
+        let shared = Arc::new(Shared {
+            directory: directory.to_owned(),
+            kind,
+            evidence_cache,
+            disk,
+            options,
+            content: RecursiveRwLock::new(content),
+            corruption_handler: RwLock::new(None),
+        });
+        Ok(Arc::new(Self {
+            maintenance: MaintenanceThread::spawn(Arc::clone(&shared)).map_err(StoreError::Io)?,
+            shared,
+            listeners: RwLock::default(),
+            last_flush_time: Mutex::new(None),
+        }))
+    }
+
+    /// Like [`Ledger::open`], but replaces corrupt content by an empty ledger and also returns the
+    /// description of the corruption.
+    pub fn open_or_reset(
+        directory: &Path,
+        kind: LedgerKind,
+        evidence_cache: Arc<EvidenceCache>,
+        disk: Disk,
+        options: LedgerOptions,
+    ) -> Result<(Arc<Self>, Option<String>)> {
+        match Self::open(directory, kind, evidence_cache.clone(), disk.clone(), options.clone()) {
+            Err(error) if error.is_corruption() => {
+                realmlog_store::clear_directory(directory, &disk)?;
+                let ledger = Self::open(directory, kind, evidence_cache, disk, options)?;
+                Ok((ledger, Some(error.to_string())))
+            }
+            result => Ok((result?, None)),
+        }
+    }
+
+    /// Returns which of a node's ledgers this is.
+    pub fn get_kind(&self) -> LedgerKind {
+        self.shared.kind
+    }
+
+    /// Returns the cache that [`Ledger::load_evidence`] fills.
+    pub fn get_evidence_cache(&self) -> &Arc<EvidenceCache> {
+        &self.shared.evidence_cache
+    }
+
+    /// Sets the handler for corruption that any later operation finds. It is called once until the
+    /// ledger is reset or replaced.
+    pub fn set_corruption_handler(&self, handler: CorruptionHandler) {
+        *self.shared.corruption_handler.write() = Some(handler);
+    }
+
+    /// Adds a listener for applied batches.
+    pub fn add_listener(&self, listener: BatchListener) {
+        Arc::make_mut(&mut self.listeners.write()).push(listener);
+    }
+
+    /// Returns whether written data is waiting in memory for disk space.
+    pub fn is_disk_full(&self) -> bool {
+        self.shared.lock_content().store.is_disk_full()
+    }
+
+    /// Returns the bytes that the ledger's files occupy. Blocks for one `stat` per file.
+    pub fn measure_disk_usage(&self) -> Result<u64> {
+        self.shared.read(|content| content.store.measure_disk_usage())
+    }
+
+    /// Makes everything written so far survive a power loss of a mirror. Blocks.
+    pub fn sync(&self) -> Result<()> {
+        self.shared.read(|content| content.store.sync())
+    }
+}
+
+impl Shared {
+    pub fn lock_content(&self) -> RecursiveRwLockReadGuard<'_, Content> {
+        self.content.read()
+    }
+
+    /// Runs `read` and reports any corruption that it finds.
+    pub fn read<T, E: Into<LedgerError>>(
+        &self,
+        read: impl FnOnce(&Content) -> Result<T, E>,
+    ) -> Result<T> {
+        let content = self.lock_content();
+        read(&content).map_err(Into::into).inspect_err(|error| {
+            if error.is_corruption() {
+                self.report_failure(&content, error);
+            }
+        })
+    }
+
+    /// Runs one `write`, which no checkpoint splits.
+    pub fn write<T>(&self, write: impl FnOnce(&Content) -> Result<T>) -> Result<T> {
+        self.read(|content| {
+            let _gate = content.write_gate.read();
+            content.check_not_failed()?;
+            content.store.reserve_buffer_space()?;
+            // Reported inside the gate, so that no checkpoint captures a partial write.
+            self.read(write)
+        })
+    }
+
+    /// Stops further writes and calls the corruption handler, the first time only.
+    pub fn report_failure(&self, content: &Content, error: &LedgerError) {
+        let reason = error.to_string();
+        if content.failure.set(reason.clone()).is_ok() {
+            tracing::error!(kind = ?self.kind, %reason, "the ledger has failed");
+            if let Some(handler) = &*self.corruption_handler.read() {
+                handler(&reason);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A node's two ledgers, as one view for readers.
+
+use std::sync::Arc;
+
+use realmlog_protocol::{EvidenceId, EvidenceObject, Identity, OrganizationId, RealmId};
+
+use crate::error::Result;
+use crate::evidence::{collect_closure, load_closure};
+use crate::ledger::{BatchListener, Ledger};
+use crate::realm::RealmHead;
+
+/// The ledgers of one node. They share an evidence cache.
+#[derive(Clone)]
+pub struct Ledgers {
+    /// The realms that this node's station governs.
+    pub governed: Arc<Ledger>,
+    /// Other stations' realms, and evidence learned from peers.
+    pub mirror: Arc<Ledger>,
+}
+
+impl Ledgers {
+    /// Returns the ledger with the higher head of `realm`, or the governed one on a tie.
+    pub fn select_ledger(&self, realm: &RealmId) -> Option<&Arc<Ledger>> {
+        self.find_highest_head(realm).map(|(ledger, _)| ledger)
+    }
+
+    /// Returns the higher head of `realm`.
+    pub fn get_head(&self, realm: &RealmId) -> Option<RealmHead> {
+        self.find_highest_head(realm).map(|(_, head)| head)
+    }
+
+    /// Lists the higher head of every realm, in id order.
+    pub fn list_heads(&self) -> Vec<RealmHead> {
+        let mut heads = [self.governed.list_heads(), self.mirror.list_heads()].concat();
+        heads.sort_by_key(|head| (head.realm, std::cmp::Reverse(head.number)));
+        heads.dedup_by_key(|head| head.realm);
+        heads
+    }
+
+    /// Combines [`Ledger::list_realms_of_person`], judging each realm at its higher head.
+    pub fn list_realms_of_person(&self, identity: &Identity) -> Vec<RealmId> {
+        self.merge_realm_lists(|ledger| ledger.list_realms_of_person(identity))
+    }
+
+    /// Combines [`Ledger::list_realms_of_organization`].
+    pub fn list_realms_of_organization(&self, organization: &OrganizationId) -> Vec<RealmId> {
+        self.merge_realm_lists(|ledger| ledger.list_realms_of_organization(organization))
+    }
+
+    /// Returns whether either ledger stores the object `id`.
+    pub fn has_evidence(&self, id: &EvidenceId) -> Result<bool> {
+        let is_known =
+            |ledger: &Ledger| ledger.shared.lock_content().stored_evidence.lock().refresh(id);
+        Ok(is_known(&self.governed)
+            || self.mirror.has_evidence(id)?
+            || self.governed.has_evidence(id)?)
+    }
+
+    /// Reads the object `id` from either ledger.
+    pub fn get_evidence(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>> {
+        match self.mirror.get_evidence(id)? {
+            None => self.governed.get_evidence(id),
+            found => Ok(found),
+        }
+    }
+
+    /// Like [`Ledger::load_evidence`], from either ledger.
+    pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool> {
+        load_closure(self.mirror.get_evidence_cache(), id, |id| self.get_evidence(id))
+    }
+
+    /// Like [`Ledger::collect_evidence_closure`], from either ledger.
+    pub fn collect_evidence_closure(
+        &self,
+        roots: &[EvidenceId],
+        is_known: impl FnMut(&EvidenceId) -> bool,
+    ) -> Result<Vec<(EvidenceId, EvidenceObject)>> {
+        collect_closure(roots, is_known, |id| self.get_evidence(id))
+    }
+
+    /// Adds `listener` to both ledgers.
+    pub fn add_listener(&self, listener: BatchListener) {
+        self.governed.add_listener(Arc::clone(&listener));
+        self.mirror.add_listener(listener);
+    }
+
+    fn find_highest_head(&self, realm: &RealmId) -> Option<(&Arc<Ledger>, RealmHead)> {
+        [&self.mirror, &self.governed]
+            .into_iter()
+            .filter_map(|ledger| Some((ledger, ledger.get_head(realm)?)))
+            .max_by_key(|(_, head)| head.number)
+    }
+
+    fn merge_realm_lists(&self, list_realms: impl Fn(&Ledger) -> Vec<RealmId>) -> Vec<RealmId> {
+        let mut realms = Vec::new();
+        for (ledger, other) in [(&self.governed, &self.mirror), (&self.mirror, &self.governed)] {
+            let get_number = |ledger: &Ledger, id: &RealmId| ledger.get_head(id).map(|h| h.number);
+            let is_current = |id: &RealmId| get_number(ledger, id) >= get_number(other, id);
+            realms.extend(list_realms(ledger).into_iter().filter(is_current));
+        }
+        realms.sort_unstable();
+        realms.dedup();
+        realms
+    }
+}

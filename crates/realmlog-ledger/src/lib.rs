@@ -1,0 +1,43 @@
+//! Realm states together with their stored logs, evidence and bodies.
+//!
+//! A [`Ledger`] is synchronous and thread-safe. Its methods use only the page cache unless their
+//! documentation says that they block. `docs/storage.md` describes what it keeps and for how long.
+
+mod batch;
+mod bodies;
+mod changes;
+mod checkpoint;
+mod commit_record;
+mod content;
+mod control_log;
+mod entry_reads;
+mod erasure;
+mod error;
+mod evidence;
+mod history;
+mod history_reads;
+mod keys;
+mod ledger;
+mod ledgers;
+mod maintenance;
+mod realm;
+mod realm_queries;
+mod realm_reader;
+mod realm_writer;
+mod recovery;
+mod side_record;
+
+pub use batch::{AppliedBatch, AppliedCommit, AppliedRun, ApplyOutcome, BuildOutcome, LedgerBatch};
+pub use bodies::BodyStatus;
+pub use changes::ChangeCursor;
+pub use checkpoint::PendingCheckpoint;
+pub use entry_reads::{
+    EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,
+};
+pub use error::{LedgerError, Result};
+pub use history::LedgerHistory;
+pub use history_reads::{HistoryPage, HistoryRequest, StoredCommit};
+pub use ledger::{BatchListener, CorruptionHandler, Ledger, LedgerKind, LedgerOptions};
+pub use ledgers::Ledgers;
+pub use realm::{RealmHead, RealmUsage};
+pub use realmlog_store::{ExportedFile, StoreError};

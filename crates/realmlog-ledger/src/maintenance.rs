@@ -1,0 +1,158 @@
+//! The background work of a ledger: mirror checkpoints, index merges, erasure, retention, and
+//! unloading idle realms.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, SystemTime};
+
+use realmlog_store::StoreError;
+
+use crate::content::Content;
+use crate::error::LedgerError;
+use crate::ledger::{LedgerKind, Shared};
+use crate::realm::{ResidentState, list_member_fingerprints};
+
+/// Owns the thread, and stops and joins it when dropped.
+pub(crate) struct MaintenanceThread {
+    is_stopping: Arc<AtomicBool>,
+    handle: Option<JoinHandle<()>>,
+}
+
+impl MaintenanceThread {
+    pub fn spawn(shared: Arc<Shared>) -> std::io::Result<Self> {
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let stop_signal = Arc::clone(&is_stopping);
+        let handle = thread::Builder::new()
+            .name("ledger-maintain".to_owned())
+            .spawn(move || shared.run_maintenance(&stop_signal))?;
+        Ok(Self { is_stopping, handle: Some(handle) })
+    }
+
+    /// Makes the thread look for due work now.
+    pub fn wake(&self) {
+        if let Some(handle) = &self.handle {
+            handle.thread().unpark();
+        }
+    }
+}
+
+impl Drop for MaintenanceThread {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Ordering::Release);
+        self.wake();
+        if self.handle.take().is_some_and(|handle| handle.join().is_err()) {
+            tracing::error!("the ledger's maintenance thread panicked");
+        }
+    }
+}
+
+struct Schedule {
+    interval: Duration,
+    last_time: Instant,
+}
+
+impl Schedule {
+    fn new(interval: Duration) -> Self {
+        Self { interval, last_time: Instant::now() }
+    }
+
+    fn get_remaining_time(&self) -> Duration {
+        self.interval.saturating_sub(self.last_time.elapsed())
+    }
+
+    /// Starts the next interval, and returns `true`, if the current one has ended or `is_forced`.
+    fn restart_if_due(&mut self, is_forced: bool) -> bool {
+        let is_due = is_forced || self.get_remaining_time().is_zero();
+        if is_due {
+            self.last_time = Instant::now();
+        }
+        is_due
+    }
+}
+
+impl Shared {
+    /// Returns whether a mirror has appended enough records for a checkpoint.
+    pub fn has_mirror_checkpoint_bytes(&self) -> bool {
+        self.count_unsaved_record_bytes() >= self.options.mirror_checkpoint_bytes
+    }
+
+    fn count_unsaved_record_bytes(&self) -> u64 {
+        let content = self.lock_content();
+        let checkpoint_end = content.store.get_checkpoint_ends().get_record_end();
+        content.store.get_ends().get_record_end() - checkpoint_end
+    }
+
+    fn run_maintenance(&self, is_stopping: &AtomicBool) {
+        let mut erasure = Schedule::new(self.options.maintenance_interval);
+        let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
+        let mut unloading = Schedule::new(self.options.idle_realm_timeout);
+        while !is_stopping.load(Ordering::Acquire) {
+            if erasure.restart_if_due(false) {
+                self.run_task("erasure", Content::erase_queued_bodies);
+                if let Some(retention) = self.options.message_retention {
+                    self.run_task("retention", |content| content.expire_bodies(retention));
+                }
+            }
+            if self.kind == LedgerKind::Mirror
+                && checkpoint.restart_if_due(self.has_mirror_checkpoint_bytes())
+                && self.count_unsaved_record_bytes() > 0
+            {
+                self.run_task("checkpoint", |content| {
+                    // On a full disk this fails before any realm is serialized.
+                    content.store.sync()?;
+                    content.write_checkpoint(content.plan_checkpoint(None))
+                });
+            }
+            self.run_task("index merge", |content| content.store.merge_index_runs());
+            if unloading.restart_if_due(false) {
+                self.lock_content().unload_idle_realms();
+            }
+            thread::park_timeout(erasure.get_remaining_time());
+        }
+        self.run_task("flush", |content| content.store.flush());
+    }
+
+    /// Runs one task. A failed fsync fails the ledger; other errors leave the task for later.
+    fn run_task(&self, name: &str, task: impl FnOnce(&Content) -> Result<(), StoreError>) {
+        let content = self.lock_content();
+        if content.failure.get().is_some() {
+            return;
+        }
+        match self.read(task) {
+            Ok(()) => {}
+            Err(error @ LedgerError::Store(StoreError::SyncFailed(_))) => {
+                self.report_failure(&content, &error);
+            }
+            Err(error) if error.is_disk_full() => tracing::debug!(name, "the disk is full"),
+            Err(error) => tracing::warn!(name, %error, "a ledger maintenance task failed"),
+        }
+    }
+}
+
+impl Content {
+    fn expire_bodies(&self, retention: Duration) -> Result<(), StoreError> {
+        let to_milliseconds = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.store.expire_message_bodies(to_milliseconds(now), to_milliseconds(retention))
+    }
+
+    /// Drops the checkpointed states that have not been used since the previous call.
+    fn unload_idle_realms(&self) {
+        let saved_sequence = self.changes.lock().saved_sequence;
+        for shared in self.list_realms() {
+            let mut realm = shared.write();
+            if !std::mem::take(realm.is_in_use.get_mut()) {
+                realm.recent_commits.clear();
+                if realm.change_sequence <= saved_sequence
+                    && let Some(state) = realm.get_loaded_state()
+                {
+                    let members = list_member_fingerprints(self.store.get_key_hasher(), state);
+                    realm.state = ResidentState::Unloaded(members);
+                }
+            }
+            let capacity = 2 * realm.recent_commits.len();
+            realm.recent_commits.shrink_to(capacity);
+        }
+    }
+}

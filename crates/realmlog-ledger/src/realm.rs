@@ -1,0 +1,213 @@
+//! What a ledger holds in memory for one realm.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RecursiveRwLock;
+use realmlog_core::{CommitSummary, RealmState};
+use realmlog_protocol::{Basis, Hash, OrganizationId, RealmId, Timestamp};
+use realmlog_store::KeyHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::RealmCapture;
+use crate::keys::hash_identity;
+
+/// Commits within this much commit time of the head are summarized in memory, for rule V6.
+const RECENT_COMMIT_AGE_MS: u64 = 15_000;
+const MIN_RECENT_COMMITS: usize = 31;
+const MAX_RECENT_COMMITS: usize = 65_535;
+
+/// The last commit of a realm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RealmHead {
+    /// The realm's id.
+    pub realm: RealmId,
+    /// The organization that certifies the next commit.
+    pub station: OrganizationId,
+    /// The commit's number.
+    pub number: u64,
+    /// The commit's hash.
+    pub commit_hash: Hash,
+    /// The state digest after the commit.
+    pub state_digest: Hash,
+    /// The commit's timestamp.
+    pub timestamp: Timestamp,
+    /// Entries in the log, this commit's included.
+    pub event_count: u64,
+}
+
+impl RealmHead {
+    /// Returns the basis of an event that follows this commit.
+    pub fn get_basis(&self) -> Basis {
+        Basis { commit_number: self.number, state_digest: self.state_digest }
+    }
+}
+
+/// The log bytes of one realm, without index entries and shared evidence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RealmUsage {
+    /// Bytes of commits, event headers and certificates.
+    pub commit_bytes: u64,
+    /// Bytes of bodies that were stored and not redacted. Retention does not reduce it.
+    pub body_bytes: u64,
+    /// Events whose body this node has never received.
+    pub missing_body_count: u64,
+}
+
+impl RealmUsage {
+    /// Returns the sum of commit and body bytes.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.commit_bytes + self.body_bytes
+    }
+}
+
+/// What a reader needs to find a realm's records without holding its lock.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RealmView {
+    pub head: RealmHead,
+    /// The location of commit 0. Earlier records belong to a dropped copy of the realm.
+    pub start_location: u64,
+    /// Includes every commit that has a body stored after it.
+    pub late_body_commits: Range<u64>,
+    pub has_late_certificates: bool,
+    pub has_redactions: bool,
+}
+
+/// The part of a realm that is always in memory.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RealmSummary {
+    pub view: RealmView,
+    pub usage: RealmUsage,
+    /// Each past or present member organization and station, with the commit that removed it.
+    pub organizations: BTreeMap<OrganizationId, Option<u64>>,
+    /// The first commit and the station of each tenure.
+    pub tenures: Vec<(u64, OrganizationId)>,
+    /// The organization for which this ledger has built commits.
+    pub builder: Option<OrganizationId>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RecentCommit {
+    pub summary: CommitSummary,
+    pub location: u64,
+}
+
+pub(crate) enum ResidentState {
+    Loaded(Box<RealmState>),
+    /// The state is in the last checkpoint. Holds the sorted fingerprints of the members.
+    Unloaded(Vec<u64>),
+}
+
+pub(crate) type SharedRealm = Arc<RecursiveRwLock<Realm>>;
+
+pub(crate) struct Realm {
+    pub summary: RealmSummary,
+    pub state: ResidentState,
+    /// Consecutive commits that end at the head.
+    pub recent_commits: VecDeque<RecentCommit>,
+    /// The realm's position in the change log.
+    pub change_sequence: u64,
+    /// Checkpoints that have begun and must capture this realm before it changes.
+    pub pending_captures: Vec<Weak<RealmCapture>>,
+    /// Set by each use of the state and cleared by maintenance, which unloads idle realms.
+    pub is_in_use: AtomicBool,
+    pub is_dropped: bool,
+}
+
+impl Realm {
+    pub fn new(summary: RealmSummary, state: ResidentState) -> Self {
+        Self {
+            summary,
+            state,
+            recent_commits: VecDeque::new(),
+            change_sequence: 0,
+            pending_captures: Vec::new(),
+            is_in_use: AtomicBool::new(false),
+            is_dropped: false,
+        }
+    }
+
+    /// Returns realm `id` before its commit 0.
+    pub fn create_empty(id: RealmId) -> Self {
+        let mut summary = RealmSummary::default();
+        summary.view.head.realm = id;
+        Self::new(summary, ResidentState::Loaded(Box::new(RealmState::new(id))))
+    }
+
+    pub fn get_head(&self) -> &RealmHead {
+        &self.summary.view.head
+    }
+
+    pub fn get_commit_count(&self) -> u64 {
+        if self.get_head().event_count == 0 { 0 } else { self.get_head().number + 1 }
+    }
+
+    pub fn get_loaded_state(&self) -> Option<&RealmState> {
+        match &self.state {
+            ResidentState::Loaded(state) => Some(state),
+            ResidentState::Unloaded(_) => None,
+        }
+    }
+
+    /// Copies the state's new head, whose commit is stored at `location`, into the summary.
+    pub fn advance_head(&mut self, location: u64) {
+        let ResidentState::Loaded(state) = &self.state else {
+            unreachable!("a realm is loaded while it is written")
+        };
+        let (head, settings) =
+            state.get_head().zip(state.get_settings()).expect("a commit has been applied");
+        let number = head.header.number;
+        self.summary.view.head = RealmHead {
+            realm: head.header.realm,
+            station: settings.station,
+            number,
+            commit_hash: head.hash,
+            state_digest: head.header.state_digest,
+            timestamp: head.header.timestamp,
+            event_count: head.event_count,
+        };
+        if number == 0 {
+            self.summary.view.start_location = location;
+        }
+        if state.get_last_authority_change() == number {
+            self.summary.copy_organizations(state);
+        }
+
+        let recent = &mut self.recent_commits;
+        recent.push_back(RecentCommit { summary: head.into(), location });
+        let min_timestamp = head.header.timestamp.saturating_sub(RECENT_COMMIT_AGE_MS);
+        while recent.len() > MAX_RECENT_COMMITS
+            || recent.len() > MIN_RECENT_COMMITS && recent[1].summary.timestamp < min_timestamp
+        {
+            recent.pop_front();
+        }
+    }
+}
+
+impl RealmSummary {
+    fn copy_organizations(&mut self, state: &RealmState) {
+        let RealmHead { realm, station, number, .. } = self.view.head;
+        for (organization, removal_number) in &mut self.organizations {
+            if *organization != station
+                && !state.has_organization_in_circle(organization, &realm.get_root_circle())
+            {
+                removal_number.get_or_insert(number);
+            }
+        }
+        let current = state.list_organizations().chain([&station]);
+        self.organizations.extend(current.map(|organization| (*organization, None)));
+        state.list_tenures().clone_into(&mut self.tenures);
+    }
+}
+
+/// Returns the sorted fingerprints of the members of `state`.
+pub(crate) fn list_member_fingerprints(hasher: KeyHasher, state: &RealmState) -> Vec<u64> {
+    let members = state.get_root_circle().into_iter().flat_map(|circle| circle.members.keys());
+    let mut fingerprints: Vec<_> = members.map(|member| hash_identity(hasher, member)).collect();
+    fingerprints.sort_unstable();
+    fingerprints
+}

@@ -1,0 +1,160 @@
+//! Queries over realm heads, states and metadata.
+
+use bytes::Bytes;
+use realmlog_core::RealmState;
+use realmlog_protocol::{
+    BatchSignature, CommitCertificate, EvidenceId, Hash, Identity, OrganizationId, RealmId,
+    Signature, StateKey, StateProof,
+};
+
+use crate::changes::ChangeCursor;
+use crate::error::{LedgerError, Result};
+use crate::history::LedgerHistory;
+use crate::keys::hash_identity;
+use crate::ledger::Ledger;
+use crate::realm::{Realm, RealmHead, RealmUsage, ResidentState};
+
+impl Ledger {
+    /// Returns the head of `realm`, or `None` if the ledger has no commit of it.
+    pub fn get_head(&self, realm: &RealmId) -> Option<RealmHead> {
+        self.shared.lock_content().inspect_realm(realm, |realm| *realm.get_head())
+    }
+
+    /// Returns the log bytes of `realm`.
+    pub fn get_realm_usage(&self, realm: &RealmId) -> Option<RealmUsage> {
+        self.shared.lock_content().inspect_realm(realm, |realm| realm.summary.usage)
+    }
+
+    /// Calls `read` with the state of `realm`, which blocks the realm's writer meanwhile. `read`
+    /// may read from the ledger, but not write to it.
+    ///
+    /// If the state cannot be loaded, the ledger fails and this returns `None`.
+    pub fn read_state<R>(&self, realm: &RealmId, read: impl FnOnce(&RealmState) -> R) -> Option<R> {
+        let content = self.shared.lock_content();
+        let result = content.read_realm(realm, |_, state| read(state));
+        if let Err(error @ LedgerError::Store(_)) = &result {
+            self.shared.report_failure(&content, error);
+        }
+        result.ok()
+    }
+
+    /// Like [`Ledger::read_state`], with the history that a dry run of the check needs.
+    pub fn read_state_with_history<R>(
+        &self,
+        realm: &RealmId,
+        read: impl FnOnce(&RealmState, &LedgerHistory) -> R,
+    ) -> Result<R> {
+        self.shared.read(|content| {
+            content.read_realm(realm, |realm, state| -> Result<R> {
+                let history =
+                    LedgerHistory::new(content, &realm.summary.view, &realm.recent_commits);
+                let value = read(state, &history);
+                Ok(history.into_result().map(|()| value)?)
+            })?
+        })
+    }
+
+    /// Proves the value or absence of `key` at the head of `realm`, and calls `read`, which must not
+    /// use the ledger, with that same state.
+    ///
+    /// If the head has no stored certificate, `certify` is called with its hash and no lock held.
+    /// The proof is `None` if that gives no certificate either.
+    pub fn prove_state<R>(
+        &self,
+        realm: &RealmId,
+        key: &StateKey,
+        certify: impl FnOnce(Hash) -> Option<CommitCertificate>,
+        read: impl FnOnce(&RealmState) -> R,
+    ) -> Result<(Option<StateProof>, R)> {
+        let batch = BatchSignature { signature: Signature::ZERO, path: Default::default() };
+        let placeholder = CommitCertificate { station_certificate: EvidenceId::ZERO, batch };
+        let (proof, value) = self.shared.read(|content| {
+            let shared = content.get_realm(realm).ok_or(LedgerError::UnknownRealm(*realm))?;
+            let mut exclusive = shared.write();
+            let state = content.load_state(&mut exclusive)?;
+            let proof = state.build_proof(key, placeholder);
+            proof.map(|proof| (proof, read(state))).ok_or(LedgerError::UnknownRealm(*realm))
+        })?;
+        let stored = self.read_certificate(realm, proof.summary.number)?;
+        let certificate = stored.or_else(|| certify(proof.compute_commit_hash()));
+        Ok((certificate.map(|certificate| StateProof { certificate, ..proof }), value))
+    }
+
+    /// Returns the number of realms.
+    pub fn get_realm_count(&self) -> usize {
+        self.shared.lock_content().realms.read().len()
+    }
+
+    /// Lists the heads of all realms, in no particular order.
+    pub fn list_heads(&self) -> Vec<RealmHead> {
+        let realms = self.shared.lock_content().list_realms();
+        realms.iter().map(|realm| *realm.read().get_head()).collect()
+    }
+
+    /// Lists the realms of which `organization` is or was a member or the station, in id order.
+    pub fn list_realms_of_organization(&self, organization: &OrganizationId) -> Vec<RealmId> {
+        self.filter_realms(|realm| realm.summary.organizations.contains_key(organization))
+    }
+
+    /// Lists the realms of which `identity` is a member, in id order.
+    pub fn list_realms_of_person(&self, identity: &Identity) -> Vec<RealmId> {
+        let hasher = self.shared.lock_content().store.get_key_hasher();
+        let fingerprint = hash_identity(hasher, identity);
+        self.filter_realms(|realm| match &realm.state {
+            ResidentState::Loaded(state) => {
+                state.get_root_circle().is_some_and(|circle| circle.members.contains_key(identity))
+            }
+            ResidentState::Unloaded(members) => members.binary_search(&fingerprint).is_ok(),
+        })
+    }
+
+    /// Returns the last commit of `realm` that `organization` may receive: the head for a member
+    /// or the station, and the commit that removed a former one.
+    pub fn get_last_visible_commit(
+        &self,
+        realm: &RealmId,
+        organization: &OrganizationId,
+    ) -> Option<u64> {
+        self.shared.lock_content().inspect_realm(realm, |realm| {
+            let removal_number = realm.summary.organizations.get(organization)?;
+            Some(removal_number.unwrap_or(realm.get_head().number))
+        })?
+    }
+
+    /// Returns the position after the latest change.
+    pub fn get_change_cursor(&self) -> ChangeCursor {
+        self.shared.lock_content().changes.lock().cursor
+    }
+
+    /// Lists the heads of the realms that changed after `cursor`, or of all realms if `cursor` is
+    /// from another epoch, and returns the cursor that covers them.
+    pub fn list_changes_since(&self, cursor: ChangeCursor) -> (Vec<RealmHead>, ChangeCursor) {
+        let content = self.shared.lock_content();
+        let changes = content.changes.lock();
+        let next_cursor = changes.cursor;
+        let sequence = if cursor.epoch == next_cursor.epoch { cursor.sequence } else { 0 };
+        let realms = changes.list_realms_after(sequence);
+        drop(changes);
+        (realms.iter().filter_map(|realm| self.get_head(realm)).collect(), next_cursor)
+    }
+
+    /// Returns the caller's value `name` for `realm`.
+    pub fn get_realm_metadata(&self, realm: &RealmId, name: &str) -> Option<Bytes> {
+        self.shared.lock_content().state.lock().metadata.get(name)?.get(realm).cloned()
+    }
+
+    /// Lists the realms that have the caller's value `name`.
+    pub fn list_realm_metadata(&self, name: &str) -> Vec<(RealmId, Bytes)> {
+        let values = self.shared.lock_content().state.lock().metadata.get(name).cloned();
+        values.into_iter().flatten().collect()
+    }
+
+    fn filter_realms(&self, is_match: impl Fn(&Realm) -> bool) -> Vec<RealmId> {
+        let realms = self.shared.lock_content().list_realms();
+        let guards = realms.iter().map(|realm| realm.read());
+        let mut ids: Vec<_> =
+            guards.filter(|realm| is_match(realm)).map(|realm| realm.get_head().realm).collect();
+        ids.sort_unstable();
+        ids
+    }
+}

@@ -1,0 +1,93 @@
+//! The records other than commits, and the effect that each has when written or replayed.
+
+use std::borrow::Cow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use realmlog_protocol::{CommitCertificate, Cursor, EvidenceId, EvidenceObject, Hash, RealmId};
+use realmlog_store::codec::{read_borsh, write_borsh};
+use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
+
+use crate::commit_record::ChunkHeader;
+use crate::content::Content;
+use crate::keys::Key;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum SideRecord<'a> {
+    Evidence { id: EvidenceId, object: Cow<'a, EvidenceObject> },
+    LateBody { realm: RealmId, position: Cursor, body: BodyLocation },
+    LateCertificate { realm: RealmId, number: u64, certificate: CommitCertificate },
+    Metadata { realm: RealmId, name: String, value: Option<Bytes> },
+    DropRealm { realm: RealmId },
+    Control { index: u64, lookup_keys: Vec<Hash>, content: Bytes },
+}
+
+impl SideRecord<'_> {
+    pub fn append(&self, writer: &mut StoreWriter) -> u64 {
+        writer.append_record(|_, output| write_borsh(self, output))
+    }
+
+    /// Returns `None` if `record` is a chunk of a commit.
+    pub fn decode(reader: &mut StoreReader, record: &Record) -> Result<Option<Self>> {
+        if ChunkHeader::parse(&record.payload).is_some() {
+            return Ok(None);
+        }
+        reader.decode_record(record, |input, _| read_borsh(input)).map(Some)
+    }
+}
+
+impl Content {
+    /// Appends `record` and applies it.
+    pub fn write_side_record(&self, record: SideRecord) {
+        let location = record.append(&mut self.store.lock_writer());
+        self.apply_side_record(record, location);
+    }
+
+    /// Indexes the `record` at `location` and updates the state in memory.
+    pub fn apply_side_record(&self, record: SideRecord, location: u64) {
+        let insert_key = |key: Key| self.insert_key(key, location);
+        match record {
+            SideRecord::Evidence { id, .. } => {
+                insert_key(Key::Evidence(&id));
+                self.stored_evidence.lock().insert(id);
+            }
+            SideRecord::LateBody { realm, position, body } => {
+                self.update_realm(&realm, |realm| {
+                    self.index_late_body(realm, position, &body, location);
+                });
+            }
+            SideRecord::LateCertificate { realm, number, .. } => {
+                insert_key(Key::LateCertificate(&realm, number));
+                self.update_realm(&realm, |realm| realm.summary.view.has_late_certificates = true);
+            }
+            SideRecord::Metadata { realm, name, value } => {
+                let mut state = self.state.lock();
+                let values = state.metadata.entry(name).or_default();
+                match value {
+                    Some(value) => values.insert(realm, value),
+                    None => values.remove(&realm),
+                };
+            }
+            SideRecord::DropRealm { realm } => self.remove_realm(&realm, location),
+            SideRecord::Control { index, lookup_keys, .. } => {
+                insert_key(Key::ControlIndex(index));
+                lookup_keys.iter().map(Key::ControlLookup).for_each(insert_key);
+                self.state.lock().control_record_count = index + 1;
+            }
+        }
+    }
+
+    /// Returns the first value that `select` extracts from the side records of `key`, newest first.
+    pub fn find_side_record<T>(
+        &self,
+        key: Key,
+        min_location: u64,
+        mut select: impl FnMut(SideRecord) -> Option<T>,
+    ) -> Result<Option<T>> {
+        self.store.find_by_key(self.hash_key(key), min_location, |location| {
+            let mut reader = self.store.create_reader();
+            let record = reader.read_record(location)?;
+            Ok(SideRecord::decode(&mut reader, &record)?.and_then(&mut select))
+        })
+    }
+}
