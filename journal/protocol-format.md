@@ -43,3 +43,9 @@ Each has a test in `crates/realmlog-core/tests/rules`.
 
 - The revocation index is in memory, at about 100 bytes per entry.
 - An organization that revokes one grant on k forks makes V5 cost k prefix tests for that grant's events.
+
+## Do the tests notice a removed rule?
+
+Each of the 85 `require!` checks in the protocol and core crates was disabled in turn, through a
+temporary environment test in the macro. The first suite missed 15, mostly limits and key handling.
+Tests now cover all but one: the limit of 4,194,304 records, which needs over 1 GiB to reach.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use realmlog_core::{CheckError, testing::*};
+use realmlog_core::{CheckError, SignaturePolicy, Verifier, testing::*, verify_control_events};
 use realmlog_protocol::{ErrorCode::*, GrantKind::*, limits::*, *};
 
 use crate::fixture::assert_code;
@@ -142,4 +142,64 @@ fn key_changes_only_move_forward_and_retire_the_old_root() {
             matches!(result, Err(CheckError::Invalid(rejection)) if rejection.code == expected)
         );
     }
+}
+
+#[test]
+fn the_signer_is_judged_at_the_position_of_the_event() {
+    let mut organization = create_organization();
+    let person = organization.add_person();
+    let revoke = ControlAction::Revoke(person.grant_id);
+    let event = organization.sign_control_event(None, revoke.clone());
+    let verified = verify_control_events(
+        vec![(event, organization.root_key.public_key())],
+        SignaturePolicy::Verify,
+    )
+    .remove(0)
+    .unwrap();
+    organization.rotate_root_key();
+    assert_code(
+        organization.control.build_commit(START_TIME, [&verified]).verdicts.remove(0),
+        InvalidSignature,
+    );
+
+    let with_basis = ControlEvent {
+        signer: None,
+        ..organization.sign_control_event(Some(&person), revoke).content
+    };
+    assert_code(
+        organization.submit_control_event(with_basis.sign(&organization.root_key)),
+        Malformed,
+    );
+
+    let administrator = organization
+        .add_grant(None, Administrator, |terms| terms.expires_at = Some(START_TIME + 1))
+        .unwrap();
+    organization.time += 1;
+    assert_code(organization.revoke_grant(Some(&administrator), person.grant_id), GrantExpired);
+}
+
+#[test]
+fn a_control_realm_refuses_the_identity_of_another_organization() {
+    let other = create_organization();
+    let result = realmlog_core::ControlState::new(OrganizationId::ZERO).commit_identity(
+        START_TIME,
+        &other.identity,
+        &other.cache,
+    );
+    assert!(matches!(result, Err(CheckError::Invalid(Rejection { code: InvalidEvidence, .. }))));
+}
+
+#[test]
+fn only_the_root_signs_a_resume() {
+    let organization = create_organization();
+    let station_certificate = organization.control.get_checkpoint().station_certificate;
+    let resume = Resume {
+        realm: RealmId::ZERO,
+        commit_number: 0,
+        commit_hash: Hash::ZERO,
+        station_certificate,
+    };
+    let verifier = Verifier::new(&organization.cache, SignaturePolicy::Verify);
+    assert!(verifier.verify_resume(&resume.clone().sign(&organization.root_key)).is_ok());
+    assert!(verifier.verify_resume(&resume.sign(&organization.station_key)).is_err());
 }

@@ -196,3 +196,35 @@ fn the_cache_evicts_the_oldest_bundles() {
     let persons = [(); 3].map(|()| organization.add_person());
     assert_eq!(persons.map(|person| cache.contains(&person.evidence_id)), [false, true, true]);
 }
+
+#[test]
+fn rotations_name_their_predecessor_and_are_limited() {
+    let key = SigningKey::from_seed([1; 32]);
+    let (root_key, next_root_key_hash) = (key.public_key(), hash_root_key(&key.public_key()));
+    let sign_rotation =
+        |predecessor| RootRotation { predecessor, root_key, next_root_key_hash }.sign(&key);
+    let mut root =
+        RootAuthority::from_genesis(&OrganizationGenesis { root_key, next_root_key_hash }).unwrap();
+    assert_code(root.verify_rotation(&sign_rotation(EvidenceId::ZERO)), InvalidEvidence);
+    for _ in 0..limits::MAX_ROOT_GENERATION {
+        root = root.verify_rotation(&sign_rotation(root.get_evidence_id())).unwrap();
+    }
+    assert_code(root.verify_rotation(&sign_rotation(root.get_evidence_id())), InvalidEvidence);
+}
+
+#[test]
+fn a_revocation_log_starts_at_count_one() {
+    let build_entry = |count| {
+        EvidenceObject::Revocation(RevocationEntry {
+            organization: OrganizationId::ZERO,
+            count,
+            previous: EvidenceId::ZERO,
+            grant: GrantId::ZERO,
+        })
+    };
+    let verdicts = EvidenceCache::default().verify_and_insert(&[0, 1, 2].map(build_entry));
+    assert_eq!(
+        Vec::from_iter(verdicts.iter().map(|(_, verdict)| verdict.is_ok())),
+        [false, true, false]
+    );
+}

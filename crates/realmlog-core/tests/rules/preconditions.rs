@@ -1,6 +1,6 @@
 //! Rule V9.
 
-use realmlog_core::testing::START_TIME;
+use realmlog_core::{SignaturePolicy, testing::START_TIME};
 use realmlog_protocol::{ErrorCode::*, ExpectedVersion::*, limits::*, *};
 
 use crate::fixture::*;
@@ -144,4 +144,36 @@ fn v9_ends_a_commit_at_an_upgrade_or_a_transfer() {
         let entries = vec![fixture.build_entry(&owner, action, |_| {}), fixture.build_post(&owner)];
         assert_code(fixture.realm.clone().commit_entries(entries).remove(1), EntryAfterFinal);
     }
+}
+
+#[test]
+fn v9_refuses_to_remove_an_organization_without_members() {
+    let (mut fixture, Signers { owner, .. }) = Fixture::create();
+    let action = Action::OrganizationRemove { organization: OrganizationId::ZERO };
+    fixture.assert_action_refused(&owner, action, UnknownMember);
+}
+
+#[test]
+fn v9_limits_members_and_a_commit_limits_entries() {
+    let (mut fixture, Signers { owner, .. }) = Fixture::create();
+    // Signing 100,000 events would dominate the suite, so they reuse one unverified signature.
+    fixture.realm.policy = SignaturePolicy::Trusted;
+    let template = fixture.build_post(&owner);
+    let mut codes = std::collections::BTreeSet::new();
+    let mut person_indexes = 0_u64..;
+    while !codes.contains(&LimitExceeded) && person_indexes.start < 2 * MAX_MEMBERS as u64 {
+        let entries = person_indexes.by_ref().take(MAX_ENTRIES_PER_COMMIT + 1).map(|index| {
+            let member = Identity {
+                organization: OrganizationId::ZERO,
+                person: PersonId(Domain::Person.hash(&index)),
+            };
+            let mut entry = template.clone();
+            entry.event.content.action = Action::MemberAdd { member, role: Role::Reader };
+            entry
+        });
+        let verdicts = fixture.realm.commit_entries(entries.collect());
+        codes.extend(verdicts.into_iter().filter_map(|verdict| Some(verdict.err()?.code)));
+    }
+    assert_eq!(codes, [LimitExceeded, InvalidEntryCount].into());
+    assert_eq!(fixture.realm.state.get_root_circle().unwrap().members.len(), MAX_MEMBERS);
 }

@@ -101,3 +101,24 @@ fn a_genesis_needs_its_signer_as_owner_and_an_unlisted_scope() {
         );
     }
 }
+
+#[test]
+fn a_genesis_has_zero_addresses_and_commits_only_at_its_station() {
+    let (mut fixture, Signers { owner, .. }) = Fixture::create();
+    let genesis = TestRealm::build_genesis(fixture.station.id, &owner);
+    fixture.assert_action_refused(&owner, genesis.action.clone(), Malformed);
+    let mut realm = TestRealm::new(fixture.realm.id, &fixture.partner);
+    assert_code(
+        realm.commit_entry(fixture.station.admit_event(genesis.sign(&owner.key))),
+        WrongStation,
+    );
+}
+
+#[test]
+fn a_body_must_match_its_header() {
+    let (mut fixture, Signers { owner, .. }) = Fixture::create();
+    let (event, body) = (fixture.build_post(&owner).event, TestRealm::build_default_body());
+    assert_eq!(event.check_body(Some(&body)), Ok(()));
+    assert_code(event.check_body(None), BodyMismatch);
+    assert_code(event.check_body(Some(&Body { salt: [1; 16], ..body })), BodyMismatch);
+}
