@@ -1,7 +1,10 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
+mod demo;
 mod dev;
+mod offline_key;
 mod runtime;
+mod setup;
 
 use std::process::ExitCode;
 
@@ -30,6 +33,18 @@ enum Command {
     /// Start, inspect or remove a federation on this machine
     #[command(subcommand)]
     Dev(dev::Command),
+    /// Run the main job on a temporary federation of nine processes
+    Demo(demo::Arguments),
+    /// Create an organization and its first node, offline
+    Init(setup::init::Arguments),
+    /// Create or join a consortium, and admit organizations to it
+    #[command(subcommand)]
+    Consortium(setup::consortium::Command),
+    /// Add, replace, remove or inspect the nodes of an organization
+    #[command(subcommand)]
+    Node(setup::node::Command),
+    /// Check a node's keys, disk, station, peers and clocks
+    Doctor(setup::ConfigArgument),
 }
 
 fn main() -> ExitCode {
@@ -45,5 +60,12 @@ fn main() -> ExitCode {
 fn run_command(Cli { json, command }: Cli) -> Result<()> {
     match command {
         Command::Dev(command) => run_until_interrupted(dev::run(command, json)),
+        Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
+        Command::Init(arguments) => setup::init::run(arguments, json),
+        Command::Consortium(command) => {
+            run_until_interrupted(setup::consortium::run(command, json))
+        }
+        Command::Node(command) => run_until_interrupted(setup::node::run(command, json)),
+        Command::Doctor(config) => run_until_interrupted(setup::doctor::run(config, json)),
     }
 }

@@ -1,12 +1,19 @@
 //! Requests and responses of the operator routes.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
 
+use anyhow::Context;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId};
+use realmlog_crypto::sha256;
+use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::DiskFaults;
 use realmlog_transport::{LinkFaults, NodeAddress, NodeIndex};
 use serde::{Deserialize, Serialize};
+
+use crate::identity::{DirectoryFile, NodeSecrets};
 
 /// `GET /operator/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,4 +95,91 @@ pub struct FeedRecord {
 
 impl FeedRecord {
     pub const ENCODED_BYTES: usize = 76;
+}
+
+/// An item of `GET /operator/directory`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberView {
+    pub id: OrganizationId,
+    pub name: Option<String>,
+    pub key_epoch: KeyEpoch,
+    pub nodes: Vec<NodeAddress>,
+}
+
+/// `POST /operator/invitations`, answered with a [`JoinToken`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InvitationRequest {
+    /// The stopped node whose index the new node takes.
+    pub replaced_index: Option<NodeIndex>,
+}
+
+/// Lets one new node authenticate the inviting node and fetch the organization's secrets from it.
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct JoinToken {
+    pub url: String,
+    pub ca_certificate_pem: String,
+    pub secret: String,
+}
+
+impl JoinToken {
+    const PREFIX: &str = "realmlog-join-1.";
+}
+
+impl fmt::Display for JoinToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", Self::PREFIX, BASE64_URL_SAFE_NO_PAD.encode(encode(self)))
+    }
+}
+
+impl FromStr for JoinToken {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let encoded = text.trim().strip_prefix(Self::PREFIX);
+        let token =
+            encoded.and_then(|encoded| decode(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok());
+        token.context("the join token is not the whole output of `realmlog node invite`")
+    }
+}
+
+/// `POST /join`, with [`JoinToken::secret`] as the bearer token.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub peer_address: String,
+    pub client_url: String,
+}
+
+/// The answer to a [`JoinRequest`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JoinResponse {
+    pub node_index: NodeIndex,
+    pub secrets: NodeSecrets,
+    pub directory: DirectoryFile,
+}
+
+/// An item of `GET /operator/diagnostics`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub subject: String,
+    pub severity: Severity,
+    pub message: String,
+}
+
+impl Finding {
+    pub fn new(subject: &str, severity: Severity, message: impl Into<String>) -> Self {
+        Self { subject: subject.to_owned(), severity, message: message.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Ok,
+    Warning,
+    Failure,
+}
+
+/// Returns the token that can read `/metrics` only. It does not reveal `operator_token`.
+pub fn derive_metrics_token(operator_token: &str) -> String {
+    sha256(&encode(&("metrics token", operator_token))).to_string()
 }

@@ -1,0 +1,119 @@
+//! `realmlog consortium`: the key that names organizations, and the directory that it signs.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::get_current_time;
+use realmlog_protocol::{Signable, SigningKey};
+use realmlog_server::identity::DirectoryFile;
+use realmlog_server::operator::MemberView;
+use realmlog_transport::{ConsortiumMembership, DirectoryEntry, check_organization_name};
+use serde_json::json;
+
+use super::{ConfigArgument, print_result};
+use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create the consortium's offline key and an empty directory file
+    Create(ConsortiumFiles),
+    /// Sign an organization's membership into the directory file, or rename a member
+    Admit {
+        /// The membership-request.json that `realmlog init` wrote
+        request_file: PathBuf,
+        /// The organization's name, as in alice@NAME
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        files: ConsortiumFiles,
+    },
+    /// Give a running node the directory file that admits its organization
+    Join {
+        directory_file: PathBuf,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// List the organizations that a running node knows
+    List(ConfigArgument),
+}
+
+#[derive(Args)]
+pub struct ConsortiumFiles {
+    /// The passphrase-protected consortium key
+    #[arg(long, value_name = "FILE", default_value = "consortium.key")]
+    key_file: PathBuf,
+    /// The public list of signed memberships
+    #[arg(long, value_name = "FILE", default_value = "consortium.json")]
+    directory_file: PathBuf,
+}
+
+pub async fn run(command: Command, json: bool) -> Result<()> {
+    let members: Vec<MemberView> = match command {
+        Command::Create(files) => return create_consortium(&files, json),
+        Command::Admit { request_file, name, files } => {
+            return admit_organization(&request_file, name, &files, json);
+        }
+        Command::Join { directory_file, config } => {
+            let directory: DirectoryFile = read_json_file(&directory_file)?;
+            config.connect()?.post("/operator/directory", &directory).await?
+        }
+        Command::List(config) => config.connect()?.get("/operator/directory").await?,
+    };
+    let format_member = |member: &MemberView| {
+        let addresses: Vec<_> =
+            member.nodes.iter().map(|node| node.peer_address.as_str()).collect();
+        let name = member.name.as_deref().unwrap_or("(not admitted)");
+        format!("{name:20} {}  {}", member.id, addresses.join(" "))
+    };
+    print_result(json, &members, &members.iter().map(format_member).collect::<Vec<_>>().join("\n"))
+}
+
+fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
+    check_path_is_unused(&files.directory_file)?;
+    let key = SigningKey::generate();
+    save_offline_key(&files.key_file, &key)?;
+    let directory = DirectoryFile { consortium_key: Some(key.public_key()), entries: Vec::new() };
+    write_json_file(&files.directory_file, &directory)?;
+    let text = format!(
+        "Each organization passes this to `realmlog init`:\n--consortium-key {}",
+        key.public_key()
+    );
+    print_result(json, &json!({ "consortium_key": key.public_key() }), &text)
+}
+
+fn admit_organization(
+    request_file: &Path,
+    name: String,
+    files: &ConsortiumFiles,
+    json: bool,
+) -> Result<()> {
+    check_organization_name(&name)?;
+    let request = read_json_file::<DirectoryEntry>(request_file)?.verify(None);
+    let record = request.with_context(|| format!("invalid request {}", request_file.display()))?;
+    let organization = record.id;
+    let mut directory: DirectoryFile = read_json_file(&files.directory_file)?;
+    let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
+    for other in memberships.clone().filter(|membership| membership.organization != organization) {
+        ensure!(other.name != name, "name {name} belongs to organization {}", other.organization);
+    }
+    let version = memberships
+        .map(|membership| membership.version.saturating_add(1))
+        .fold(get_current_time(), u64::max);
+
+    let key = load_offline_key(&files.key_file)?;
+    let directory_path = files.directory_file.display();
+    ensure!(
+        directory.consortium_key == Some(key.public_key()),
+        "{directory_path} belongs to another consortium key"
+    );
+    let membership = ConsortiumMembership { organization, name: name.clone(), version }.sign(&key);
+    directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
+    directory.entries.push(DirectoryEntry { membership: Some(membership), ..record.entry });
+    write_json_file(&files.directory_file, &directory)?;
+    let text = format!(
+        "Admitted {organization} as {name}.\nSend it {directory_path} for `realmlog consortium join`."
+    );
+    print_result(json, &json!({ "organization": organization, "name": name }), &text)
+}

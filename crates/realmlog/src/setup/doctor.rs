@@ -1,0 +1,60 @@
+//! `realmlog doctor`: checks a node's files, and has the running node check everything else.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Result, ensure};
+use realmlog_server::config::NodeConfig;
+use realmlog_server::operator::{Finding, OperatorClient, Severity};
+
+use super::{ConfigArgument, print_result};
+
+pub async fn run(config: ConfigArgument, json: bool) -> Result<()> {
+    let config = config.load()?;
+    let mut findings = vec![match check_key_files(&config) {
+        Ok(()) => Finding::new("keys", Severity::Ok, "the key files are valid and private"),
+        Err(error) => Finding::new("keys", Severity::Failure, format!("{error:#}")),
+    }];
+    match fetch_findings(&config).await {
+        Ok(node_findings) => findings.extend(node_findings),
+        Err(error) => findings.push(Finding::new("node", Severity::Failure, format!("{error:#}"))),
+    }
+    let format_finding = |finding: &Finding| {
+        let severity = format!("{:?}", finding.severity).to_lowercase();
+        format!("{severity:8} {:10} {}", finding.subject, finding.message)
+    };
+    let lines: Vec<_> = findings.iter().map(format_finding).collect();
+    let failure_count =
+        findings.iter().filter(|finding| finding.severity == Severity::Failure).count();
+    print_result(
+        json,
+        &serde_json::json!({ "failure_count": failure_count, "findings": findings }),
+        &lines.join("\n"),
+    )?;
+    ensure!(failure_count == 0, "{failure_count} of {} checks failed", findings.len());
+    Ok(())
+}
+
+async fn fetch_findings(config: &NodeConfig) -> Result<Vec<Finding>> {
+    OperatorClient::from_config(config)?.get("/operator/diagnostics").await
+}
+
+fn check_key_files(config: &NodeConfig) -> Result<()> {
+    let station = config.identity().load_secrets()?.station;
+    let certified_key = station.identity.verify()?.station_key.public_key();
+    ensure!(
+        certified_key == station.to_signing_key().public_key(),
+        "the station certificate is for another key, {certified_key}"
+    );
+    for entry in fs::read_dir(&config.identity_directory)? {
+        let path = entry?.path();
+        let mode = fs::metadata(&path)?.permissions().mode() & 0o777;
+        let is_public = path == config.identity().client_authority_certificate_path();
+        ensure!(
+            is_public || mode & 0o077 == 0,
+            "{} has mode {mode:o}; run chmod 600 on it",
+            path.display()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,146 @@
+//! `realmlog node`: adds, replaces, removes and inspects the nodes of an organization.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use realmlog_server::operator::{
+    InvitationRequest, JoinRequest, JoinResponse, JoinToken, NodeStatus, OperatorClient,
+    derive_metrics_token,
+};
+use realmlog_server::provisioning::{NodeSetup, check_directory_is_unused};
+use realmlog_testkit::retry_until_ok;
+use realmlog_transport::{NodeAddress, NodeIndex};
+use serde_json::json;
+
+use super::{ConfigArgument, NewNodeArguments, print_result};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show a node's role and its station's members
+    Status {
+        /// First wait up to this many seconds until the node is a voter in contact with a leader
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u64>,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// Print a token with which one new node can join within an hour
+    Invite {
+        /// Give the new node the index of this stopped node
+        #[arg(long, value_name = "INDEX")]
+        replace: Option<NodeIndex>,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// Redeem a join token and write the new node's directory
+    Join {
+        /// The output of `realmlog node invite`
+        #[arg(long, env = "REALMLOG_JOIN_TOKEN", hide_env_values = true)]
+        token: String,
+        #[command(flatten)]
+        node: NewNodeArguments,
+    },
+    /// Remove another node from the station and the directory
+    Remove {
+        index: NodeIndex,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// Print the bearer token that can read /metrics and nothing else
+    MetricsToken(ConfigArgument),
+}
+
+pub async fn run(command: Command, json: bool) -> Result<()> {
+    match command {
+        Command::Status { wait, config } => {
+            let operator = config.connect()?;
+            let status = match wait {
+                Some(seconds) => wait_until_ready(&operator, Duration::from_secs(seconds)).await?,
+                None => operator.get_status().await?,
+            };
+            print_result(json, &status, &format_status(&status))
+        }
+        Command::Invite { replace, config } => {
+            let request = InvitationRequest { replaced_index: replace };
+            let token: JoinToken =
+                config.connect()?.post("/operator/invitations", &request).await?;
+            print_result(json, &json!({ "token": token.to_string() }), &token.to_string())
+        }
+        Command::Join { token, node } => join_organization(token.parse()?, &node, json).await,
+        Command::Remove { index, config } => {
+            config.connect()?.post::<()>(&format!("/operator/nodes/{index}/removal"), &()).await?;
+            let text = format!(
+                "Removed node {index}. Stop it and erase its directory, which holds the station key."
+            );
+            print_result(json, &json!({ "removed_index": index }), &text)
+        }
+        Command::MetricsToken(config) => {
+            let token =
+                derive_metrics_token(&config.load()?.identity().load_secrets()?.operator_token);
+            print_result(json, &json!({ "token": token }), &token)
+        }
+    }
+}
+
+async fn wait_until_ready(operator: &OperatorClient, timeout: Duration) -> Result<NodeStatus> {
+    retry_until_ok(timeout, || async {
+        let status = operator.get_status().await?;
+        ensure!(status.is_ready, "the node is not ready:\n{}", format_status(&status));
+        Ok(status)
+    })
+    .await
+}
+
+async fn join_organization(token: JoinToken, node: &NewNodeArguments, json: bool) -> Result<()> {
+    // The token works once, so everything that can fail locally is tried first.
+    check_directory_is_unused(&node.node_directory)?;
+    std::fs::create_dir_all(&node.node_directory)?;
+    let listen = node.select_listen_addresses()?;
+    let NodeAddress { peer_address, client_url, .. } = node.build_address(0)?;
+
+    let inviter = OperatorClient::new(&token.url, &token.secret, Some(&token.ca_certificate_pem))?;
+    let JoinResponse { node_index, secrets, directory } =
+        inviter.post("/join", &JoinRequest { peer_address, client_url }).await?;
+    let setup = NodeSetup {
+        node_index,
+        listen,
+        secrets: &secrets,
+        directory: &directory,
+        initial_voters: &[],
+        extra_config: "",
+    };
+    setup.write(&node.node_directory)?;
+    let text = format!(
+        "Joined as node {node_index}. Start it with `realmlog server --config {}`.",
+        node.node_directory.display()
+    );
+    print_result(json, &json!({ "node_index": node_index }), &text)
+}
+
+fn format_status(status: &NodeStatus) -> String {
+    let consensus = &status.consensus;
+    let name = status.organization_name.as_deref().unwrap_or("(not admitted)");
+    let role = format!("{:?}", consensus.health.role).to_lowercase();
+    let readiness = if status.is_ready { "ready" } else { "not ready" };
+    let mut lines = vec![
+        format!("Organization  {name} {}", status.organization),
+        format!("This node     {}, {role}, {readiness}", status.node_index),
+        format!("Version       {}, up for {} s", status.version, status.uptime_seconds),
+        format!("Key epoch     {}", status.key_epoch),
+        format!(
+            "Raft log      {} of {} entries applied, term {}",
+            consensus.applied_index, consensus.last_log_index, consensus.health.term
+        ),
+    ];
+    for NodeAddress { index, peer_address, client_url } in &status.nodes {
+        let membership = match consensus.members.iter().find(|member| member.node_index == *index) {
+            _ if consensus.health.leader == Some(*index) => "leader",
+            Some(member) if member.is_voter => "voter",
+            Some(_) => "learner",
+            None => "not started",
+        };
+        lines.push(format!("Node {index:<8} {peer_address}  {client_url}  {membership}"));
+    }
+    lines.join("\n")
+}
