@@ -1,3 +1,5 @@
 //! Integration tests of the storage layer.
 
+mod codec;
 mod disk;
+mod index;

@@ -1,0 +1,142 @@
+//! Late, redacted, dropped and expired bodies.
+
+use std::time::Duration;
+
+use realmlog_ledger::{BodyStatus, StoredEntry};
+use realmlog_protocol::{Action, Body, Cursor, MessageReference};
+
+use crate::fixture::{Fixture, TestLedger, wait_until};
+
+const SHORT_INTERVAL: Duration = Duration::from_millis(10);
+
+fn put_original_body(ledger: &TestLedger, event: &StoredEntry) -> bool {
+    let BodyStatus::Present(body) = event.body.clone() else { panic!("the event has no body") };
+    ledger.write_batch(|batch| batch.put_body(&event.entry.event.realm, event.position, body))
+}
+
+#[test]
+fn redaction_hides_a_post_and_its_edits_at_once_and_erases_them_after_a_restart() {
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(Action::MessagePost, "confidential post");
+    let neighbour = fixture.commit_action(Action::MessagePost, "public post");
+    let message = MessageReference { author: fixture.owner.get_identity(), post: post.event_id };
+    let edit = fixture.commit_action(Action::MessageEdit(message), "confidential edit");
+    fixture.commit_action(Action::MessageRedact(message), "");
+    let later_edit = fixture.commit_action(Action::MessageEdit(message), "confidential too");
+    fixture.commit_action(Action::MessageRedact(message), "");
+    let assert_statuses = |ledger: &TestLedger| {
+        for event in [&post, &edit, &later_edit] {
+            assert_eq!(ledger.read_body(event), BodyStatus::Redacted);
+        }
+        assert_eq!(ledger.read_body(&neighbour), neighbour.body);
+        let commit = ledger.read_commit(&post.entry.event.realm, post.position.commit_number);
+        assert_eq!(commit.unwrap().unwrap().bodies, [None]);
+    };
+    assert_statuses(&fixture.governed);
+
+    fixture.governed.write_checkpoint("");
+    assert!(fixture.governed.has_text_on_disk("confidential"));
+    fixture.governed.options.maintenance_interval = SHORT_INTERVAL;
+    fixture.governed.reopen().unwrap();
+    wait_until("the bodies are erased", || !fixture.governed.has_text_on_disk("confidential"));
+    fixture.governed.write_checkpoint("");
+    fixture.governed.reopen().unwrap();
+    assert_statuses(&fixture.governed);
+}
+
+#[test]
+fn redaction_that_names_another_author_or_a_non_message_covers_nothing() {
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(Action::MessagePost, "by the owner");
+    let forged = MessageReference { author: fixture.guest.get_identity(), post: post.event_id };
+    fixture.commit_action_as(fixture.guest.clone(), Action::MessageRedact(forged), "");
+    let circle = fixture.commit_action(Action::CircleCreate, "descriptor");
+    let author = fixture.owner.get_identity();
+    let non_message = MessageReference { author, post: circle.event_id };
+    fixture.commit_action(Action::MessageRedact(non_message), "");
+
+    fixture.assert_all_entries(&fixture.governed);
+}
+
+#[test]
+fn missing_bodies_can_be_added_later_unless_redacted() {
+    let mut fixture = Fixture::new();
+    let (realm, author) = (fixture.realm.id, fixture.owner.get_identity());
+    let redact = |post: &StoredEntry| {
+        Action::MessageRedact(MessageReference { author, post: post.event_id })
+    };
+    let late = fixture.commit_action(Action::MessagePost, "late body");
+    let redacted = fixture.commit_action(Action::MessagePost, "redacted body");
+    fixture.commit_action(redact(&redacted), "");
+    let mut mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    fixture.synchronize(&mirror, false);
+    assert_eq!(mirror.read_body(&late), BodyStatus::Unavailable);
+    assert_eq!(mirror.read_body(&redacted), BodyStatus::Redacted);
+
+    let wrong_body = Body::new("fake body");
+    assert!(!mirror.write_batch(|batch| batch.put_body(&realm, late.position, wrong_body)));
+    assert!(!put_original_body(&mirror, &redacted));
+    assert!(put_original_body(&mirror, &late));
+    assert!(!put_original_body(&mirror, &late));
+    mirror.reopen().unwrap();
+
+    assert_eq!(mirror.read_body(&late), late.body);
+    let missing = mirror.list_missing_bodies(&realm, Cursor::default(), |_| true).unwrap().bodies;
+    let numbers: Vec<_> = missing.iter().map(|body| body.position.commit_number).collect();
+    assert_eq!(numbers, [0, 1, 4]);
+    assert!(mirror.has_text_on_disk("late body"));
+    fixture.commit_action(redact(&late), "");
+    fixture.synchronize(&mirror, false);
+    wait_until("the late body is erased", || !mirror.has_text_on_disk("late body"));
+}
+
+#[test]
+fn dropped_realm_loses_its_bodies_and_can_be_mirrored_again() {
+    let mut fixture = Fixture::new();
+    fixture.commit_action(Action::MessagePost, "dropped body");
+    let mut mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    assert!(mirror.has_text_on_disk("dropped body"));
+
+    mirror.write_batch(|batch| batch.drop_realm(&fixture.realm.id));
+    mirror.reopen().unwrap();
+    mirror.write_checkpoint("");
+    mirror.reopen().unwrap();
+
+    assert_eq!(mirror.list_heads(), []);
+    wait_until("the body is erased", || !mirror.has_text_on_disk("dropped body"));
+    fixture.synchronize(&mirror, true);
+    mirror.reopen().unwrap();
+    fixture.assert_all_entries(&mirror);
+}
+
+#[test]
+fn retention_frees_old_message_bodies_and_keeps_everything_else() {
+    let mut fixture = Fixture::new();
+    let large_text = "x".repeat(200_000);
+    let posts = [(); 10].map(|()| fixture.commit_action(Action::MessagePost, &large_text));
+    let circle = fixture.commit_action(Action::CircleCreate, "descriptor");
+    let mut mirror = fixture.create_mirror(|options| {
+        options.maintenance_interval = SHORT_INTERVAL;
+        options.message_retention = Some(Duration::from_secs(3600));
+    });
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    std::thread::sleep(10 * SHORT_INTERVAL);
+    fixture.assert_all_entries(&mirror);
+    assert!(mirror.measure_disk_usage().unwrap() > 2_000_000);
+
+    mirror.options.message_retention = Some(SHORT_INTERVAL);
+    mirror.reopen().unwrap();
+    wait_until("the bodies are removed", || !mirror.has_text_on_disk(&large_text[..64]));
+
+    assert!(mirror.measure_disk_usage().unwrap() < 600_000);
+    let new_post = fixture.commit_action(Action::MessagePost, "not checkpointed, so not aging");
+    fixture.synchronize(&mirror, true);
+    mirror.reopen().unwrap();
+    assert!(posts.iter().all(|post| mirror.read_body(post) == BodyStatus::Unavailable));
+    assert!(!put_original_body(&mirror, &posts[0]));
+    assert_eq!(mirror.read_body(&circle), circle.body);
+    assert_eq!(mirror.read_body(&new_post), new_post.body);
+}

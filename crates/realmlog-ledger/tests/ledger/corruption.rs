@@ -1,0 +1,83 @@
+//! Damaged files are reported and never give a wrong answer.
+
+use std::fs;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use realmlog_ledger::{Ledger, LedgerKind, Result};
+
+use crate::fixture::{Fixture, flip_bit};
+
+/// Reopens the ledger and reads everything that it stores.
+fn read_everything(fixture: &mut Fixture) -> Result<()> {
+    fixture.governed.reopen()?;
+    let (ledger, realm) = (&fixture.governed, &fixture.realm.id);
+    assert_eq!(ledger.get_checkpoint_blob()?, Some("blob".into()));
+    assert_eq!(ledger.read_all_entries(realm)?, fixture.expected_entries);
+    let head = ledger.read_state_with_history(realm, |state, _| state.get_head().copied())?;
+    assert_eq!(head.as_ref(), Some(fixture.realm.get_head()));
+    for object in fixture.station.evidence.iter().chain(&fixture.partner.evidence) {
+        assert_eq!(ledger.get_evidence(&object.compute_id())?.as_ref(), Some(object));
+    }
+    Ok(())
+}
+
+#[test]
+fn flipped_bits_truncation_and_deletion_are_detected_in_every_file() {
+    let mut fixture = Fixture::new();
+    fixture.commit_posts(2, 2);
+    fixture.governed.write_checkpoint("blob");
+    for path in fixture.governed.list_files("") {
+        let original = fs::read(&path).unwrap();
+        let mut assert_detected = |damage: &str| {
+            let result = read_everything(&mut fixture);
+            assert!(result.is_err_and(|error| error.is_corruption()), "{path:?}: {damage}");
+            fs::write(&path, &original).unwrap();
+        };
+        for offset in (0..original.len()).step_by(5) {
+            flip_bit(&path, offset);
+            assert_detected(&format!("offset {offset}"));
+        }
+        fs::write(&path, &original[..original.len() - 1]).unwrap();
+        assert_detected("truncation");
+        fs::remove_file(&path).unwrap();
+        assert_detected("deletion");
+    }
+    read_everything(&mut fixture).unwrap();
+}
+
+#[test]
+fn corruption_found_by_a_read_is_reported_once_and_stops_writes_until_a_reset() {
+    let mut fixture = Fixture::new();
+    fixture.commit_posts(1, 1);
+    let ledger = &fixture.governed;
+    ledger.write_checkpoint("");
+    let (sender, receiver) = mpsc::channel();
+    ledger.set_corruption_handler(Box::new(move |reason| sender.send(reason.to_owned()).unwrap()));
+    flip_bit(&ledger.list_files(".messages")[0], 10);
+
+    for _ in 0..2 {
+        assert!(ledger.read_all_entries(&fixture.realm.id).unwrap_err().is_corruption());
+    }
+
+    assert_eq!(receiver.try_iter().count(), 1);
+    assert!(ledger.begin_batch().append_control_record(&[], b"").unwrap_err().is_corruption());
+    assert!(ledger.begin_checkpoint(Bytes::new()).write().unwrap_err().is_corruption());
+    ledger.reset().unwrap();
+    assert_eq!(ledger.write_batch(|batch| batch.append_control_record(&[], b"")), 0);
+}
+
+#[test]
+fn open_or_reset_empties_a_corrupt_directory() {
+    let mut ledger = Fixture::new().governed;
+    ledger.write_checkpoint("");
+    ledger.close();
+    flip_bit(&ledger.get_path().join("manifest"), 40);
+
+    let (kind, disk, options) = (LedgerKind::Mirror, ledger.disk.clone(), ledger.options.clone());
+    let (reopened, reason) =
+        Ledger::open_or_reset(&ledger.get_path(), kind, Arc::default(), disk, options).unwrap();
+
+    assert!(reason.unwrap().contains("manifest"));
+    assert_eq!(reopened.list_heads(), []);
+}

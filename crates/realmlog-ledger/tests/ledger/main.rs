@@ -1,0 +1,7 @@
+//! Integration tests of the ledger, on real files and signed histories.
+
+mod bodies;
+mod checkpoints;
+mod corruption;
+mod fixture;
+mod reads;
