@@ -40,7 +40,7 @@ impl Head {
 pub(crate) struct CommitLog {
     pub realm: RealmId,
     pub head: Option<Head>,
-    commit_hashes: MountainRange,
+    pub commit_hashes: MountainRange,
 }
 
 impl CommitLog {

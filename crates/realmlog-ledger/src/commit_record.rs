@@ -95,8 +95,8 @@ impl ChunkHeader {
     }
 }
 
-/// Returns the realm id from the first chunk of a commit 0.
-pub(crate) fn parse_genesis_realm(mut payload: &[u8]) -> Option<RealmId> {
+/// Returns [`CommitLinks::predecessor`] from a commit's first chunk.
+pub(crate) fn parse_predecessor(mut payload: &[u8]) -> Option<Hash> {
     ChunkHeader::decode(&mut payload).ok()?;
     read_borsh(&mut payload).ok()
 }

@@ -65,9 +65,15 @@ impl Content {
         let mut remaining_bytes = MAX_SCANNED_BYTES;
         while remaining_bytes > 0 {
             let first = self.state.lock().erasures.dropped_realms.first().cloned();
-            let Some(mut realm) = first else { break };
+            // Until the drop is in a checkpoint, a restart can bring the realm back.
+            let checkpoint_end = self.store.get_checkpoint_ends().get_record_end();
+            let Some(mut realm) =
+                first.filter(|realm| realm.unscanned_locations.end < checkpoint_end)
+            else {
+                break;
+            };
             let bodies = self.scan_dropped_realm(&mut realm, &mut remaining_bytes)?;
-            self.store.erase_bodies(bodies)?;
+            self.store.discard_bodies(bodies)?;
             let unfinished = (!realm.unscanned_locations.is_empty()).then_some(realm);
             self.state.lock().erasures.dropped_realms.splice(..1, unfinished);
         }

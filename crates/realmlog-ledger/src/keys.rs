@@ -28,6 +28,8 @@ pub(crate) enum Key<'a> {
     LateCertificate(&'a RealmId, u64),
     ControlIndex(u64),
     ControlLookup(&'a Hash),
+    /// The mountain range over this many commit hashes.
+    CommitHashes(&'a RealmId, u64),
 }
 
 impl Key<'_> {
@@ -46,6 +48,9 @@ impl Key<'_> {
             }
             Self::ControlIndex(index) => hasher.hash_sequence_number(8, &[0; 32], index),
             Self::ControlLookup(key) => hasher.hash_id(9, key.as_bytes()),
+            Self::CommitHashes(realm, count) => {
+                hasher.hash_sequence_number(12, realm.as_bytes(), count)
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ mod batch;
 mod bodies;
 mod changes;
 mod checkpoint;
+mod commit_proofs;
 mod commit_record;
 mod content;
 mod control_log;

@@ -97,10 +97,9 @@ impl Shared {
             if self.kind == LedgerKind::Mirror
                 && checkpoint.restart_if_due(self.has_mirror_checkpoint_bytes())
                 && self.count_unsaved_record_bytes() > 0
+                && !self.lock_content().store.is_disk_full()
             {
                 self.run_task("checkpoint", |content| {
-                    // On a full disk this fails before any realm is serialized.
-                    content.store.sync()?;
                     content.write_checkpoint(content.plan_checkpoint(None))
                 });
             }

@@ -76,6 +76,7 @@ impl Content {
             self.index_chunk(&mut writer, realm, &header, locations, entries, &body_locations);
         }
         drop(writer);
+        self.store_commit_hashes_if_due(realm);
         self.complete_commit(realm, commit, commit_location)
     }
 

@@ -11,7 +11,7 @@ use realmlog_store::disk::Disk;
 use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreReader};
 
 use crate::changes::ChangeLog;
-use crate::commit_record::{ChunkHeader, decode_chunk, parse_genesis_realm};
+use crate::commit_record::{ChunkHeader, decode_chunk, parse_predecessor};
 use crate::content::{Content, read_snapshot};
 use crate::error::{LedgerError, Result};
 use crate::evidence::load_closure;
@@ -158,7 +158,8 @@ impl<'a> TailReplay<'a> {
     fn read_commit(&mut self, mut record: Record) -> Result<(CommitRun, Vec<TailChunk>)> {
         let identified = ChunkHeader::parse(&record.payload).and_then(|header| {
             if header.commit_number == 0 {
-                self.realms_by_start.insert(record.location, parse_genesis_realm(&record.payload)?);
+                self.realms_by_start
+                    .insert(record.location, RealmId(parse_predecessor(&record.payload)?));
             }
             Some((header, *self.realms_by_start.get(&header.realm_start)?))
         });

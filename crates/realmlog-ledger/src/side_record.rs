@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use realmlog_crypto::MountainRange;
 use realmlog_protocol::{CommitCertificate, Cursor, EvidenceId, EvidenceObject, Hash, RealmId};
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
@@ -20,6 +21,7 @@ pub(crate) enum SideRecord<'a> {
     Metadata { realm: RealmId, name: String, value: Option<Bytes> },
     DropRealm { realm: RealmId },
     Control { index: u64, lookup_keys: Vec<Hash>, content: Bytes },
+    CommitHashes { realm: RealmId, range: MountainRange },
 }
 
 impl SideRecord<'_> {
@@ -67,6 +69,9 @@ impl Content {
                     Some(value) => values.insert(realm, value),
                     None => values.remove(&realm),
                 };
+            }
+            SideRecord::CommitHashes { realm, range } => {
+                insert_key(Key::CommitHashes(&realm, range.len()))
             }
             SideRecord::DropRealm { realm } => self.remove_realm(&realm, location),
             SideRecord::Control { index, lookup_keys, .. } => {

@@ -38,6 +38,8 @@ impl Store {
         if position.number <= manifest.checkpoint_number {
             return Ok(false);
         }
+        // On a full disk this fails before any value is serialized.
+        self.state.lock().flush()?;
         let record_end = position.ends.get_record_end();
         let mut memtables = self.state.lock().index_levels.frozen_memtables.clone();
         memtables.retain(|memtable| memtable.location_end <= record_end);

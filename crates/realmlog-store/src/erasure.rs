@@ -14,7 +14,8 @@ use crate::store::{BodyLog, Store};
 const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
 
 impl Store {
-    /// Durably zeroes `bodies` in place and frees the file blocks that they cover entirely.
+    /// Durably zeroes `bodies` in place, so that they read as erased, and frees the file blocks
+    /// that they cover entirely.
     pub fn erase_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<()> {
         self.state.lock().flush()?;
         bodies.sort_unstable();
@@ -25,10 +26,21 @@ impl Store {
             self.modify_ranges(log, markers, |file, range| {
                 file.write_all_at(&[ERASED_BODY_MARKER], range.start)
             })?;
+            let contents = bodies.iter().map(|body| body.location + 1..body.get_range().end);
+            self.modify_ranges(log, contents, DiskFile::zero_range)?;
+        }
+        Ok(())
+    }
+
+    /// Durably zeroes checkpointed `bodies` that nothing will read again. No marker stays, so
+    /// adjacent small bodies free their blocks too.
+    pub fn discard_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<()> {
+        bodies.sort_unstable();
+        for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
             let adjacent_ranges = bodies
                 .chunk_by(|left, right| left.get_range().end == right.location)
                 .map(|bodies| bodies[0].location..bodies[bodies.len() - 1].get_range().end);
-            self.modify_ranges(log, adjacent_ranges, DiskFile::zero_range)?;
+            self.modify_ranges(bodies[0].log, adjacent_ranges, DiskFile::zero_range)?;
         }
         Ok(())
     }

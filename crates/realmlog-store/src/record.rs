@@ -5,7 +5,7 @@
 //! record can be decoded without a dictionary in memory. The reference checksum covers the values
 //! reached that way, since they lie outside the record.
 //!
-//! A body is `marker: u8, checksum: u32, bytes`. Erasure zeroes the marker first.
+//! A body is `marker: u8, checksum: u32, bytes`. Erasure inverts the marker and zeroes the rest.
 
 use std::ops::Range;
 
@@ -18,7 +18,7 @@ use crate::store::BodyLog;
 pub(crate) const RECORD_HEADER_BYTES: usize = 12;
 pub(crate) const BODY_HEADER_BYTES: usize = 5;
 pub(crate) const PRESENT_BODY_MARKER: u8 = 0xb7;
-pub(crate) const ERASED_BODY_MARKER: u8 = 0;
+pub(crate) const ERASED_BODY_MARKER: u8 = !PRESENT_BODY_MARKER;
 
 /// Keeps a reference within four bytes, and within the neighbouring segment.
 const MAX_REFERENCE_DISTANCE: u64 = 64 * 1024 * 1024;

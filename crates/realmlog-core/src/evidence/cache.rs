@@ -40,6 +40,7 @@ pub struct EvidenceCache {
     objects: RwLock<CachedObjects>,
     pub(super) forest: Arc<RwLock<RevocationForest>>,
     capacity: usize,
+    pub(super) ignores_base_logs: bool,
 }
 
 impl Default for EvidenceCache {
@@ -51,7 +52,18 @@ impl Default for EvidenceCache {
 impl EvidenceCache {
     /// Creates a cache that retains at most `capacity` bundle parts and invalid objects.
     pub fn with_capacity(capacity: usize) -> Self {
-        Self { objects: RwLock::default(), forest: Arc::default(), capacity }
+        Self {
+            objects: RwLock::default(),
+            forest: Arc::default(),
+            capacity,
+            ignores_base_logs: false,
+        }
+    }
+
+    /// Creates a cache that accepts a station certificate without the revocation log that it names.
+    /// It serves proofs that omit revocation entries, and must not be used to judge an entry.
+    pub fn without_revocation_logs() -> Self {
+        Self { ignores_base_logs: true, ..Self::default() }
     }
 
     /// Returns whether the cache has a verdict on `id`, valid or not.

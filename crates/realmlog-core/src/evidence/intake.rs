@@ -103,10 +103,14 @@ impl EvidenceCache {
         certificate: &Signed<StationCertificate>,
     ) -> Result<(), CheckError> {
         let root = self.resolve_root(&certificate.root)?;
+        let (base_count, base_hash) = match self.ignores_base_logs {
+            true => (0, EvidenceId::ZERO),
+            false => (certificate.revocation_count, certificate.revocation_hash),
+        };
         let base_log = self.resolve_log(
             &root.organization,
-            certificate.revocation_count,
-            &certificate.revocation_hash,
+            base_count,
+            &base_hash,
             ErrorCode::InvalidEvidence,
         )?;
         let authority = root.verify_certificate(certificate)?;

@@ -64,6 +64,11 @@ impl RealmState {
         self.map.get_settings()
     }
 
+    /// Returns the mountain range over all commit hashes, the head's included.
+    pub fn get_commit_hashes(&self) -> &realmlog_crypto::MountainRange {
+        &self.log.commit_hashes
+    }
+
     /// Returns the first commit number and the station of each tenure, oldest first.
     pub fn list_tenures(&self) -> &[(u64, OrganizationId)] {
         &self.tenures

@@ -84,7 +84,15 @@ impl BorshDeserialize for MountainRange {
 
 /// A proof that a leaf is in a [`MountainRange`].
 #[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
 )]
 pub struct MountainProof {
     /// Bit `i` is set if `siblings[i]` is a left child.
@@ -103,25 +111,31 @@ impl MountainProof {
         let mut proof = Self::default();
         let mut range = MountainRange::default();
         for leaf in leaves {
-            let differing_bits = range.leaf_count ^ leaf_index;
-            range.append_with_observer(leaf, |height, left, right| {
-                match differing_bits >> height {
-                    0 => proof.push_left_sibling(left),
-                    1 => proof.siblings.push(right),
-                    _ => {}
-                }
-            });
+            proof.observe_append(&mut range, leaf, leaf_index);
         }
-        if leaf_index >= range.leaf_count {
-            return None;
+        (leaf_index < range.leaf_count).then(|| proof.add_peaks(&range))
+    }
+
+    /// Builds the same proof as [`MountainProof::build`] from O(log n) prefixes of a range of
+    /// `leaf_count` leaves. `read_leaf(index)` returns the range before that leaf, and the leaf.
+    pub fn build_from_prefixes<E>(
+        leaf_count: u64,
+        leaf_index: u64,
+        mut read_leaf: impl FnMut(u64) -> Result<(MountainRange, Hash), E>,
+    ) -> Result<Option<Self>, E> {
+        if leaf_index >= leaf_count {
+            return Ok(None);
         }
-        let peak_height = proof.siblings.len();
-        let peak_index = (range.leaf_count >> peak_height).count_ones() as usize - 1;
-        if let Some(previous) = range.peaks[..peak_index].last() {
-            proof.push_left_sibling(previous.prefix_root);
+        let (mut proof, mut index) = (Self::default(), leaf_index);
+        loop {
+            let (mut range, leaf) = read_leaf(index)?;
+            proof.observe_append(&mut range, leaf, leaf_index);
+            if index == leaf_count - 1 {
+                return Ok(Some(proof.add_peaks(&range)));
+            }
+            // The last leaf of the next larger subtree that holds `leaf_index`.
+            index = (index | (index + 1)).min(leaf_count - 1);
         }
-        proof.siblings.extend(range.peaks[peak_index + 1..].iter().map(|peak| peak.hash));
-        Some(proof)
     }
 
     /// Returns the root that this proof implies for `leaf`, or `None` if the proof is too long or
@@ -134,6 +148,27 @@ impl MountainProof {
             &self.siblings,
             Self::MAX_LENGTH,
         )
+    }
+
+    /// Appends `leaf` to `range` and collects the siblings of `leaf_index` that this merges.
+    fn observe_append(&mut self, range: &mut MountainRange, leaf: Hash, leaf_index: u64) {
+        let differing_bits = range.leaf_count ^ leaf_index;
+        range.append_with_observer(leaf, |height, left, right| match differing_bits >> height {
+            0 => self.push_left_sibling(left),
+            1 => self.siblings.push(right),
+            _ => {}
+        });
+    }
+
+    /// Extends a path that ends at a peak of `range` to its root.
+    fn add_peaks(mut self, range: &MountainRange) -> Self {
+        let peak_height = self.siblings.len();
+        let peak_index = (range.leaf_count >> peak_height).count_ones() as usize - 1;
+        if let Some(previous) = range.peaks[..peak_index].last() {
+            self.push_left_sibling(previous.prefix_root);
+        }
+        self.siblings.extend(range.peaks[peak_index + 1..].iter().map(|peak| peak.hash));
+        self
     }
 
     fn push_left_sibling(&mut self, sibling: Hash) {

@@ -186,3 +186,20 @@ fn evidence_is_stored_with_its_dependencies_and_loads_into_an_empty_cache() {
         assert!(object.list_dependencies().all(is_earlier));
     }
 }
+
+#[test]
+fn every_earlier_commit_has_a_proof_under_the_head() {
+    let mut fixture = Fixture::new();
+    for commit_count in [0, 1, 253, 1, 1, 520] {
+        fixture.commit_posts(commit_count, 1);
+        let (ledger, realm, head) = (&fixture.governed, fixture.realm.id, fixture.realm.get_head());
+        let head_number = head.header.number;
+        for number in 0..head_number {
+            let hash = ledger.read_commit_header(&realm, number).unwrap().unwrap().compute_hash();
+            let proof = ledger.prove_commit(&realm, number, head_number).unwrap().unwrap();
+            assert_eq!(proof.compute_root(hash), Some(head.history_root), "commit {number}");
+        }
+        assert_eq!(ledger.prove_commit(&realm, head_number, head_number).unwrap(), None);
+        assert_eq!(ledger.prove_commit(&realm, 0, head_number + 1).unwrap(), None);
+    }
+}

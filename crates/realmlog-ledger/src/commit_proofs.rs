@@ -1,0 +1,93 @@
+//! Short proofs that an old commit precedes a later one, built without scanning the log.
+
+use realmlog_crypto::{MountainProof, MountainRange};
+use realmlog_protocol::{Hash, RealmId};
+use realmlog_store::StoreError;
+
+use crate::commit_record::parse_predecessor;
+use crate::content::Content;
+use crate::error::Result;
+use crate::keys::Key;
+use crate::ledger::Ledger;
+use crate::realm::Realm;
+use crate::realm_reader::RealmReader;
+use crate::side_record::SideRecord;
+
+/// The mountain range is stored one leaf before each multiple of this, which is the prefix that a
+/// proof needs for every subtree of at least this many leaves.
+const STORED_RANGE_INTERVAL: u64 = 256;
+
+impl Ledger {
+    /// Proves that commit `number` is under the `history_root` of commit `later_number`. Returns
+    /// `None` unless `number < later_number` and the ledger has both.
+    pub fn prove_commit(
+        &self,
+        realm: &RealmId,
+        number: u64,
+        later_number: u64,
+    ) -> Result<Option<MountainProof>> {
+        self.read_log(realm, number, |reader| {
+            if later_number > reader.view.head.number {
+                return Ok(None);
+            }
+            let mut range = MountainRange::default();
+            MountainProof::build_from_prefixes(later_number, number, |index| {
+                reader.extend_range(&mut range, index)?;
+                Ok((range.clone(), reader.read_commit_hash(index, index)?))
+            })
+        })
+    }
+}
+
+impl Content {
+    pub fn store_commit_hashes_if_due(&self, realm: &Realm) {
+        if let Some(state) = realm.get_loaded_state()
+            && let range = state.get_commit_hashes()
+            && (range.len() + 1).is_multiple_of(STORED_RANGE_INTERVAL)
+        {
+            let (realm, range) = (state.get_realm(), range.clone());
+            self.write_side_record(SideRecord::CommitHashes { realm, range });
+        }
+    }
+}
+
+impl RealmReader<'_> {
+    /// Extends `range` to the first `leaf_count` commit hashes.
+    fn extend_range(
+        &mut self,
+        range: &mut MountainRange,
+        leaf_count: u64,
+    ) -> Result<(), StoreError> {
+        let id = self.view.head.realm;
+        // A crash can lose a stored range and keep its commit, so earlier ones are tried too.
+        let multiples = (1..=(leaf_count + 1) / STORED_RANGE_INTERVAL).rev();
+        for count in multiples.map(|multiple| multiple * STORED_RANGE_INTERVAL - 1) {
+            if count <= range.len() {
+                break;
+            }
+            let (key, start_location) = (Key::CommitHashes(&id, count), self.view.start_location);
+            let stored =
+                self.content.find_side_record(key, start_location, |record| match record {
+                    SideRecord::CommitHashes { realm, range } => {
+                        ((realm, range.len()) == (id, count)).then_some(range)
+                    }
+                    _ => None,
+                })?;
+            if let Some(stored) = stored {
+                *range = stored;
+            }
+        }
+        for number in range.len()..leaf_count {
+            range.append(self.read_commit_hash(number, leaf_count)?);
+        }
+        Ok(())
+    }
+
+    /// Reads the hash of commit `number` from its successor. Both numbers are before the head.
+    fn read_commit_hash(&mut self, number: u64, last_number: u64) -> Result<Hash, StoreError> {
+        let successor = self.read_first_chunk(number + 1, last_number + 1)?;
+        parse_predecessor(&successor.record.payload).ok_or_else(|| {
+            self.content.build_corruption_error(format!("commit {} is truncated", number + 1))
+        })
+    }
+}
