@@ -1,0 +1,80 @@
+//! Bodies that travel apart from their commits, and the rule of who may receive a body.
+
+mod early;
+mod missing;
+mod repair;
+
+pub(crate) use early::EarlyBodies;
+pub(crate) use missing::{MissingBodies, list_absent_bodies};
+use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
+use realmlog_ledger::BodyStatus;
+use realmlog_protocol::{Body, CircleId, Cursor, Event, EventId, OrganizationId, RealmId};
+
+use crate::context::Context;
+use crate::wire::{MAX_PAGE_BYTES, MAX_REQUEST_ITEMS};
+
+/// A circle's bodies go only to the station and to organizations with a member in the circle.
+pub(crate) fn is_entitled_to_circle(
+    state: &RealmState,
+    organization: &OrganizationId,
+    circle: &CircleId,
+) -> bool {
+    state.has_organization_in_circle(organization, circle)
+        || state.get_settings().is_some_and(|settings| settings.station == *organization)
+}
+
+/// Returns the circle of an event's body, and hashes the event only if that is necessary.
+pub(crate) fn find_body_circle(event: &Event) -> CircleId {
+    event.get_body_circle(if event.action.is_content() {
+        EventId::ZERO
+    } else {
+        event.compute_id()
+    })
+}
+
+/// Returns the entries of `commit` with their positions.
+pub(crate) fn list_entries(
+    commit: &VerifiedCommit,
+) -> impl Iterator<Item = (Cursor, &VerifiedEntry)> {
+    let commit_number = commit.get_header().number;
+    (0..)
+        .zip(commit.get_entries())
+        .map(move |(entry_index, entry)| (Cursor { commit_number, entry_index }, entry))
+}
+
+impl Context {
+    /// Returns one item for each of the first `cursors`, up to the page size.
+    pub fn serve_bodies(
+        &self,
+        caller: &OrganizationId,
+        realm: &RealmId,
+        cursors: &[Cursor],
+    ) -> Vec<Option<Body>> {
+        let mut bodies = Vec::new();
+        let mut byte_count = 0;
+        for cursor in cursors.iter().take(MAX_REQUEST_ITEMS) {
+            let body = self.read_entitled_body(caller, realm, *cursor);
+            byte_count += body.as_ref().map_or(0, |body| body.content.len());
+            bodies.push(body);
+            if byte_count >= MAX_PAGE_BYTES as usize {
+                break;
+            }
+        }
+        bodies
+    }
+
+    fn read_entitled_body(
+        &self,
+        caller: &OrganizationId,
+        realm: &RealmId,
+        cursor: Cursor,
+    ) -> Option<Body> {
+        let ledger = self.ledgers.select_ledger(realm)?;
+        let stored = ledger.read_entry(realm, cursor).ok()??;
+        let BodyStatus::Present(body) = stored.body else { return None };
+        let circle = stored.entry.event.get_body_circle(stored.event_id);
+        let is_entitled = *caller == self.organization
+            || ledger.read_state(realm, |state| is_entitled_to_circle(state, caller, &circle))?;
+        is_entitled.then_some(body)
+    }
+}

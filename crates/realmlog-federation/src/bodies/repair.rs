@@ -1,0 +1,226 @@
+//! Fetches missing bodies: a circle's history after joining it, and bodies that a relay lacked.
+
+use std::collections::{BTreeSet, hash_map::Entry};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use realmlog_ledger::BodyStatus;
+use realmlog_protocol::{Body, CircleId, Cursor, RealmId, encode};
+use realmlog_transport::{Link, Priority};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{MAX_REQUEST_ITEMS, Message, Request, Response, STREAM_CHANNEL};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The delay between the first `MAX_FAST_RETRIES` attempts doubles up to this.
+const MAX_FAST_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_FAST_RETRIES: u32 = 20;
+const SLOW_RETRY_DELAY: Duration = Duration::from_secs(600);
+const MAX_INLINE_BODIES: usize = 16;
+
+impl Context {
+    /// Starts a repair if the mirror lacks bodies of `realm` to which it is entitled.
+    pub fn schedule_body_repair(self: &Arc<Self>, realm: RealmId) {
+        match self.missing_bodies.repairs.lock().entry(realm) {
+            Entry::Occupied(entry) => entry.get().notify_one(),
+            Entry::Vacant(entry) if self.plan_body_repair(&realm).is_some() => {
+                self.spawn_task(
+                    self.clone().run_body_repair(realm, entry.insert(Arc::default()).clone()),
+                );
+            }
+            Entry::Vacant(_) => {}
+        }
+    }
+
+    /// Ends the backoff of the repairs for which `link` is the first source.
+    pub fn retry_body_repairs(&self, link: Link) {
+        for (realm, wake_up) in self.missing_bodies.repairs.lock().iter() {
+            if matches!(link, Link::Sibling(_))
+                || self.get_mirrored_station(realm).map(Link::Organization) == Some(link)
+            {
+                wake_up.notify_one();
+            }
+        }
+    }
+
+    /// Makes one attempt to fetch, from `sources`, every missing body to which the node is entitled.
+    pub async fn repair_bodies(
+        self: &Arc<Self>,
+        realm: RealmId,
+        mut sources: Vec<Link>,
+    ) -> Result<()> {
+        let Some(plan) = self.plan_body_repair(&realm) else { return Ok(()) };
+        let mut body_count = self.fetch_bodies(realm, plan.cursors.clone(), &mut sources).await?;
+        let mut scanned_end = 0;
+        if let Some(range) = plan.scan_range.clone() {
+            let scan_count =
+                self.scan_and_fetch(realm, range.clone(), &plan.circles, &mut sources).await?;
+            scanned_end = if scan_count == 0 { range.end } else { 0 };
+            body_count += scan_count;
+        }
+        self.finish_body_repair(&realm, &plan, scanned_end)?;
+        if body_count > 0 {
+            return Err(FederationError::BodiesUnavailable { realm, body_count });
+        }
+        Ok(())
+    }
+
+    /// Returns the station, other members, the former station and the siblings.
+    pub fn list_body_sources(&self, realm: &RealmId) -> Vec<Link> {
+        let mut sources = self.list_fallback_sources(realm);
+        let former = self.ledgers.mirror.read_state(realm, |state| {
+            state.list_tenures().iter().nth_back(1).map(|(_, station)| *station)
+        });
+        if let Some(former_station) = former.flatten() {
+            self.register_peer(former_station);
+            sources.push(Link::Organization(former_station));
+        }
+        sources.extend(self.list_sibling_links());
+        sources
+    }
+
+    /// Checks and stores bodies of applied commits, and copies those from a peer to the siblings.
+    /// Returns the cursors of the stored ones.
+    pub(super) fn store_late_bodies(
+        &self,
+        source: Link,
+        realm: RealmId,
+        bodies: Vec<(Cursor, Body)>,
+    ) -> Result<BTreeSet<Cursor>> {
+        if bodies.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let mut stored = Vec::new();
+        let mut batch = self.ledgers.mirror.begin_batch();
+        for (cursor, body) in bodies {
+            if batch.put_body(&realm, cursor, body.clone())? {
+                stored.push((cursor, body));
+            }
+        }
+        batch.finish()?;
+        self.counters.bodies_fetched.add(stored.len());
+        let cursors = stored.iter().map(|(cursor, _)| *cursor).collect();
+        self.missing_bodies.remove_cursors(&realm, &cursors);
+        if self.get_link_organization(source) != self.organization && !stored.is_empty() {
+            // A sibling that misses this message fetches the bodies itself.
+            let payload = encode(&Message::Bodies { realm, bodies: stored });
+            for link in self.list_sibling_links() {
+                let _ = self.transport.send(
+                    link,
+                    STREAM_CHANNEL.with_priority(Priority::Low),
+                    &payload,
+                );
+            }
+        }
+        Ok(cursors)
+    }
+
+    async fn run_body_repair(self: Arc<Self>, realm: RealmId, wake_up: Arc<Notify>) {
+        let mut failure_count = 0;
+        if !self.is_gateway() {
+            // The gateway fetches the same bodies and copies them here.
+            sleep(3 * MIN_RETRY_DELAY).await;
+        }
+        loop {
+            if let Err(error) = self.repair_bodies(realm, self.list_body_sources(&realm)).await {
+                tracing::debug!(%realm, %error, "bodies are still missing");
+                sleep(MAX_FAST_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8))))
+                    .await;
+                failure_count += 1;
+                if failure_count > MAX_FAST_RETRIES {
+                    let _ = timeout(SLOW_RETRY_DELAY, wake_up.notified()).await;
+                }
+            }
+            let mut repairs = self.missing_bodies.repairs.lock();
+            if self.plan_body_repair(&realm).is_none() {
+                repairs.remove(&realm);
+                return;
+            }
+        }
+    }
+
+    /// Returns the number of bodies in `range` that are still missing.
+    async fn scan_and_fetch(
+        self: &Arc<Self>,
+        realm: RealmId,
+        range: Range<u64>,
+        circles: &HashSet<CircleId>,
+        sources: &mut Vec<Link>,
+    ) -> Result<u64> {
+        let circles = Arc::new(circles.clone());
+        let mut start = Cursor { commit_number: range.start, entry_index: 0 };
+        let mut body_count = 0;
+        while start.commit_number < range.end.min(self.get_next_number(&realm))
+            && (body_count == 0 || !sources.is_empty())
+        {
+            let (mirror, circles) = (self.ledgers.mirror.clone(), circles.clone());
+            let read_page = move || {
+                mirror.list_missing_bodies(&realm, start, |circle| circles.contains(circle))
+            };
+            let page = self.workers.run_job(true, read_page).await?;
+            let cursors = page.bodies.iter().map(|body| body.position).collect();
+            body_count += self.fetch_bodies(realm, cursors, sources).await?;
+            start = page.next;
+        }
+        Ok(body_count)
+    }
+
+    /// Returns the number of `cursors` that are still missing. Removes the `sources` that fail.
+    async fn fetch_bodies(
+        self: &Arc<Self>,
+        realm: RealmId,
+        mut cursors: Vec<Cursor>,
+        sources: &mut Vec<Link>,
+    ) -> Result<u64> {
+        for source in sources.clone() {
+            let mut unresolved = Vec::new();
+            while !cursors.is_empty() {
+                let requested = cursors[..cursors.len().min(MAX_REQUEST_ITEMS)].to_vec();
+                let request = Request::Bodies { realm, cursors: requested.clone() };
+                let answers: Vec<_> = match self.call_peer(source, &request, REQUEST_TIMEOUT).await
+                {
+                    Ok(Response::Bodies(bodies)) if !bodies.is_empty() => {
+                        requested.into_iter().zip(bodies).collect()
+                    }
+                    _ => {
+                        sources.retain(|link| *link != source);
+                        break;
+                    }
+                };
+                cursors.drain(..answers.len());
+                let (context, is_large) = (self.clone(), answers.len() > MAX_INLINE_BODIES);
+                let store = move || context.store_answers(source, realm, answers);
+                unresolved.extend(self.workers.run_job(is_large, store).await?);
+            }
+            cursors.splice(..0, unresolved);
+        }
+        Ok(cursors.len() as u64)
+    }
+
+    /// Stores the bodies in `answers`, and returns the cursors that are neither stored nor redacted.
+    fn store_answers(
+        &self,
+        source: Link,
+        realm: RealmId,
+        answers: Vec<(Cursor, Option<Body>)>,
+    ) -> Result<Vec<Cursor>> {
+        let mut cursors: Vec<_> = answers.iter().map(|(cursor, _)| *cursor).collect();
+        let bodies = answers.into_iter().filter_map(|(cursor, body)| Some((cursor, body?)));
+        let stored = self.store_late_bodies(source, realm, bodies.collect())?;
+        cursors.retain(|cursor| !stored.contains(cursor));
+        let is_resolved = |cursor: &mut Cursor| {
+            let entry = self.ledgers.mirror.read_entry(&realm, *cursor);
+            entry.is_ok_and(|entry| {
+                entry.is_none_or(|entry| !matches!(entry.body, BodyStatus::Unavailable))
+            })
+        };
+        self.missing_bodies.remove_cursors(&realm, &cursors.extract_if(.., is_resolved).collect());
+        Ok(cursors)
+    }
+}

@@ -1,0 +1,71 @@
+//! Operator settings of the federation layer.
+
+use std::collections::BTreeSet;
+
+use realmlog_protocol::{OrganizationId, RealmId};
+use serde::{Deserialize, Serialize};
+
+/// The `[federation]` table of a node's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FederationConfig {
+    /// Threads that read and verify history. 0 means one per available core.
+    pub replay_thread_count: usize,
+    /// Sends evidence ahead of its first use. Turn it off only to measure lost pushes.
+    pub push_evidence: bool,
+    pub mirror_policy: MirrorPolicy,
+    pub relay: RelayConfig,
+}
+
+impl Default for FederationConfig {
+    fn default() -> Self {
+        Self {
+            replay_thread_count: 0,
+            push_evidence: true,
+            mirror_policy: MirrorPolicy::default(),
+            relay: RelayConfig::default(),
+        }
+    }
+}
+
+/// Decides which foreign realms this node mirrors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MirrorPolicy {
+    /// If not empty, only realms of these stations are mirrored.
+    pub allowed_stations: BTreeSet<OrganizationId>,
+    pub denied_stations: BTreeSet<OrganizationId>,
+    pub denied_realms: BTreeSet<RealmId>,
+    /// New realms of a station are refused beyond this count.
+    pub max_realms_per_station: u64,
+    /// A station's realms stop advancing once they use this many bytes on disk.
+    pub max_bytes_per_station: Option<u64>,
+}
+
+impl Default for MirrorPolicy {
+    fn default() -> Self {
+        Self {
+            allowed_stations: BTreeSet::new(),
+            denied_stations: BTreeSet::new(),
+            denied_realms: BTreeSet::new(),
+            max_realms_per_station: 100_000,
+            max_bytes_per_station: None,
+        }
+    }
+}
+
+/// Decides which governed realms are delivered through relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelayConfig {
+    /// A realm with fewer connected member organizations is always delivered directly.
+    pub min_organization_count: usize,
+    /// A realm is relayed once its events per second times its organizations reach this value.
+    pub min_deliveries_per_second: u64,
+}
+
+impl Default for RelayConfig {
+    fn default() -> Self {
+        Self { min_organization_count: 32, min_deliveries_per_second: 10_000 }
+    }
+}

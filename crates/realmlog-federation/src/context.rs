@@ -1,0 +1,165 @@
+//! The state that all parts of one node's federation layer share, and its access to peers.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use realmlog_core::EvidenceCache;
+use realmlog_ledger::Ledgers;
+use realmlog_protocol::{CommitCertificate, Hash, OrganizationId, RealmId, decode, encode};
+use realmlog_transport::{Link, NodeId, Transport, TransportError};
+use tokio_util::sync::CancellationToken;
+
+use crate::error::{FederationError, Result};
+use crate::wire::{Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL};
+use crate::{
+    FederationConfig, StationLink, bodies, counters, evidence, history, inbound, intake,
+    key_epochs, misbehaviour, outbound, policy, topology, workers,
+};
+
+/// How many other members are tried after the sender and the station have failed.
+const MAX_FALLBACK_MEMBERS: usize = 4;
+
+pub(crate) struct Context {
+    pub config: FederationConfig,
+    pub organization: OrganizationId,
+    pub ledgers: Ledgers,
+    pub evidence_cache: Arc<EvidenceCache>,
+    pub transport: Transport,
+    pub station: OnceLock<Arc<dyn StationLink>>,
+    pub runtime: tokio::runtime::Handle,
+    pub shutdown: CancellationToken,
+    pub workers: workers::WorkerPool,
+    pub counters: counters::Counters,
+    pub topology: topology::Topology,
+    pub key_epochs: key_epochs::KeyEpochs,
+    pub policy: policy::PolicyState,
+    pub inbound: inbound::InboundStreams,
+    pub outbound: outbound::Outbound,
+    pub siblings: outbound::SiblingOutbox,
+    pub live_queue: intake::LiveQueue,
+    pub reorder_buffer: intake::ReorderBuffer,
+    pub catch_up: history::CatchUp,
+    pub page_budgets: history::PageBudgets,
+    pub evidence_source: evidence::EvidenceSource,
+    pub evidence_fetcher: evidence::EvidenceFetcher,
+    pub missing_bodies: bodies::MissingBodies,
+    pub early_bodies: bodies::EarlyBodies,
+    pub incidents: misbehaviour::Incidents,
+}
+
+impl Context {
+    /// Runs `task` until it ends or the federation layer shuts down. Callable on any thread.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn is_gateway(&self) -> bool {
+        self.transport.gateway() == Some(self.transport.local_node().index)
+    }
+
+    pub fn certify_commits(&self, commit_hashes: &[Hash]) -> Option<Vec<CommitCertificate>> {
+        self.station.get()?.certify_commits(commit_hashes)
+    }
+
+    /// Returns the number of the next commit that the mirror of `realm` needs.
+    pub fn get_next_number(&self, realm: &RealmId) -> u64 {
+        self.ledgers.mirror.get_head(realm).map_or(0, |head| head.number + 1)
+    }
+
+    /// Returns the station of the next commit of a mirrored realm.
+    pub fn get_mirrored_station(&self, realm: &RealmId) -> Option<OrganizationId> {
+        self.ledgers.mirror.get_head(realm).map(|head| head.station)
+    }
+
+    /// Returns the last commit of `realm` that `organization` may receive from this node.
+    pub fn get_last_visible_commit(
+        &self,
+        realm: &RealmId,
+        organization: &OrganizationId,
+    ) -> Option<u64> {
+        let ledger = self.ledgers.select_ledger(realm)?;
+        if *organization == self.organization {
+            return Some(ledger.get_head(realm)?.number);
+        }
+        ledger.get_last_visible_commit(realm, organization)
+    }
+
+    pub fn get_link_organization(&self, link: Link) -> OrganizationId {
+        match link {
+            Link::Sibling(_) => self.organization,
+            Link::Organization(organization) | Link::Bulk(NodeId { organization, .. }) => {
+                organization
+            }
+        }
+    }
+
+    pub fn list_sibling_links(&self) -> Vec<Link> {
+        let local_node = self.transport.local_node();
+        let nodes = self.transport.directory().list_nodes(&self.organization).into_iter();
+        nodes.filter(|node| *node != local_node).map(|node| Link::Sibling(node.index)).collect()
+    }
+
+    /// Returns bulk links to the other nodes of `organization`, its gateway last. Organizations
+    /// start at different nodes, which spreads their load.
+    pub fn list_bulk_links(&self, organization: OrganizationId) -> Vec<Link> {
+        let gateway = self.transport.get_session(Link::Organization(organization));
+        let gateway = gateway.map(|session| session.peer());
+        let mut nodes = self.transport.directory().list_nodes(&organization);
+        nodes.retain(|node| *node != self.transport.local_node() && Some(*node) != gateway);
+        let start = usize::from(self.organization.as_bytes()[0]) % nodes.len().max(1);
+        nodes.rotate_left(start);
+        nodes.into_iter().chain(gateway).map(Link::Bulk).collect()
+    }
+
+    /// Returns the station of `realm` and some connected members, which may all hold its data.
+    pub fn list_fallback_sources(&self, realm: &RealmId) -> Vec<Link> {
+        let members = self.list_connected_successors(realm, MAX_FALLBACK_MEMBERS);
+        let organizations = self.get_mirrored_station(realm).into_iter().chain(members);
+        organizations.map(Link::Organization).collect()
+    }
+
+    /// Sends `message` if `link` is connected. A session whose queue is full is closed, because
+    /// the next session repeats whatever was lost.
+    pub fn send_message(&self, link: Link, message: &Message) {
+        let Some(session) = self.transport.get_session(link) else { return };
+        match session.send(STREAM_CHANNEL, &encode(message)) {
+            Err(TransportError::QueueFull { .. }) => session.close(),
+            Err(error @ TransportError::FrameTooLarge { .. }) => {
+                tracing::warn!(peer = %session.peer(), %error, "cannot send a message");
+            }
+            _ => {}
+        }
+    }
+
+    /// Calls `link`. Only a bulk link is opened for the call; others fail at once if they are down.
+    pub async fn call_peer(
+        &self,
+        link: Link,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response> {
+        let channel = match request {
+            Request::History(_) | Request::Bodies { .. } => {
+                REQUEST_CHANNEL.with_priority(realmlog_transport::Priority::Low)
+            }
+            _ => REQUEST_CHANNEL,
+        };
+        let session = match link {
+            Link::Bulk(_) => self.transport.connect(link, timeout.min(CONNECT_TIMEOUT)).await?,
+            _ => self.transport.get_session(link).ok_or(TransportError::NotConnected)?,
+        };
+        match decode(&session.call(channel, &encode(request), timeout).await?)? {
+            Response::NotFound => Err(FederationError::NotFound),
+            Response::Unavailable => Err(FederationError::Unavailable),
+            response => Ok(response),
+        }
+    }
+}
+
+/// The longest wait for a connection that is opened on demand.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// Returns the error for a response whose variant does not match its request.
+pub(crate) fn build_variant_error() -> FederationError {
+    FederationError::InvalidResponse("its variant does not match the request".to_owned())
+}

@@ -1,0 +1,42 @@
+//! The errors of the federation layer.
+
+use realmlog_ledger::LedgerError;
+use realmlog_protocol::{EvidenceId, RealmId, Rejection};
+use realmlog_transport::TransportError;
+
+/// Why data could not be obtained or accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum FederationError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("the peer lacks the data or refuses to send it")]
+    NotFound,
+    #[error("the peer is overloaded or cannot sign")]
+    Unavailable,
+    #[error("the peer's response is invalid: {0}")]
+    InvalidResponse(String),
+    #[error("no reachable node supplied evidence {0}")]
+    EvidenceUnavailable(EvidenceId),
+    #[error("no reachable node supplied {body_count} bodies of realm {realm}")]
+    BodiesUnavailable { realm: RealmId, body_count: u64 },
+    #[error("realm {0} is stopped on this node")]
+    RealmStopped(RealmId),
+    #[error("the node is shutting down")]
+    ShuttingDown,
+}
+
+impl FederationError {
+    /// Returns whether the same peer may succeed later without being asked for anything else.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Transport(_) | Self::Ledger(_) | Self::Unavailable | Self::EvidenceUnavailable(_)
+        )
+    }
+}
+
+pub(crate) type Result<T, E = FederationError> = std::result::Result<T, E>;

@@ -1,0 +1,46 @@
+//! Evidence exchange: push ahead of use, single-flight fetch, and serving entitled peers.
+
+mod fetch;
+mod push;
+mod resolve;
+mod serve;
+mod storage;
+
+use std::sync::Arc;
+
+pub(crate) use fetch::EvidenceFetcher;
+use realmlog_protocol::{EvidenceId, EvidenceObject};
+pub(crate) use serve::EvidenceSource;
+
+pub(crate) type SharedObject = Arc<EvidenceObject>;
+
+/// Returns the objects that `visit` yields, starting at `roots`, with dependencies first.
+///
+/// `visit` must yield each object at most once. The walk does not continue past a `None`.
+pub(crate) fn walk_dependencies(
+    roots: impl IntoIterator<Item = EvidenceId>,
+    mut visit: impl FnMut(&EvidenceId) -> Option<SharedObject>,
+) -> Vec<SharedObject> {
+    enum Step {
+        Visit(EvidenceId),
+        Emit(SharedObject),
+    }
+    let mut steps: Vec<_> = roots.into_iter().map(Step::Visit).collect();
+    let mut objects = Vec::new();
+    while let Some(step) = steps.pop() {
+        match step {
+            Step::Emit(object) => objects.push(object),
+            Step::Visit(id) => {
+                let Some(object) = visit(&id) else { continue };
+                let dependencies = object.list_dependencies();
+                steps.push(Step::Emit(object));
+                steps.extend(dependencies.map(Step::Visit));
+            }
+        }
+    }
+    objects
+}
+
+pub(crate) fn is_revocation(object: &EvidenceObject) -> bool {
+    matches!(object, EvidenceObject::Revocation(_))
+}

@@ -1,0 +1,66 @@
+//! Sends the own organization's evidence to each peer once, ahead of its first use there.
+
+use foldhash::HashMap;
+use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, encode};
+use realmlog_transport::{Link, Priority};
+
+use super::{is_revocation, walk_dependencies};
+use crate::context::Context;
+use crate::wire::{Message, STREAM_CHANNEL};
+
+/// A peer that lacks more of a revocation log than this fetches the rest.
+const MAX_PUSHED_REVOCATIONS: usize = 64;
+const MAX_OBJECTS_PER_MESSAGE: usize = 512;
+
+impl Context {
+    /// Pushes the evidence of each use to every organization of its realm.
+    pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
+        let mut ids_by_peer = HashMap::<OrganizationId, Vec<EvidenceId>>::default();
+        for (realm, ids) in uses {
+            let Some(audience) = self.topology.get_audience(realm) else { continue };
+            let mut offers = self.evidence_source.offers.lock();
+            for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
+                if !offers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes)) {
+                    for organization in &audience.organizations {
+                        ids_by_peer.entry(*organization).or_default().push(*id);
+                    }
+                }
+            }
+        }
+        for (organization, ids) in ids_by_peer {
+            self.push_evidence(organization, &ids);
+        }
+    }
+
+    /// Pushes what `organization` has not been offered of the closures of `ids`. An offer stands
+    /// even if the message is lost: it entitles the peer to fetch the object.
+    pub fn push_evidence(&self, organization: OrganizationId, ids: &[EvidenceId]) {
+        let Some(peer_index) = self.register_peer(organization) else { return };
+        // Held until the message is queued, so that a concurrent caller's events cannot pass it.
+        let mut offers = self.evidence_source.offers.lock();
+        let mut revocation_count = 0;
+        let roots = ids.iter().copied().filter(|id| *id != EvidenceId::ZERO);
+        let objects = walk_dependencies(roots, |id| {
+            if offers.get(id).is_some_and(|peers| peers.contains(peer_index)) {
+                return None;
+            }
+            let object = self.read_evidence(id)?;
+            let mut peers = offers.remove(id).unwrap_or_default();
+            peers.insert(peer_index);
+            offers.insert(*id, peers);
+            revocation_count += usize::from(is_revocation(&object));
+            (!is_revocation(&object) || revocation_count <= MAX_PUSHED_REVOCATIONS)
+                .then_some(object)
+        });
+        if !self.config.push_evidence {
+            return;
+        }
+        let channel = STREAM_CHANNEL.with_priority(Priority::High);
+        for chunk in objects.chunks(MAX_OBJECTS_PER_MESSAGE) {
+            let payload = encode(&Message::Evidence(chunk.to_vec()));
+            if self.transport.send(Link::Organization(organization), channel, &payload).is_ok() {
+                self.counters.evidence_objects_pushed.add(chunk.len());
+            }
+        }
+    }
+}

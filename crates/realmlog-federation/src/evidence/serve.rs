@@ -1,0 +1,126 @@
+//! Answers evidence requests with the objects to which the caller is entitled.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
+
+use super::SharedObject;
+use crate::cache::GenerationalCache;
+use crate::context::Context;
+use crate::topology::PeerSet;
+use crate::wire::{CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_REQUEST_ITEMS};
+
+const OBJECT_CACHE_CAPACITY: usize = 1 << 15;
+const OFFER_CAPACITY: usize = 1 << 16;
+const NAMED_GRANT_CAPACITY: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct EvidenceSource {
+    objects: Mutex<GenerationalCache<EvidenceId, SharedObject, OBJECT_CACHE_CAPACITY>>,
+    /// The peers to which each of the own organization's objects has been pushed.
+    pub(super) offers: Mutex<GenerationalCache<EvidenceId, PeerSet, OFFER_CAPACITY>>,
+    /// The bundle parts that a commit is known to name, directly or as an ancestor.
+    named_grants: Mutex<GenerationalCache<(CommitReference, EvidenceId), (), NAMED_GRANT_CAPACITY>>,
+}
+
+impl Context {
+    pub fn serve_evidence(
+        &self,
+        caller: &OrganizationId,
+        requests: &[EvidenceRequest],
+    ) -> Vec<SharedObject> {
+        let mut objects = Vec::new();
+        let mut served_ids = HashSet::default();
+        let mut ancestor_budget = MAX_ANCESTOR_COUNT;
+        for request in requests.iter().take(MAX_REQUEST_ITEMS) {
+            let Some(mut object) = self.read_evidence(&request.id) else { continue };
+            if !self.is_entitled_to_evidence(caller, request, &object) {
+                continue;
+            }
+            objects.extend(served_ids.insert(request.id).then(|| object.clone()));
+            for _ in 0..request.ancestor_count.min(ancestor_budget) {
+                let EvidenceObject::Revocation(entry) = *object else { break };
+                let Some(previous) = self.read_evidence(&entry.previous) else { break };
+                objects.extend(served_ids.insert(entry.previous).then(|| previous.clone()));
+                ancestor_budget -= 1;
+                object = previous;
+            }
+        }
+        self.counters.evidence_objects_served.add(objects.len());
+        objects
+    }
+
+    /// Returns a stored object. Concurrent and repeated requests share one disk read.
+    pub fn read_evidence(&self, id: &EvidenceId) -> Option<SharedObject> {
+        let mut objects = self.evidence_source.objects.lock();
+        if let Some(object) = objects.get(id) {
+            return Some(object.clone());
+        }
+        let object = Arc::new(self.ledgers.get_evidence(id).ok()??);
+        self.counters.evidence_objects_built.add(1);
+        objects.insert(*id, object.clone());
+        Some(object)
+    }
+
+    fn is_entitled_to_evidence(
+        &self,
+        caller: &OrganizationId,
+        request: &EvidenceRequest,
+        object: &EvidenceObject,
+    ) -> bool {
+        if *caller == self.organization {
+            return true;
+        }
+        let peer_index = self.topology.find_peer_index(caller);
+        let find_last_visible =
+            |commit: &CommitReference| self.get_last_visible_commit(&commit.realm, caller);
+        match object {
+            // The directory publishes these to the whole consortium.
+            EvidenceObject::Genesis(_)
+            | EvidenceObject::RootRotation(_)
+            | EvidenceObject::StationCertificate(_) => true,
+            // An entry holds only hashes, and the certificates above depend on it.
+            EvidenceObject::Revocation(entry) => {
+                entry.organization == *caller
+                    || (entry.organization == self.organization && peer_index.is_some())
+                    || request.named_by.as_ref().and_then(find_last_visible).is_some()
+            }
+            EvidenceObject::Grant(_) => {
+                let is_offered = peer_index.is_some_and(|index| {
+                    let mut offers = self.evidence_source.offers.lock();
+                    offers.get(&request.id).is_some_and(|peers| peers.contains(index))
+                });
+                is_offered
+                    || request.named_by.is_some_and(|commit| {
+                        find_last_visible(&commit) >= Some(commit.number)
+                            && self.is_grant_named_by(commit, request.id)
+                    })
+            }
+        }
+    }
+
+    fn is_grant_named_by(&self, commit: CommitReference, id: EvidenceId) -> bool {
+        if self.evidence_source.named_grants.lock().get(&(commit, id)).is_some() {
+            return true;
+        }
+        let Some(ledger) = self.ledgers.select_ledger(&commit.realm) else { return false };
+        let Ok(Some(stored)) = ledger.read_commit(&commit.realm, commit.number) else {
+            return false;
+        };
+        let mut named_ids = HashSet::default();
+        for entry in &stored.entries {
+            let mut part_id = entry.event.evidence_id;
+            while !named_ids.contains(&part_id)
+                && let Some(EvidenceObject::Grant(part)) = self.read_evidence(&part_id).as_deref()
+            {
+                named_ids.insert(part_id);
+                part_id = part.issuer;
+            }
+        }
+        let mut named_grants = self.evidence_source.named_grants.lock();
+        named_ids.iter().for_each(|named_id| named_grants.insert((commit, *named_id), ()));
+        named_ids.contains(&id)
+    }
+}

@@ -1,0 +1,105 @@
+//! Verifies received evidence and stores it in the mirror ledger.
+
+use std::time::{Duration, Instant};
+
+use realmlog_core::SignaturePolicy;
+use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
+
+use super::SharedObject;
+use crate::context::Context;
+use crate::error::Result;
+
+/// An organization may push 2,000 objects per second, and 60,000 at once.
+const PUSH_COST: Duration = Duration::from_micros(500);
+const PUSH_BURST: Duration = Duration::from_secs(30);
+
+impl Context {
+    /// Handles unrequested evidence. What exceeds the rate limit is fetched if a commit names it.
+    pub fn receive_pushed_evidence(&self, sender: OrganizationId, objects: &[SharedObject]) {
+        self.counters.evidence_objects_received.add(objects.len());
+        let policy = if sender == self.organization {
+            SignaturePolicy::Trusted
+        } else if self.charge_push_budget(sender, objects.len()) {
+            SignaturePolicy::Verify
+        } else {
+            return;
+        };
+        if let Err(error) = self.store_evidence(objects, policy) {
+            tracing::warn!(%sender, %error, "cannot store pushed evidence");
+        }
+    }
+
+    /// Checks `objects`, dependencies first, and stores the valid ones. Those that are invalid or
+    /// lack a dependency are staged in memory and returned.
+    pub fn store_evidence(
+        &self,
+        objects: &[SharedObject],
+        policy: SignaturePolicy,
+    ) -> Result<Vec<SharedObject>> {
+        // Serializes writers, so that an object in the cache has also reached the mirror.
+        let _writer = self.evidence_fetcher.writer.lock();
+        for dependency in objects.iter().flat_map(|object| object.list_dependencies()) {
+            self.load_local_evidence(&dependency)?;
+        }
+        let verdicts =
+            self.evidence_cache.insert_objects(objects.iter().map(|object| &**object), policy);
+        let (mut new_objects, mut rejected_objects) = (Vec::new(), Vec::new());
+        let mut batch = self.ledgers.mirror.begin_batch();
+        for (object, (id, verdict)) in objects.iter().zip(verdicts) {
+            if self.ledgers.mirror.has_evidence(&id)? {
+                continue;
+            }
+            let is_stored = |id| self.ledgers.mirror.has_evidence(&id).unwrap_or(false);
+            if verdict.is_ok() && object.list_dependencies().all(is_stored) {
+                batch.put_evidence(std::slice::from_ref(&**object))?;
+                new_objects.push((id, object.clone()));
+            } else {
+                self.evidence_fetcher.stage_object(id, object.clone());
+                rejected_objects.push(object.clone());
+            }
+        }
+        batch.finish()?;
+        self.counters.evidence_objects_new.add(new_objects.len());
+        for (id, object) in &new_objects {
+            self.evidence_fetcher.unstage_object(id);
+            if let EvidenceObject::StationCertificate(_) = **object
+                && let Ok(station) = self.evidence_cache.get_station(id)
+            {
+                self.observe_key_epoch(station.organization, station.key_epoch);
+            }
+        }
+        if policy == SignaturePolicy::Verify && self.is_gateway() {
+            self.copy_evidence_to_siblings(new_objects.into_iter().map(|(_, object)| object));
+        }
+        Ok(rejected_objects)
+    }
+
+    /// Brings `id` from either ledger into the cache and the mirror. Returns false if neither has it.
+    pub fn load_local_evidence(&self, id: &EvidenceId) -> Result<bool> {
+        let (mirror, governed) = (&self.ledgers.mirror, &self.ledgers.governed);
+        if !mirror.has_evidence(id)? {
+            if !governed.has_evidence(id)? {
+                return Ok(false);
+            }
+            let is_stored = |id: &EvidenceId| mirror.has_evidence(id).unwrap_or(false);
+            let closure = governed.collect_evidence_closure(&[*id], is_stored)?;
+            let objects: Vec<_> = closure.into_iter().map(|(_, object)| object).collect();
+            let mut batch = mirror.begin_batch();
+            batch.put_evidence(&objects)?;
+            batch.finish()?;
+        }
+        Ok(self.evidence_cache.contains(id) || mirror.load_evidence(id)?)
+    }
+
+    fn charge_push_budget(&self, sender: OrganizationId, object_count: usize) -> bool {
+        let now = Instant::now();
+        let mut budgets = self.evidence_fetcher.push_budgets.lock();
+        let refilled_at = budgets.entry(sender).or_insert(now);
+        let charged = now.max(*refilled_at) + PUSH_COST * object_count as u32;
+        let is_allowed = charged <= now + PUSH_BURST;
+        if is_allowed {
+            *refilled_at = charged;
+        }
+        is_allowed
+    }
+}

@@ -1,0 +1,190 @@
+//! The public handle of a node's federation layer.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use realmlog_core::EvidenceCache;
+use realmlog_ledger::{AppliedBatch, Ledgers};
+use realmlog_protocol::{
+    CommitCertificate, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Resume, Signed,
+};
+use realmlog_transport::{Link, Transport};
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{EvidenceRequest, MisbehaviourProof, PeerHeads};
+use crate::workers::WorkerPool;
+use crate::{FederationConfig, FederationCounters, FederationStatus, RealmCondition};
+
+/// The longest that [`Federation::fetch_evidence`] takes.
+const EVIDENCE_FETCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What the federation layer needs from the node's station.
+pub trait StationLink: Send + Sync + 'static {
+    /// Certifies commits of the governed ledger with one batch signature, in order. Returns `None`
+    /// if this replica must not sign. It is called on followers too, with no ledger lock held.
+    fn certify_commits(&self, commit_hashes: &[Hash]) -> Option<Vec<CommitCertificate>>;
+
+    /// Reports a verified certificate of the own organization for a commit that the governed
+    /// ledger lacks.
+    fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch);
+
+    /// Returns the length and last entry of the revocation log that `organization` has pushed to
+    /// this station, which that organization recovers if it is restored from a backup.
+    fn get_revocation_head(&self, _organization: &OrganizationId) -> Option<(u64, EvidenceId)> {
+        None
+    }
+}
+
+/// One node's federation layer. Clones share it.
+#[derive(Clone)]
+pub struct Federation(Arc<Context>);
+
+impl Federation {
+    /// Loads stored state and registers with `ledgers` and `transport`. Call it inside a runtime
+    /// and before `transport` starts.
+    pub fn new(
+        config: FederationConfig,
+        ledgers: Ledgers,
+        evidence_cache: Arc<EvidenceCache>,
+        transport: Transport,
+    ) -> Result<Self> {
+        let context = Arc::new(Context {
+            organization: transport.local_node().organization,
+            workers: WorkerPool::new(config.replay_thread_count),
+            config,
+            ledgers,
+            evidence_cache,
+            transport,
+            station: OnceLock::new(),
+            runtime: tokio::runtime::Handle::current(),
+            shutdown: Default::default(),
+            counters: Default::default(),
+            topology: Default::default(),
+            key_epochs: Default::default(),
+            policy: Default::default(),
+            inbound: Default::default(),
+            outbound: Default::default(),
+            siblings: Default::default(),
+            live_queue: Default::default(),
+            reorder_buffer: Default::default(),
+            catch_up: Default::default(),
+            page_budgets: Default::default(),
+            evidence_source: Default::default(),
+            evidence_fetcher: Default::default(),
+            missing_bodies: Default::default(),
+            early_bodies: Default::default(),
+            incidents: Default::default(),
+        });
+        context.load_incidents()?;
+        context.load_policy_state();
+        context.enforce_byte_quota();
+        context.observe_directory_key_epochs();
+        context.register_handlers();
+        register_listeners(&context);
+        context.rebuild_topology();
+        context.load_missing_bodies();
+        context.spawn_task(context.clone().run_live_intake());
+        context.spawn_task(context.clone().run_maintenance());
+        context.spawn_task(context.clone().watch_directory());
+        Ok(Self(context))
+    }
+
+    /// Connects the station. Until then governed commits are announced but not certified.
+    pub fn start(&self, station: Arc<dyn StationLink>) {
+        let _ = self.0.station.set(station);
+    }
+
+    /// Ends all tasks.
+    pub fn shutdown(&self) {
+        self.0.shutdown.cancel();
+    }
+
+    /// Pushes the evidence of admitted events to the station and members of their realms, once per
+    /// organization. Each use is a realm, and an entry's bundle, certificate and revocation hash.
+    pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
+        self.0.push_evidence_for_realms(uses);
+    }
+
+    /// Queues the part of the closures of `ids` that `peer` has not been sent, at high priority.
+    pub fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]) {
+        self.0.push_evidence(peer, ids);
+    }
+
+    /// Returns once the evidence cache has a verdict on each of `ids`, fetching from `peer` what
+    /// neither ledger holds. Valid objects are then in the mirror ledger.
+    pub async fn fetch_evidence(&self, peer: OrganizationId, ids: Vec<EvidenceId>) -> Result<()> {
+        let requests = ids.iter().map(|id| EvidenceRequest::new(*id, None)).collect();
+        let mut sources = vec![Link::Organization(peer)];
+        sources.extend(self.0.list_sibling_links());
+        let resolution = self.0.resolve_evidence(requests, &[], &sources);
+        let result = tokio::time::timeout(EVIDENCE_FETCH_TIMEOUT, resolution).await;
+        result.map_err(|_| FederationError::EvidenceUnavailable(ids[0]))?.map(drop)
+    }
+
+    /// Returns the organizations that share a realm with this one, or did since the node started.
+    pub fn list_partner_organizations(&self) -> Vec<OrganizationId> {
+        self.0.topology.list_organizations()
+    }
+
+    /// Asks `peer` for its heads of the realms that this organization governs, and copies what is
+    /// beyond the governed ledger into the mirror ledger: commits, evidence, bodies and the own
+    /// revocation log. Only the gateway can call it.
+    pub async fn recover_from_peer(&self, peer: OrganizationId) -> Result<PeerHeads> {
+        self.0.recover_from_peer(peer).await
+    }
+
+    /// Returns `Ok` once the mirror holds every unredacted body of `realm` to which this
+    /// organization is entitled. After a transfer to it, those are all of them.
+    pub async fn complete_bodies(&self, realm: RealmId) -> Result<()> {
+        self.0.repair_bodies(realm, self.0.list_body_sources(&realm)).await
+    }
+
+    /// Verifies `resume`, stores it and passes it to the siblings and the realm's members.
+    pub fn submit_resume(&self, resume: Signed<Resume>) -> Result<()> {
+        self.0.apply_resume(resume)
+    }
+
+    /// Returns the stored proof of each realm that has one.
+    pub fn list_proofs(&self) -> Vec<(RealmId, Arc<MisbehaviourProof>)> {
+        self.0.incidents.list_proofs()
+    }
+
+    /// Returns `None` if `realm` is neither stopped nor known to be behind.
+    pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        self.0.get_realm_condition(realm)
+    }
+
+    /// Returns the stopped and lagging realms, and the peers.
+    pub fn get_status(&self) -> FederationStatus {
+        self.0.build_status()
+    }
+
+    /// Returns the totals since this process started.
+    pub fn get_counters(&self) -> FederationCounters {
+        self.0.counters.take_snapshot()
+    }
+}
+
+fn register_listeners(context: &Arc<Context>) {
+    let build_listener = |handle_batch: fn(&Context, &Arc<AppliedBatch>)| {
+        let weak_context = Arc::downgrade(context);
+        Arc::new(move |batch: &Arc<AppliedBatch>| {
+            if let Some(context) = weak_context.upgrade() {
+                handle_batch(&context, batch);
+            }
+        })
+    };
+    context.ledgers.governed.add_listener(build_listener(Context::handle_governed_batch));
+    context
+        .ledgers
+        .mirror
+        .add_listener(build_listener(|context, batch| context.update_topology(batch)));
+    let weak_context = Arc::downgrade(context);
+    context.transport.add_flush_hook(move || {
+        let Some(context) = weak_context.upgrade() else { return };
+        context.publish_commits();
+        context.flush_sibling_outbox();
+        context.live_queue.handle_flush_tick();
+    });
+}

@@ -1,0 +1,104 @@
+//! Announced heads: what they make this node fetch, and their comparison between members.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use realmlog_core::History;
+use realmlog_transport::Link;
+
+use crate::context::Context;
+use crate::wire::{AnnouncedHead, ChangeCursor, HeadsKind, Message};
+
+/// How long commits may take to arrive by their usual route after another route announced them.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Each member compares heads with this many successors in the ring of the realm's members.
+const COMPARISON_PEER_COUNT: usize = 2;
+
+impl Context {
+    pub fn receive_heads(
+        self: &Arc<Self>,
+        link: Link,
+        kind: HeadsKind,
+        mut heads: Vec<AnnouncedHead>,
+    ) {
+        if let (HeadsKind::Complete, Link::Organization(station)) = (kind, link) {
+            self.report_commits_ahead(station, &heads);
+        }
+        let is_urgent = matches!(kind, HeadsKind::Complete | HeadsKind::Changed);
+        for head in heads.iter().filter(|_| is_urgent) {
+            self.record_claim(head.realm, link, head.number);
+        }
+        heads.retain(|head| self.compare_digest(head).map_or(!is_urgent, |is_equal| !is_equal));
+        if heads.is_empty() {
+            return;
+        }
+        let context = self.clone();
+        self.spawn_peer_task(link, heads.len() * size_of::<AnnouncedHead>(), async move {
+            if !is_urgent {
+                tokio::time::sleep(GRACE_PERIOD).await;
+            }
+            for head in heads {
+                context.follow_up_head(link, kind, head).await;
+            }
+            Ok(())
+        });
+    }
+
+    /// Sends the mirrored heads that changed since `cursor` to other members, and advances it.
+    pub fn send_changed_heads_for_comparison(&self, cursor: &mut ChangeCursor) {
+        if !self.is_gateway() {
+            return *cursor = ChangeCursor::default();
+        }
+        let (heads, new_cursor) = self.ledgers.mirror.list_changes_since(*cursor);
+        *cursor = new_cursor;
+        let mut heads_by_member = HashMap::<_, Vec<_>>::default();
+        for head in &heads {
+            for member in self.list_connected_successors(&head.realm, COMPARISON_PEER_COUNT) {
+                heads_by_member.entry(member).or_default().push(head.into());
+            }
+        }
+        for (member, heads) in heads_by_member {
+            self.send_message(
+                Link::Organization(member),
+                &Message::Heads { kind: HeadsKind::Comparison, heads },
+            );
+        }
+    }
+
+    async fn follow_up_head(self: &Arc<Self>, link: Link, kind: HeadsKind, head: AnnouncedHead) {
+        match self.compare_digest(&head) {
+            None => {
+                let is_lagging = self.catch_up.has_claim(&head.realm, link);
+                if self.record_claim(head.realm, link, head.number)
+                    && kind == HeadsKind::Relayed
+                    && !is_lagging
+                {
+                    self.counters.relay_bypasses.add(1);
+                    self.send_message(link, &Message::BypassRelay(head.realm));
+                }
+            }
+            // The announcement is unsigned. Only the certified commit behind it can prove a fork.
+            Some(false) if self.get_stop_condition(&head.realm).is_none() => {
+                if let Err(error) = self.compare_commit(head.realm, link, head.number).await {
+                    tracing::debug!(realm = %head.realm, ?link, %error, "cannot fetch a differing commit");
+                }
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Returns whether the mirror agrees with `head`, or `None` if it has not reached that commit.
+    fn compare_digest(&self, head: &AnnouncedHead) -> Option<bool> {
+        let mirror = &self.ledgers.mirror;
+        let own_head = mirror.get_head(&head.realm).filter(|own| own.number >= head.number)?;
+        let Some(digest) = head.state_digest else { return Some(true) };
+        if own_head.number == head.number {
+            return Some(own_head.state_digest == digest);
+        }
+        let summary = mirror.read_state_with_history(&head.realm, |_, history| {
+            history.get_commit_summary(head.number)
+        });
+        Some(!matches!(summary, Ok(Ok(summary)) if summary.state_digest != digest))
+    }
+}

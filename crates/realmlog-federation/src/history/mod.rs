@@ -1,0 +1,8 @@
+//! Pulled commits. A gap of one commit and a replay from commit 0 use the same code.
+
+mod catch_up;
+mod pull;
+mod serve;
+
+pub(crate) use catch_up::CatchUp;
+pub(crate) use pull::PageBudgets;

@@ -1,0 +1,233 @@
+//! Pulls a range of commits from one source: pages are fetched and verified in parallel, and
+//! applied in order. The mirror's head is the only state, so any pull resumes after a restart.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_transport::Link;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::context::{Context, build_variant_error};
+use crate::error::{FederationError, Result};
+use crate::intake::{Delivery, Origin, VerifiedDelivery};
+use crate::wire::{MAX_PAGE_BYTES, PageRequest, Request, Response, decode_page};
+
+/// The sum of `max_bytes` over all pages in flight. Pages are about half as large as their limit,
+/// and about three times as large once decoded.
+const TOTAL_BUDGET_BYTES: usize = 64 << 20;
+const BUDGET_BYTES_PER_ORGANIZATION: usize = 24 << 20;
+const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
+const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
+const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
+const SMALL_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
+const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Bounds the memory of pages in flight, so that one stalled source cannot use all of it.
+pub(crate) struct PageBudgets {
+    total: Arc<Semaphore>,
+    by_organization: Mutex<HashMap<OrganizationId, Arc<Semaphore>>>,
+}
+
+impl Default for PageBudgets {
+    fn default() -> Self {
+        Self {
+            total: Arc::new(Semaphore::new(TOTAL_BUDGET_BYTES)),
+            by_organization: Mutex::default(),
+        }
+    }
+}
+
+type Reservation = [OwnedSemaphorePermit; 2];
+
+impl PageBudgets {
+    /// Reserves `byte_count`. Without `may_wait` it returns `None` if the budget is in use.
+    async fn reserve_bytes(
+        &self,
+        source: OrganizationId,
+        byte_count: u32,
+        may_wait: bool,
+    ) -> Option<Reservation> {
+        let create_budget = || Arc::new(Semaphore::new(BUDGET_BYTES_PER_ORGANIZATION));
+        let own_budget =
+            self.by_organization.lock().entry(source).or_insert_with(create_budget).clone();
+        let acquire = async |budget: Arc<Semaphore>| match may_wait {
+            true => budget.acquire_many_owned(byte_count).await.ok(),
+            false => budget.try_acquire_many_owned(byte_count).ok(),
+        };
+        Some([acquire(own_budget).await?, acquire(self.total.clone()).await?])
+    }
+}
+
+struct FetchedPage {
+    delivery: VerifiedDelivery,
+    byte_count: u64,
+}
+
+struct PageInFlight {
+    request: PageRequest,
+    task: AbortOnDropHandle<Result<FetchedPage>>,
+    reservation: Reservation,
+}
+
+struct Pull {
+    context: Arc<Context>,
+    realm: RealmId,
+    origin: Origin,
+    last_number: u64,
+    /// The first commit that has not been requested.
+    next_number: u64,
+    bytes_per_commit: u64,
+    /// Starts at 1 and doubles with each page, so that a failing source costs one request.
+    window: usize,
+    pages: VecDeque<PageInFlight>,
+}
+
+impl Context {
+    /// Returns once the mirror holds `realm` through `last_number`.
+    pub async fn pull_commits(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<()> {
+        let mut pull = Pull {
+            context: self.clone(),
+            realm,
+            origin,
+            last_number,
+            next_number: 0,
+            bytes_per_commit: INITIAL_BYTES_PER_COMMIT,
+            window: 1,
+            pages: VecDeque::new(),
+        };
+        while self.get_next_number(&realm) <= last_number {
+            if !self.is_accepting_commits(&realm, origin) {
+                return Err(FederationError::RealmStopped(realm));
+            }
+            pull.fill_window().await;
+            pull.apply_next_page().await?;
+        }
+        Ok(())
+    }
+
+    /// Fetches one commit that may already be applied, and passes it through the intake, which
+    /// compares it with the mirror.
+    pub async fn compare_commit(
+        self: &Arc<Self>,
+        realm: RealmId,
+        source: Link,
+        number: u64,
+    ) -> Result<()> {
+        let request = PageRequest {
+            realm,
+            first_number: number,
+            last_number: number,
+            max_bytes: MAX_PAGE_BYTES,
+        };
+        let page = self.clone().fetch_page(source.into(), request).await?;
+        self.submit_delivery_in_order(page.delivery).await;
+        Ok(())
+    }
+
+    async fn fetch_page(
+        self: Arc<Self>,
+        origin: Origin,
+        request: PageRequest,
+    ) -> Result<FetchedPage> {
+        let is_small = u64::from(request.max_bytes) == MIN_PAGE_LIMIT_BYTES;
+        let timeout = if is_small { SMALL_PAGE_TIMEOUT } else { LARGE_PAGE_TIMEOUT };
+        let response = if origin.link == Link::Bulk(self.transport.local_node()) {
+            // A former station starts its mirror from its own governed ledger.
+            let context = self.clone();
+            self.workers
+                .run_job(true, move || context.serve_history(&context.organization, request))
+                .await
+        } else {
+            self.call_peer(origin.link, &Request::History(request), timeout).await?
+        };
+        let Response::History(bytes) = response else { return Err(build_variant_error()) };
+        self.counters.history_pages_fetched.add(1);
+        let byte_count = bytes.len();
+        let page =
+            self.workers.run_job(byte_count > MAX_INLINE_PAGE_BYTES, move || decode_page(&bytes));
+        let page =
+            page.await.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
+        let run = &page.certified.run;
+        if (run.realm, run.first_number) != (request.realm, request.first_number) {
+            return Err(FederationError::InvalidResponse(format!(
+                "it starts at commit {} of realm {}, expected commit {}",
+                run.first_number, run.realm, request.first_number
+            )));
+        }
+        let delivery = self.verify_with_evidence(Delivery::new(origin, page), &[]).await?;
+        Ok(FetchedPage { delivery, byte_count: byte_count as u64 })
+    }
+}
+
+impl Pull {
+    async fn fill_window(&mut self) {
+        self.next_number = self.next_number.max(self.context.get_next_number(&self.realm));
+        let source = self.context.get_link_organization(self.origin.link);
+        while self.pages.len() < self.window && self.next_number <= self.last_number {
+            let request = self.plan_request();
+            // Waiting while holding reservations could deadlock with other pulls.
+            let reservation = self.context.page_budgets.reserve_bytes(
+                source,
+                request.max_bytes,
+                self.pages.is_empty(),
+            );
+            let Some(reservation) = reservation.await else { return };
+            self.next_number = request.last_number + 1;
+            self.pages.push_back(self.start_page(request, reservation));
+        }
+    }
+
+    /// Aims at half the byte limit, so that few pages end early.
+    fn plan_request(&self) -> PageRequest {
+        let target_count = (u64::from(MAX_PAGE_BYTES) / 2 / self.bytes_per_commit).max(1);
+        let last_number = self.last_number.min(self.next_number + target_count - 1);
+        let expected_bytes = (last_number - self.next_number + 1) * self.bytes_per_commit;
+        let max_bytes = (2 * expected_bytes).clamp(MIN_PAGE_LIMIT_BYTES, MAX_PAGE_BYTES.into());
+        PageRequest {
+            realm: self.realm,
+            first_number: self.next_number,
+            last_number,
+            max_bytes: max_bytes as u32,
+        }
+    }
+
+    fn start_page(&self, request: PageRequest, reservation: Reservation) -> PageInFlight {
+        let task = tokio::spawn(self.context.clone().fetch_page(self.origin, request));
+        PageInFlight { request, task: AbortOnDropHandle::new(task), reservation }
+    }
+
+    async fn apply_next_page(&mut self) -> Result<()> {
+        let Some(PageInFlight { request, task, reservation }) = self.pages.pop_front() else {
+            // Everything requested was applied, so the mirror has been reset since.
+            self.next_number = 0;
+            return Ok(());
+        };
+        let page = task.await.map_err(|_| FederationError::ShuttingDown)??;
+        let last_number = page.delivery.get_last_number();
+        self.bytes_per_commit = page.byte_count.div_ceil(last_number - request.first_number + 1);
+        self.window = (2 * self.window).min(2 * self.context.workers.get_thread_count() + 4);
+        self.context.submit_delivery_in_order(page.delivery).await;
+
+        let first_number = self.context.get_next_number(&self.realm);
+        if first_number <= last_number {
+            return Err(FederationError::InvalidResponse(format!(
+                "commit {first_number} was not accepted"
+            )));
+        }
+        if first_number <= request.last_number {
+            self.pages
+                .push_front(self.start_page(PageRequest { first_number, ..request }, reservation));
+        }
+        Ok(())
+    }
+}

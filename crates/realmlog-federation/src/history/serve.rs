@@ -1,0 +1,95 @@
+//! Answers history requests from either ledger, on any node.
+
+use foldhash::HashMap;
+use realmlog_ledger::{HistoryPage, HistoryRequest};
+use realmlog_protocol::{CertifiedRun, OrganizationId, RealmId};
+
+use crate::bodies::{find_body_circle, is_entitled_to_circle};
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{MAX_PAGE_BYTES, PageRequest, Response, RunWithBodies, encode_page};
+
+impl Context {
+    pub fn serve_history(&self, caller: &OrganizationId, request: PageRequest) -> Response {
+        match self.read_entitled_page(caller, request) {
+            Ok(page) => {
+                let bytes = encode_page(&page);
+                self.counters.history_pages_served.add(1);
+                self.counters.history_bytes_served.add(bytes.len());
+                Response::History(bytes)
+            }
+            Err(error) if error.is_transient() => Response::Unavailable,
+            Err(_) => Response::NotFound,
+        }
+    }
+
+    fn read_entitled_page(
+        &self,
+        caller: &OrganizationId,
+        request: PageRequest,
+    ) -> Result<RunWithBodies> {
+        let realm = &request.realm;
+        let last_visible =
+            self.get_last_visible_commit(realm, caller).ok_or(FederationError::NotFound)?;
+        let request = HistoryRequest {
+            first_number: request.first_number,
+            last_number: request.last_number.min(last_visible),
+            max_bytes: request.max_bytes.min(MAX_PAGE_BYTES) as usize,
+            include_bodies: true,
+        };
+        if request.first_number > request.last_number {
+            return Err(FederationError::NotFound);
+        }
+        let mut page = self.read_certified_page(realm, request, last_visible)?;
+        if *caller != self.organization {
+            self.remove_unentitled_bodies(caller, &mut page).ok_or(FederationError::NotFound)?;
+        }
+        Ok(page)
+    }
+
+    /// Certifies commits of the own tenure on demand, and otherwise uses a stored certificate.
+    fn read_certified_page(
+        &self,
+        realm: &RealmId,
+        request: HistoryRequest,
+        last_visible: u64,
+    ) -> Result<RunWithBodies> {
+        // If no requested commit has a certificate, the page extends to the first one that does.
+        let extended = HistoryRequest { last_number: last_visible, max_bytes: 0, ..request };
+        for ledger in [&self.ledgers.governed, &self.ledgers.mirror] {
+            if ledger.get_head(realm).is_none_or(|head| head.number < request.first_number) {
+                continue;
+            }
+            for request in [&request, &extended] {
+                let Some(page) = ledger.read_history_page(realm, request)? else { continue };
+                let HistoryPage { run, last_commit_hash, certificate, bodies, .. } = page;
+                let certificate =
+                    certificate.or_else(|| self.certify_commits(&[last_commit_hash])?.pop());
+                let certificate = certificate.ok_or(FederationError::Unavailable)?;
+                return Ok(RunWithBodies { certified: CertifiedRun { run, certificate }, bodies });
+            }
+        }
+        Err(FederationError::NotFound)
+    }
+
+    fn remove_unentitled_bodies(
+        &self,
+        caller: &OrganizationId,
+        page: &mut RunWithBodies,
+    ) -> Option<()> {
+        let run = &page.certified.run;
+        let entries = run.commits.iter().flat_map(|commit| &commit.entries);
+        let circles: Vec<_> = entries.map(|entry| find_body_circle(&entry.event)).collect();
+        let mut entitlements: HashMap<_, _> =
+            circles.iter().map(|circle| (*circle, false)).collect();
+        self.ledgers.select_ledger(&run.realm)?.read_state(&run.realm, |state| {
+            for (circle, is_entitled) in &mut entitlements {
+                *is_entitled = is_entitled_to_circle(state, caller, circle);
+            }
+        })?;
+        for (circle, body) in circles.iter().zip(&mut page.bodies) {
+            body.take_if(|_| !entitlements[circle]);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,217 @@
+//! The transport handlers: decodes messages and requests, and dispatches them.
+
+use std::sync::{Arc, Weak};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_protocol::{OrganizationId, decode, encode};
+use realmlog_transport::{Frame, Handler, Link, Responder, Session};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{
+    ChangeCursor, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL,
+    StreamDecoder, decode_compact_runs,
+};
+
+/// The memory that the tasks started by one link's messages and requests may hold.
+const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
+const MIN_TASK_BYTES: usize = 32 << 10;
+/// Requests for more commits or items than this are served at low priority.
+const MAX_INLINE_ITEMS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct InboundStreams {
+    decoders: Mutex<HashMap<Link, StreamDecoder>>,
+    /// Per peer, every head up to this cursor is applied here or has a claim.
+    cursors: Mutex<HashMap<Link, ChangeCursor>>,
+    task_budgets: Mutex<HashMap<Link, Arc<Semaphore>>>,
+}
+
+impl InboundStreams {
+    pub fn forget_cursor(&self, link: Link) {
+        self.cursors.lock().remove(&link);
+    }
+
+    fn reserve_task_bytes(&self, link: Link, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let create_budget = || Arc::new(Semaphore::new(TASK_BUDGET_BYTES_PER_LINK));
+        let budget = self.task_budgets.lock().entry(link).or_insert_with(create_budget).clone();
+        budget.try_acquire_many_owned(byte_count.max(MIN_TASK_BYTES) as u32).ok()
+    }
+}
+
+struct StreamHandler(Weak<Context>);
+
+impl StreamHandler {
+    /// Bulk links carry only requests.
+    fn get_context(&self, session: &Session) -> Option<Arc<Context>> {
+        self.0.upgrade().filter(|context| {
+            !matches!(session.link(), Link::Bulk(_)) && !context.shutdown.is_cancelled()
+        })
+    }
+}
+
+impl Handler for StreamHandler {
+    fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
+        let Some(context) = self.get_context(session) else { return };
+        for frame in frames {
+            if let Err(error) = context.handle_message(session.link(), &frame.payload) {
+                // The dictionary and the cursor are only right if no message is skipped.
+                tracing::warn!(peer = %session.peer(), %error, "closing a session after a malformed message");
+                context.counters.messages_malformed.add(1);
+                return session.close();
+            }
+        }
+    }
+
+    fn handle_session_up(&self, session: &Session) {
+        let Some(context) = self.get_context(session) else { return };
+        let link = session.link();
+        context.open_outbound_stream(session);
+        let cursor = context.inbound.cursors.lock().get(&link).copied().unwrap_or_default();
+        context.send_message(link, &Message::Subscribe(cursor));
+        context.send_incidents(link);
+        context.retry_body_repairs(link);
+    }
+
+    fn handle_session_down(&self, session: &Session) {
+        let Some(context) = self.get_context(session) else { return };
+        context.close_outbound_stream(session.link());
+        context.inbound.decoders.lock().remove(&session.link());
+    }
+}
+
+impl Context {
+    pub fn register_handlers(self: &Arc<Self>) {
+        self.transport.register(STREAM_CHANNEL, Arc::new(StreamHandler(Arc::downgrade(self))));
+        let weak_context = Arc::downgrade(self);
+        let handle_requests = move |session: &Session, frames: Vec<Frame>| {
+            let Some(context) = weak_context.upgrade() else { return };
+            for frame in frames {
+                match (decode(&frame.payload), frame.responder) {
+                    (Ok(request), Some(responder)) => {
+                        context.handle_request(session, request, responder)
+                    }
+                    _ => context.counters.messages_malformed.add(1),
+                }
+            }
+        };
+        self.transport.register(REQUEST_CHANNEL, Arc::new(handle_requests));
+    }
+
+    /// Asks `link` for all its heads.
+    pub fn resubscribe(&self, link: Link) {
+        self.inbound.forget_cursor(link);
+        self.send_message(link, &Message::Subscribe(ChangeCursor::default()));
+    }
+
+    /// Runs work that a message from `link` caused. If that peer has too much work pending, its
+    /// session is closed instead, and the next session repeats the message.
+    pub fn spawn_peer_task(
+        &self,
+        link: Link,
+        byte_count: usize,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let Some(reservation) = self.inbound.reserve_task_bytes(link, byte_count) else {
+            self.inbound.forget_cursor(link);
+            return self.transport.get_session(link).iter().for_each(Session::close);
+        };
+        self.spawn_task(async move {
+            if let Err(error) = task.await {
+                tracing::debug!(?link, %error, "cannot act on a message");
+            }
+            drop(reservation);
+        });
+    }
+
+    fn handle_message(self: &Arc<Self>, link: Link, payload: &[u8]) -> Result<()> {
+        let (context, sender) = (self.clone(), self.get_link_organization(link));
+        match decode(payload)? {
+            Message::Subscribe(cursor) => self.answer_subscription(link, cursor),
+            Message::Heads { kind, heads } => self.receive_heads(link, kind, heads),
+            Message::Cursor(cursor) => _ = self.inbound.cursors.lock().insert(link, cursor),
+            Message::Runs(runs) => self.receive_runs(link, runs),
+            Message::CompactRuns(bytes) => {
+                let runs = decode_compact_runs(
+                    &bytes,
+                    self.inbound.decoders.lock().entry(link).or_default(),
+                );
+                self.receive_runs(
+                    link,
+                    runs.map_err(|error| FederationError::InvalidResponse(error.to_string()))?,
+                );
+            }
+            Message::Evidence(objects) => self.receive_pushed_evidence(sender, &objects),
+            Message::Bodies { realm, bodies } => self.receive_bodies(link, realm, bodies),
+            Message::AssignRelay { realm, targets } => {
+                self.accept_relay_assignment(sender, realm, targets)
+            }
+            Message::BypassRelay(realm) => self.bypass_relay(sender, &realm),
+            Message::Proof(proof) => self.spawn_peer_task(link, payload.len(), async move {
+                context.receive_proof(link, &proof).await
+            }),
+            Message::Resume { resume, evidence } => {
+                self.spawn_peer_task(link, payload.len(), async move {
+                    context
+                        .resolve_certificates(
+                            link,
+                            resume.realm,
+                            &[resume.station_certificate],
+                            &evidence,
+                        )
+                        .await?;
+                    context.apply_resume(*resume)
+                })
+            }
+            Message::CertificatesAhead(chains) => {
+                self.spawn_peer_task(link, payload.len(), async move {
+                    context.receive_certificates_ahead(link, chains).await
+                })
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_request(self: &Arc<Self>, session: &Session, request: Request, responder: Responder) {
+        let (byte_count, item_count) = match &request {
+            Request::History(page) => (
+                page.max_bytes.min(MAX_PAGE_BYTES) as usize,
+                page.last_number.saturating_sub(page.first_number) as usize,
+            ),
+            Request::Bodies { cursors, .. } => {
+                (cursors.len().min(64) * MIN_TASK_BYTES, cursors.len())
+            }
+            // Live commits wait for evidence, so it is never queued behind history.
+            Request::Evidence(_) | Request::MirroredHeads => (0, 0),
+        };
+        let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {
+            return responder.respond(&encode(&Response::Unavailable));
+        };
+        let (context, caller) = (self.clone(), session.peer().organization);
+        self.spawn_task(async move {
+            let worker_context = context.clone();
+            let serve = move || worker_context.serve_request(&caller, request);
+            responder.respond(&context.workers.run_job(item_count > MAX_INLINE_ITEMS, serve).await);
+            drop(reservation);
+        });
+    }
+
+    fn serve_request(&self, caller: &OrganizationId, request: Request) -> Vec<u8> {
+        match request {
+            Request::History(page) => encode(&self.serve_history(caller, page)),
+            Request::Bodies { realm, cursors } => {
+                encode(&Response::Bodies(self.serve_bodies(caller, &realm, &cursors)))
+            }
+            Request::MirroredHeads => {
+                encode(&Response::MirroredHeads(self.serve_mirrored_heads(caller)))
+            }
+            Request::Evidence(requests) => {
+                let payload = encode(&Response::Evidence(self.serve_evidence(caller, &requests)));
+                self.counters.evidence_bytes_served.add(payload.len());
+                payload
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Stage 2 for verified runs: applies them to the mirror, or turns them into proofs.
+
+use std::sync::Arc;
+
+use realmlog_core::{CommitError, Pending, SignaturePolicy, VerifiedCommit};
+use realmlog_ledger::{AppliedBatch, LedgerBatch};
+use realmlog_protocol::{Action, OrganizationId, RealmId};
+
+use super::{Origin, Route, VerifiedDelivery};
+use crate::RealmCondition;
+use crate::context::Context;
+use crate::error::Result;
+
+impl Context {
+    /// Returns false for a stopped realm and for one that the own station governs. A sibling may
+    /// still supply the commits before a quarantine.
+    pub fn is_accepting_commits(&self, realm: &RealmId, origin: Origin) -> bool {
+        if origin.route == Route::Recovery
+            || self.get_link_organization(origin.link) == self.organization
+        {
+            return self.policy.get_condition(realm).is_none();
+        }
+        self.get_stop_condition(realm).is_none()
+            && self
+                .ledgers
+                .governed
+                .get_head(realm)
+                .is_none_or(|head| head.station != self.organization)
+    }
+
+    /// Applies `deliveries` in one ledger batch, and returns those that follow a gap.
+    pub(super) fn apply_deliveries(
+        self: &Arc<Self>,
+        deliveries: Vec<VerifiedDelivery>,
+    ) -> Vec<VerifiedDelivery> {
+        // Runs from a sibling are not copied back. They rarely share a batch with others.
+        let is_foreign = |delivery: &VerifiedDelivery| {
+            self.select_signature_policy(delivery.origin) == SignaturePolicy::Verify
+        };
+        let has_foreign_run = deliveries.iter().any(is_foreign);
+        let mut early = Vec::new();
+        let mut batch = self.ledgers.mirror.begin_batch();
+        for delivery in deliveries {
+            let (realm, link, last_number) =
+                (delivery.get_realm(), delivery.origin.link, delivery.get_last_number());
+            let next_number = self.get_next_number(&realm);
+            if delivery.get_first_number() > next_number {
+                early.push(delivery);
+                continue;
+            }
+            let result = self.apply_delivery(&mut batch, delivery, next_number);
+            let is_applied =
+                result.inspect_err(|error| tracing::warn!(%realm, %error, "cannot apply a run"));
+            if !is_applied.unwrap_or(false) {
+                self.counters.runs_discarded.add(1);
+                self.record_claim(realm, link, last_number);
+            }
+        }
+        match batch.finish() {
+            Ok(applied) => self.handle_applied_batch(&applied, has_foreign_run),
+            Err(error) => tracing::error!(%error, "cannot write to the mirror ledger"),
+        }
+        early
+    }
+
+    /// Returns whether the mirror now holds every commit of `delivery`.
+    fn apply_delivery(
+        self: &Arc<Self>,
+        batch: &mut LedgerBatch<'_>,
+        mut delivery: VerifiedDelivery,
+        next_number: u64,
+    ) -> Result<bool> {
+        let realm = delivery.get_realm();
+        if !self.is_admissible(&delivery, next_number) || self.detect_fork(batch, &delivery)? {
+            return Ok(false);
+        }
+        if delivery.get_last_number() < next_number {
+            self.refresh_certificate(batch, &delivery)?;
+            return Ok(true);
+        }
+        let repeated =
+            delivery.run.commits.drain(..(next_number - delivery.get_first_number()) as usize);
+        let repeated_entry_count: usize = repeated.map(|commit| commit.get_entries().len()).sum();
+        delivery.bodies.drain(..repeated_entry_count);
+
+        let absent_bodies =
+            crate::bodies::list_absent_bodies(&delivery.run.commits, &delivery.bodies);
+        let (commits, bodies) =
+            (std::mem::take(&mut delivery.run.commits), std::mem::take(&mut delivery.bodies));
+        let outcome =
+            batch.apply_commits(&realm, commits, bodies, Some(delivery.run.certificate.clone()))?;
+        self.record_absent_bodies(batch, realm, absent_bodies)?;
+        let Some(failure) = outcome.failure else { return Ok(true) };
+        delivery.run.commits = outcome.unapplied;
+        self.handle_failed_commit(batch, delivery, next_number, failure)?;
+        Ok(false)
+    }
+
+    fn is_admissible(&self, delivery: &VerifiedDelivery, next_number: u64) -> bool {
+        let (realm, origin, certifier) =
+            (delivery.get_realm(), delivery.origin, &delivery.run.certifier);
+        let is_exempt_from_epoch_rule = self.select_signature_policy(origin)
+            == SignaturePolicy::Trusted
+            || origin.route == Route::Recovery;
+        if !is_exempt_from_epoch_rule && self.key_epochs.is_retired(certifier) {
+            return false;
+        }
+        self.observe_key_epoch(certifier.organization, certifier.key_epoch);
+        self.is_accepting_commits(&realm, origin)
+            && (next_number > 0
+                || find_genesis_station(&delivery.run.commits[0])
+                    .is_none_or(|station| self.admit_new_realm(realm, &station)))
+    }
+
+    /// Keeps the certificate with which a new key epoch covers an applied commit.
+    fn refresh_certificate(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        delivery: &VerifiedDelivery,
+    ) -> Result<()> {
+        let (realm, number, run) =
+            (delivery.get_realm(), delivery.get_last_number(), &delivery.run);
+        let station = self.ledgers.mirror.read_state(&realm, |state| state.find_station_at(number));
+        if run.certifier.key_epoch > Default::default()
+            && station.flatten() == Some(run.certifier.organization)
+            && self.get_link_organization(delivery.origin.link) == run.certifier.organization
+        {
+            batch.put_certificate(&realm, number, &run.certificate)?;
+        }
+        Ok(())
+    }
+
+    /// `delivery` holds the commits that were not applied of a run that began at `first_number`.
+    fn handle_failed_commit(
+        self: &Arc<Self>,
+        batch: &mut LedgerBatch<'_>,
+        delivery: VerifiedDelivery,
+        first_number: u64,
+        failure: CommitError,
+    ) -> Result<()> {
+        let realm = delivery.get_realm();
+        match failure {
+            CommitError::Invalid { .. } => {
+                return self.convict_invalid_commit(
+                    batch,
+                    delivery,
+                    first_number,
+                    failure.to_string(),
+                );
+            }
+            CommitError::Pending(Pending::UnsupportedRulesVersion(rules_version)) => {
+                self.policy.pause_realm(realm, RealmCondition::UpgradeRequired { rules_version });
+            }
+            CommitError::Uncertified(_) | CommitError::Fork(_) | CommitError::Pending(_) => {
+                tracing::debug!(%realm, link = ?delivery.origin.link, %failure, "discarded a run");
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_applied_batch(self: &Arc<Self>, applied: &AppliedBatch, has_foreign_run: bool) {
+        let commits = applied.runs.iter().flat_map(|run| &run.commits);
+        self.counters
+            .events_applied
+            .add(commits.map(|applied| applied.commit.get_entries().len()).sum());
+        for run in applied.runs.iter().filter(|run| run.membership_changed) {
+            if run.commits.first().is_some_and(|first| first.commit.get_header().number == 0) {
+                self.policy.count_new_realm(run.head.station);
+            }
+            self.enforce_station_policy(run.head.realm, &run.head.station);
+            self.schedule_body_repair(run.head.realm);
+        }
+        if has_foreign_run {
+            self.forward_relayed_runs(applied);
+            self.copy_runs_to_siblings(applied);
+        }
+    }
+}
+
+fn find_genesis_station(commit: &VerifiedCommit) -> Option<OrganizationId> {
+    match &commit.get_entries().first()?.get_event().action {
+        Action::RealmCreate(genesis) => Some(genesis.station),
+        _ => None,
+    }
+}

@@ -1,0 +1,117 @@
+//! The one path by which commits enter the mirror, whether live, relayed, fetched or in a proof.
+//!
+//! [`verify`] runs stage 1 on any thread, [`reorder`] gives each realm one writer and holds runs
+//! that arrive early, and [`apply`] runs stage 2. [`live`] pools the pushed runs of one tick.
+
+mod apply;
+mod live;
+mod reorder;
+mod verify;
+
+pub(crate) use live::LiveQueue;
+use realmlog_core::VerifiedRun;
+use realmlog_protocol::{Body, RealmId};
+use realmlog_transport::Link;
+pub(crate) use reorder::ReorderBuffer;
+
+use crate::evidence::SharedObject;
+use crate::wire::RunWithBodies;
+
+/// Work on more entries than this is moved off the runtime's threads.
+pub(crate) const MAX_INLINE_ENTRIES: usize = 256;
+/// The approximate memory of one decoded commit or entry.
+const BYTES_PER_ITEM: usize = 768;
+
+/// Where a run came from.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub link: Link,
+    pub route: Route,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// Pushed or pulled commits that the sender claims to have applied.
+    Log,
+    /// Part of a misbehaviour proof, so not even a sibling vouches for its signatures.
+    Proof,
+    /// A restored station fetches its own commits, which an earlier key epoch certified.
+    Recovery,
+}
+
+impl From<Link> for Origin {
+    fn from(link: Link) -> Self {
+        Self { link, route: Route::Log }
+    }
+}
+
+/// A run before stage 1.
+pub(crate) struct Delivery {
+    pub origin: Origin,
+    pub run: RunWithBodies,
+    /// The invalid objects that the run names. No ledger stores them, but a proof needs them.
+    pub invalid_evidence: Vec<SharedObject>,
+}
+
+impl Delivery {
+    pub fn new(origin: Origin, run: RunWithBodies) -> Self {
+        Self { origin, run, invalid_evidence: Vec::new() }
+    }
+
+    pub fn get_realm(&self) -> RealmId {
+        self.run.certified.run.realm
+    }
+
+    pub fn get_last_number(&self) -> u64 {
+        let run = &self.run.certified.run;
+        run.first_number.saturating_add(run.commits.len().saturating_sub(1) as u64)
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        let item_count = self.run.certified.run.commits.len() + self.run.count_entries();
+        estimate_bytes(item_count, &self.run.bodies)
+    }
+}
+
+/// A run that has passed stage 1. Its evidence is in the mirror, and it has one checked body or
+/// `None` per entry.
+pub(crate) struct VerifiedDelivery {
+    pub origin: Origin,
+    pub run: VerifiedRun,
+    pub bodies: Vec<Option<Body>>,
+    pub invalid_evidence: Vec<SharedObject>,
+}
+
+impl VerifiedDelivery {
+    pub fn get_realm(&self) -> RealmId {
+        self.run.commits[0].get_header().realm
+    }
+
+    pub fn get_first_number(&self) -> u64 {
+        self.run.commits[0].get_header().number
+    }
+
+    pub fn get_last_number(&self) -> u64 {
+        self.run.commits[self.run.commits.len() - 1].get_header().number
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        estimate_bytes(self.run.commits.len() + self.bodies.len(), &self.bodies)
+    }
+}
+
+fn estimate_bytes(item_count: usize, bodies: &[Option<Body>]) -> usize {
+    item_count * BYTES_PER_ITEM
+        + bodies.iter().flatten().map(|body| body.content.len()).sum::<usize>()
+}
+
+/// Runs `job` on a blocking thread if `entry_count` is large, and on the calling thread otherwise.
+async fn run_by_size<T: Send + 'static>(
+    entry_count: usize,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    if entry_count <= MAX_INLINE_ENTRIES {
+        return Some(job());
+    }
+    tokio::task::spawn_blocking(job).await.ok()
+}

@@ -1,0 +1,151 @@
+//! Gives each realm one writer at a time, and buffers verified runs that cannot be applied yet.
+//!
+//! The live path never waits: it leaves a run here if the realm has a writer or a gap, and the
+//! writer applies whatever has become contiguous before it releases the realm.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use realmlog_protocol::RealmId;
+use tokio::sync::Notify;
+
+use super::{VerifiedDelivery, run_by_size};
+use crate::context::Context;
+
+/// Runs beyond these bounds are dropped and fetched later.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+const MAX_BUFFERED_BYTES_PER_REALM: usize = 16 << 20;
+
+#[derive(Default)]
+struct BufferedRuns {
+    by_first_number: BTreeMap<u64, VerifiedDelivery>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
+struct BufferState {
+    realms_with_writer: HashSet<RealmId>,
+    runs: HashMap<RealmId, BufferedRuns>,
+    byte_count: usize,
+}
+
+impl BufferState {
+    fn insert_run(&mut self, delivery: VerifiedDelivery) {
+        let runs = self.runs.entry(delivery.get_realm()).or_default();
+        if self.byte_count < MAX_BUFFERED_BYTES && runs.byte_count < MAX_BUFFERED_BYTES_PER_REALM {
+            runs.by_first_number.entry(delivery.get_first_number()).or_insert_with(|| {
+                runs.byte_count += delivery.estimate_bytes();
+                self.byte_count += delivery.estimate_bytes();
+                delivery
+            });
+        }
+    }
+
+    /// Moves the runs that continue from `next_number` to `output`. Returns whether there were any.
+    fn take_contiguous_runs(
+        &mut self,
+        realm: &RealmId,
+        get_next_number: impl FnOnce() -> u64,
+        output: &mut Vec<VerifiedDelivery>,
+    ) -> bool {
+        let Some(runs) = self.runs.get_mut(realm) else { return false };
+        let (mut next_number, initial_length) = (get_next_number(), output.len());
+        while let Some(entry) =
+            runs.by_first_number.first_entry().filter(|entry| *entry.key() <= next_number)
+        {
+            let delivery = entry.remove();
+            next_number = next_number.max(delivery.get_last_number() + 1);
+            runs.byte_count -= delivery.estimate_bytes();
+            self.byte_count -= delivery.estimate_bytes();
+            output.push(delivery);
+        }
+        output.len() > initial_length
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReorderBuffer {
+    state: Mutex<BufferState>,
+    writer_released: Notify,
+}
+
+impl ReorderBuffer {
+    pub fn get_first_buffered_number(&self, realm: &RealmId) -> Option<u64> {
+        self.state.lock().runs.get(realm)?.by_first_number.keys().next().copied()
+    }
+
+    pub fn discard_runs(&self, realm: &RealmId) {
+        let mut state = self.state.lock();
+        state.byte_count -= state.runs.remove(realm).map_or(0, |runs| runs.byte_count);
+    }
+}
+
+impl Context {
+    /// Applies the runs that can be applied now in one ledger batch, and buffers the others.
+    pub fn submit_deliveries(self: &Arc<Self>, mut deliveries: Vec<VerifiedDelivery>) {
+        let mut realms = HashSet::default();
+        let mut state = self.reorder_buffer.state.lock();
+        let is_blocked = |delivery: &mut VerifiedDelivery| {
+            let realm = delivery.get_realm();
+            !(realms.contains(&realm)
+                || (state.realms_with_writer.insert(realm) && realms.insert(realm)))
+        };
+        let blocked: Vec<_> = deliveries.extract_if(.., is_blocked).collect();
+        self.buffer_runs(&mut state, blocked);
+        drop(state);
+        self.write_and_release(deliveries, realms);
+    }
+
+    /// Returns once `delivery` has been applied, refused or buffered behind a gap.
+    pub async fn submit_delivery_in_order(self: &Arc<Self>, delivery: VerifiedDelivery) {
+        let realm = delivery.get_realm();
+        loop {
+            let released = self.reorder_buffer.writer_released.notified();
+            if self.reorder_buffer.state.lock().realms_with_writer.insert(realm) {
+                break;
+            }
+            released.await;
+        }
+        let (context, entry_count) = (self.clone(), delivery.bodies.len());
+        let realms = HashSet::from_iter([realm]);
+        run_by_size(entry_count, move || context.write_and_release(vec![delivery], realms)).await;
+        self.transport.request_flush();
+    }
+
+    /// The caller is the writer of `realms`.
+    fn write_and_release(
+        self: &Arc<Self>,
+        mut ready: Vec<VerifiedDelivery>,
+        mut realms: HashSet<RealmId>,
+    ) {
+        while !ready.is_empty() {
+            let early = self.apply_deliveries(std::mem::take(&mut ready));
+            let mut state = self.reorder_buffer.state.lock();
+            self.buffer_runs(&mut state, early);
+            realms.retain(|realm| {
+                state.take_contiguous_runs(realm, || self.get_next_number(realm), &mut ready)
+                    || !state.realms_with_writer.remove(realm)
+            });
+            drop(state);
+            self.reorder_buffer.writer_released.notify_waiters();
+        }
+    }
+
+    /// Every buffered run has a claim, so its gap is filled or the run is discarded in the end.
+    fn buffer_runs(self: &Arc<Self>, state: &mut BufferState, deliveries: Vec<VerifiedDelivery>) {
+        for delivery in deliveries {
+            let (realm, certifier) = (delivery.get_realm(), delivery.run.certifier.organization);
+            let is_claimed =
+                self.record_claim(realm, delivery.origin.link, delivery.get_last_number());
+            // A repeated run is buffered only while the realm has a writer, which compares it.
+            let is_repeated = delivery.get_last_number() < self.get_next_number(&realm);
+            if (is_claimed || is_repeated)
+                && self.get_mirrored_station(&realm).is_none_or(|station| station == certifier)
+            {
+                state.insert_run(delivery);
+            }
+        }
+    }
+}

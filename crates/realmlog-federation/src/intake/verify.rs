@@ -1,0 +1,179 @@
+//! Stage 1 for received runs: signatures, evidence and bodies.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use realmlog_core::{RunError, SignaturePolicy, VerifiedRun, Verifier};
+use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Rejection};
+use realmlog_transport::Link;
+
+use super::{Delivery, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::evidence::SharedObject;
+use crate::wire::{CommitReference, EvidenceRequest, RunWithBodies};
+
+/// Covers the certificate's evidence, the entries' evidence, and one eviction from the cache.
+const MAX_EVIDENCE_ROUNDS: usize = 3;
+
+pub(super) enum VerifyFailure {
+    /// The certificate does not cover the bytes, which is the sender's fault.
+    Uncertified(Rejection),
+    MissingEvidence(Box<Delivery>, Vec<EvidenceRequest>),
+}
+
+impl Context {
+    /// Signatures are skipped only for runs that a node of the own organization has verified.
+    pub(super) fn select_signature_policy(&self, origin: Origin) -> SignaturePolicy {
+        if origin.route == Route::Log
+            && self.get_link_organization(origin.link) == self.organization
+        {
+            SignaturePolicy::Trusted
+        } else {
+            SignaturePolicy::Verify
+        }
+    }
+
+    /// Verifies `deliveries` in one signature batch and returns one result for each, in order.
+    pub(super) fn verify_deliveries(
+        &self,
+        deliveries: Vec<Delivery>,
+        policy: SignaturePolicy,
+    ) -> Vec<Result<VerifiedDelivery, VerifyFailure>> {
+        let split = |Delivery { origin, run, invalid_evidence }| {
+            (run.certified, (origin, run.bodies, invalid_evidence))
+        };
+        let (runs, remainders): (Vec<_>, Vec<_>) = deliveries.into_iter().map(split).unzip();
+        let results = Verifier::new(&self.evidence_cache, policy).verify_runs(runs);
+        let mut stored_ids = HashSet::default();
+        let mut outcomes = Vec::with_capacity(results.len());
+        for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
+            let (certified, is_certified) = match result {
+                Ok(run)
+                    if !invalid_evidence.is_empty()
+                        || self.has_stored_evidence(&run, &mut stored_ids) =>
+                {
+                    let bodies = self.check_bodies(&run, bodies, policy);
+                    outcomes.push(Ok(VerifiedDelivery { origin, run, bodies, invalid_evidence }));
+                    continue;
+                }
+                Ok(run) => (run.to_certified_run(), true),
+                Err(unverified) => match unverified.error {
+                    RunError::MissingEvidence { is_certified, .. } => {
+                        (unverified.input, is_certified)
+                    }
+                    RunError::Uncertified(rejection) => {
+                        self.counters.runs_discarded.add(1);
+                        outcomes.push(Err(VerifyFailure::Uncertified(rejection)));
+                        continue;
+                    }
+                },
+            };
+            let requests = list_evidence_requests(&certified, is_certified);
+            let delivery =
+                Delivery { origin, run: RunWithBodies { certified, bodies }, invalid_evidence };
+            outcomes.push(Err(VerifyFailure::MissingEvidence(Box::new(delivery), requests)));
+        }
+        outcomes
+    }
+
+    /// Verifies one run, taking the evidence that it needs from `supplied` or from other nodes.
+    pub async fn verify_with_evidence(
+        self: &Arc<Self>,
+        mut delivery: Delivery,
+        supplied: &[SharedObject],
+    ) -> Result<VerifiedDelivery> {
+        let policy = self.select_signature_policy(delivery.origin);
+        let mut round_count = 0;
+        loop {
+            let (context, is_large) =
+                (self.clone(), delivery.run.count_entries() > MAX_INLINE_ENTRIES / 4);
+            let verify = move || context.verify_deliveries(vec![delivery], policy).remove(0);
+            let (unverified, requests) = match self.workers.run_job(is_large, verify).await {
+                Ok(verified) => return Ok(verified),
+                Err(VerifyFailure::Uncertified(rejection)) => return Err(rejection.into()),
+                Err(VerifyFailure::MissingEvidence(delivery, requests)) => (delivery, requests),
+            };
+            if round_count == MAX_EVIDENCE_ROUNDS {
+                return Err(FederationError::EvidenceUnavailable(requests[0].id));
+            }
+            round_count += 1;
+            delivery = *unverified;
+            let sources = self.list_evidence_sources(&delivery);
+            delivery.invalid_evidence = self.resolve_evidence(requests, supplied, &sources).await?;
+        }
+    }
+
+    /// Returns the sender, its other nodes, and then other holders of the realm.
+    fn list_evidence_sources(&self, delivery: &Delivery) -> Vec<Link> {
+        let mut sources = vec![delivery.origin.link];
+        let sender = self.get_link_organization(delivery.origin.link);
+        if sender != self.organization {
+            sources.extend(self.list_bulk_links(sender));
+        }
+        sources.extend(self.list_fallback_sources(&delivery.get_realm()));
+        sources.extend(self.list_sibling_links());
+        sources
+    }
+
+    /// The mirror must be able to serve and reload the evidence of every commit that it holds.
+    fn has_stored_evidence(&self, run: &VerifiedRun, stored_ids: &mut HashSet<EvidenceId>) -> bool {
+        let mut is_stored = |id: EvidenceId| {
+            stored_ids.contains(&id)
+                || (self.load_local_evidence(&id).unwrap_or(false) && stored_ids.insert(id))
+        };
+        if !is_stored(run.certificate.station_certificate) {
+            return false;
+        }
+        if let Some(original) = &run.original {
+            let commits = original.run.commits.iter();
+            return commits.flat_map(|commit| commit.list_evidence_ids()).all(is_stored);
+        }
+        run.commits.iter().all(|commit| {
+            let entries = commit.get_entries().iter();
+            let handoff_id = commit.get_handoff().map(|handoff| handoff.station_certificate);
+            entries
+                .flat_map(|entry| entry.get_entry().list_evidence_ids())
+                .chain(handoff_id)
+                .all(&mut is_stored)
+        })
+    }
+
+    /// Returns one item per entry. A body that does not match its event becomes `None`.
+    fn check_bodies(
+        &self,
+        run: &VerifiedRun,
+        mut bodies: Vec<Option<Body>>,
+        policy: SignaturePolicy,
+    ) -> Vec<Option<Body>> {
+        let entries = run.commits.iter().flat_map(|commit| commit.get_entries());
+        bodies.resize(entries.clone().count(), None);
+        if policy == SignaturePolicy::Trusted {
+            return bodies;
+        }
+        self.counters.events_verified.add(bodies.len());
+        self.early_bodies.fill_bodies(&run.commits, &mut bodies);
+        for (entry, body) in entries.zip(&mut bodies) {
+            if body.take_if(|body| entry.get_event().check_body(Some(body)).is_err()).is_some() {
+                self.counters.bodies_discarded.add(1);
+            }
+        }
+        bodies
+    }
+}
+
+/// Lists the evidence of the certificate and, once that is known to hold, of every commit.
+fn list_evidence_requests(certified: &CertifiedRun, is_certified: bool) -> Vec<EvidenceRequest> {
+    let run = &certified.run;
+    let build_request = |id, offset: usize| {
+        let number = run.first_number.saturating_add(offset as u64);
+        EvidenceRequest::new(id, Some(CommitReference { realm: run.realm, number }))
+    };
+    let mut requests = vec![build_request(certified.certificate.station_certificate, 0)];
+    let mut listed_ids = HashSet::default();
+    for (offset, commit) in run.commits.iter().enumerate().filter(|_| is_certified) {
+        let ids = commit.list_evidence_ids().filter(|id| listed_ids.insert(*id));
+        requests.extend(ids.map(|id| build_request(id, offset)));
+    }
+    requests
+}

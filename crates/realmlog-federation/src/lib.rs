@@ -1,0 +1,35 @@
+//! Replication between organizations: live streams, relays, evidence, backfill and quarantine.
+//!
+//! Stations push commits optimistically and never retransmit. Whatever a receiver misses, it
+//! pulls, once a later run or an announced head shows the gap. Every route ends in one intake,
+//! which verifies and applies. `docs/federation.md` describes the protocol.
+
+mod bodies;
+mod cache;
+mod config;
+mod context;
+mod counters;
+mod error;
+mod evidence;
+mod federation;
+mod heads;
+mod history;
+mod inbound;
+mod intake;
+mod key_epochs;
+mod maintenance;
+mod misbehaviour;
+mod outbound;
+mod policy;
+mod recovery;
+mod status;
+mod topology;
+pub mod wire;
+mod workers;
+
+pub use config::{FederationConfig, MirrorPolicy, RelayConfig};
+pub use counters::FederationCounters;
+pub use error::FederationError;
+pub use federation::{Federation, StationLink};
+pub use status::{FederationStatus, PeerStatus, RealmCondition, RealmStatus};
+pub use wire::{MisbehaviourProof, PeerHeads};

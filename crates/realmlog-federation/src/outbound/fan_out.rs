@@ -1,0 +1,123 @@
+//! Sends one run to several organizations, each with the bodies to which it is entitled.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use realmlog_core::RealmState;
+use realmlog_ledger::AppliedCommit;
+use realmlog_protocol::{Body, CircleId, CommitCertificate, Cursor, OrganizationId, encode};
+use realmlog_transport::Link;
+
+use super::streams::{MESSAGE_TARGET_BYTES, OutboundStream};
+use crate::bodies::{is_entitled_to_circle, list_entries};
+use crate::context::Context;
+use crate::wire::{Message, encode_applied_run};
+
+/// A larger run is announced instead of pushed, and pulled in pages.
+const MAX_PUSHED_RUN_BYTES: usize = 4 << 20;
+const ESTIMATED_ENTRY_BYTES: usize = 1_024;
+
+pub(super) type Streams = HashMap<Link, OutboundStream>;
+
+/// Consecutive applied commits of one realm, and the sender's state after them or later.
+pub(super) struct OutgoingRun<'a> {
+    pub commits: &'a [Arc<AppliedCommit>],
+    pub certificate: &'a CommitCertificate,
+    pub state: &'a RealmState,
+}
+
+impl OutgoingRun<'_> {
+    /// Yields every entry's position and circle, and its body if `receiver` is entitled to it.
+    fn list_bodies(
+        &self,
+        receiver: &OrganizationId,
+    ) -> impl Iterator<Item = (Cursor, CircleId, Option<&Body>)> {
+        self.commits.iter().flat_map(move |applied| {
+            list_entries(&applied.commit).map(move |(cursor, entry)| {
+                let circle = entry.get_event().get_body_circle(entry.get_event_id());
+                let body = applied.bodies.get(cursor.entry_index as usize).and_then(Option::as_ref);
+                (
+                    cursor,
+                    circle,
+                    body.filter(|_| is_entitled_to_circle(self.state, receiver, &circle)),
+                )
+            })
+        })
+    }
+
+    /// Returns false for an organization that the state no longer includes.
+    pub fn is_visible_to(&self, receiver: &OrganizationId) -> bool {
+        is_entitled_to_circle(self.state, receiver, &self.state.get_realm().get_root_circle())
+    }
+}
+
+pub(super) fn count_events(commits: &[Arc<AppliedCommit>]) -> usize {
+    commits.iter().map(|applied| applied.commit.get_entries().len()).sum()
+}
+
+pub(super) fn is_too_large_to_push(commits: &[Arc<AppliedCommit>]) -> bool {
+    let bodies = commits.iter().flat_map(|applied| &applied.bodies).flatten();
+    let body_bytes: usize = bodies.map(|body| body.content.len()).sum();
+    body_bytes + count_events(commits) * ESTIMATED_ENTRY_BYTES > MAX_PUSHED_RUN_BYTES
+}
+
+impl Context {
+    /// Adds `run` to the stream's buffer. A receiver without a stream gets the head when it subscribes.
+    pub(super) fn buffer_run(
+        self: &Arc<Self>,
+        streams: &mut Streams,
+        run: &OutgoingRun<'_>,
+        receiver: &OrganizationId,
+    ) {
+        let stream = streams.get_mut(&Link::Organization(*receiver));
+        let Some(stream) = stream.filter(|stream| !stream.is_overflowed) else { return };
+        let mut body_bytes = 0;
+        let bodies = run.list_bodies(receiver).map(|(_, _, body)| body);
+        let bodies = bodies.inspect(|body| body_bytes += body.map_or(0, |body| body.content.len()));
+        encode_applied_run(
+            run.commits,
+            run.certificate,
+            bodies,
+            &mut stream.encoder,
+            &mut stream.buffer,
+        );
+        self.counters.live_events_sent.add(count_events(run.commits));
+        self.counters.live_body_bytes_sent.add(body_bytes);
+        if stream.buffer.len() >= MESSAGE_TARGET_BYTES {
+            self.counters.live_bytes_sent.add(stream.send_buffer());
+            self.detect_overflow(stream);
+        }
+    }
+
+    /// Sends `receiver` the bodies that its `relay` is not entitled to, and so cannot forward.
+    pub(super) fn send_bodies_past_relay(
+        &self,
+        streams: &mut Streams,
+        run: &OutgoingRun<'_>,
+        relay: &OrganizationId,
+        receiver: &OrganizationId,
+    ) {
+        let bodies = run.list_bodies(receiver).filter_map(|(cursor, circle, body)| {
+            body.filter(|_| !is_entitled_to_circle(run.state, relay, &circle))
+                .map(|body| (cursor, body.clone()))
+        });
+        let bodies: Vec<_> = bodies.collect();
+        if let Some(stream) =
+            streams.get_mut(&Link::Organization(*receiver)).filter(|_| !bodies.is_empty())
+        {
+            self.counters
+                .live_body_bytes_sent
+                .add(bodies.iter().map(|(_, body)| body.content.len()).sum());
+            let payload = encode(&Message::Bodies { realm: run.state.get_realm(), bodies });
+            self.counters.live_bytes_sent.add(payload.len());
+            stream.send_payload(&payload);
+        }
+    }
+
+    pub(super) fn send_buffers(self: &Arc<Self>, streams: &mut Streams) {
+        for stream in streams.values_mut().filter(|stream| !stream.buffer.is_empty()) {
+            self.counters.live_bytes_sent.add(stream.send_buffer());
+            self.detect_overflow(stream);
+        }
+    }
+}

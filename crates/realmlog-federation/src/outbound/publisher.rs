@@ -1,0 +1,160 @@
+//! Publishes the governed ledger: once per flush tick, one run per realm under one signature.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
+use realmlog_protocol::{Action, CommitCertificate, OrganizationId, RealmId};
+use realmlog_transport::Link;
+
+use super::OutboundState;
+use super::fan_out::{OutgoingRun, Streams, is_too_large_to_push};
+use crate::context::Context;
+use crate::topology::Audience;
+use crate::wire::{HeadsKind, Message};
+
+/// The commits of one realm since the last tick.
+struct RealmUpdate {
+    head: RealmHead,
+    commits: Vec<Arc<AppliedCommit>>,
+    audience: Arc<Audience>,
+}
+
+impl Context {
+    /// The governed ledger's listener.
+    pub fn handle_governed_batch(&self, batch: &Arc<AppliedBatch>) {
+        self.update_topology(batch);
+        if !batch.runs.is_empty() && self.is_gateway() {
+            self.outbound.unpublished.lock().push(batch.clone());
+            self.transport.request_flush();
+        }
+    }
+
+    pub fn publish_commits(self: &Arc<Self>) {
+        let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
+        let Some(last_batch) = batches.last() else { return };
+        let updates = self.merge_batches(&batches);
+        let hashes: Vec<_> = updates.iter().map(|update| update.head.commit_hash).collect();
+        let certificates = if hashes.is_empty() { None } else { self.certify_commits(&hashes) };
+        let certificates = certificates.unwrap_or_default();
+
+        let state = &mut *self.outbound.state.lock();
+        let mut announcements = Vec::new();
+        for (index, update) in updates.iter().enumerate() {
+            let skipped =
+                match certificates.get(index).filter(|_| !is_too_large_to_push(&update.commits)) {
+                    Some(certificate) => self.publish_update(state, update, certificate),
+                    None => update.audience.organizations.clone(),
+                };
+            announcements.extend(skipped.into_iter().map(|peer| (update.head, peer)));
+        }
+        self.send_buffers(&mut state.streams);
+        for run in batches.iter().flat_map(|batch| &batch.runs).filter(|run| run.membership_changed)
+        {
+            let audience = self.topology.get_audience(&run.head.realm);
+            let is_removed = |peer: &_| {
+                audience
+                    .as_ref()
+                    .is_none_or(|audience| audience.organizations.binary_search(peer).is_err())
+            };
+            announcements.extend(
+                list_removal_subjects(&run.commits).filter(is_removed).map(|peer| (run.head, peer)),
+            );
+        }
+        self.announce_heads(&mut state.streams, announcements);
+        state.published_cursor = last_batch.change_cursor;
+    }
+
+    /// Returns one update per realm that has other organizations. Realms with the same audience
+    /// are adjacent, so that their certificates share more of the Merkle path.
+    fn merge_batches(&self, batches: &[Arc<AppliedBatch>]) -> Vec<RealmUpdate> {
+        let mut updates = HashMap::<RealmId, RealmUpdate>::default();
+        for run in
+            batches.iter().flat_map(|batch| &batch.runs).filter(|run| !run.commits.is_empty())
+        {
+            // Imported commits of a former station are already at the members.
+            if run.commits[0]
+                .commit
+                .get_certifier()
+                .is_some_and(|certifier| certifier.organization != self.organization)
+            {
+                continue;
+            }
+            if let Some(update) = updates.get_mut(&run.head.realm) {
+                if update.head.number + 1 != run.commits[0].commit.get_header().number {
+                    update.commits.clear();
+                }
+                update.head = run.head;
+                update.commits.extend_from_slice(&run.commits);
+            } else if let Some(audience) = self.topology.get_audience(&run.head.realm)
+                && !audience.organizations.is_empty()
+            {
+                updates.insert(
+                    run.head.realm,
+                    RealmUpdate { head: run.head, commits: run.commits.clone(), audience },
+                );
+            }
+        }
+        let mut updates: Vec<_> = updates.into_values().collect();
+        updates.sort_unstable_by(|left, right| left.audience.indexes.cmp(&right.audience.indexes));
+        updates
+    }
+
+    /// Returns the organizations that a later commit has removed, and that were skipped.
+    fn publish_update(
+        self: &Arc<Self>,
+        outbound: &mut OutboundState,
+        update: &RealmUpdate,
+        certificate: &CommitCertificate,
+    ) -> Vec<OrganizationId> {
+        let RealmUpdate { head, commits, audience } = update;
+        self.track_wide_realm(outbound, head, commits, audience);
+        let OutboundState { streams, wide_realms, .. } = outbound;
+        let wide_realm = wide_realms.get(&head.realm);
+        let mut skipped = Vec::new();
+        self.ledgers.governed.read_state(&head.realm, |state| {
+            let run = OutgoingRun { commits, certificate, state };
+            for receiver in &audience.organizations {
+                match wide_realm.and_then(|realm| realm.find_relay(receiver)) {
+                    _ if !run.is_visible_to(receiver) => skipped.push(*receiver),
+                    Some(relay) => self.send_bodies_past_relay(streams, &run, relay, receiver),
+                    None => self.buffer_run(streams, &run, receiver),
+                }
+            }
+        });
+        skipped
+    }
+
+    /// Tells each organization the last commit that it may pull.
+    fn announce_heads(
+        &self,
+        streams: &mut Streams,
+        announcements: Vec<(RealmHead, OrganizationId)>,
+    ) {
+        let mut heads_by_peer = HashMap::<_, Vec<_>>::default();
+        for (head, peer) in announcements {
+            if let Some(visible_head) = self.build_visible_head(&head, &peer)
+                && self.register_peer(peer).is_some()
+            {
+                heads_by_peer.entry(peer).or_default().push(visible_head);
+            }
+        }
+        for (peer, heads) in heads_by_peer {
+            if let Some(stream) = streams.get_mut(&Link::Organization(peer)) {
+                self.counters.heads_sent.add(heads.len());
+                stream.send_message(&Message::Heads { kind: HeadsKind::Changed, heads });
+            }
+        }
+    }
+}
+
+/// Lists the organizations from which `commits` remove a member.
+fn list_removal_subjects(commits: &[Arc<AppliedCommit>]) -> impl Iterator<Item = OrganizationId> {
+    let entries = commits.iter().flat_map(|applied| applied.commit.get_entries());
+    entries.filter_map(|entry| match entry.get_event().action {
+        Action::MemberRemove { member } => Some(member.organization),
+        Action::MemberLeave => Some(entry.get_bundle().get_organization()),
+        Action::OrganizationRemove { organization } => Some(organization),
+        _ => None,
+    })
+}

@@ -1,0 +1,176 @@
+//! The sending side of each live stream: subscription, cursors and overflow.
+//!
+//! A stream never buffers more than the transport's queue. If that is full, runs are dropped until
+//! it has drained, and the heads that changed meanwhile are announced instead.
+
+use std::sync::Arc;
+
+use realmlog_ledger::RealmHead;
+use realmlog_protocol::{OrganizationId, encode};
+use realmlog_transport::{Link, Session};
+
+use crate::context::Context;
+use crate::wire::{AnnouncedHead, ChangeCursor, HeadsKind, Message, STREAM_CHANNEL, StreamEncoder};
+
+/// A stream overflows at this many unsent bytes, and resumes below half of it. History responses
+/// count too, and their requester keeps them below this bound.
+const MAX_UNSENT_BYTES: usize = 24 << 20;
+/// Runs are sent in messages of about this size.
+pub(super) const MESSAGE_TARGET_BYTES: usize = 1 << 20;
+const MAX_HEADS_PER_MESSAGE: usize = 1 << 17;
+
+pub(super) struct OutboundStream {
+    session: Session,
+    pub encoder: StreamEncoder,
+    /// Compact runs that have not been sent yet.
+    pub buffer: Vec<u8>,
+    /// The last cursor that was sent, or `None` until the peer has subscribed.
+    cursor: Option<ChangeCursor>,
+    has_sent_since_cursor: bool,
+    pub is_overflowed: bool,
+}
+
+impl OutboundStream {
+    /// Closes the session on failure: the dictionary or the cursor would be wrong after a loss.
+    pub fn send_payload(&mut self, payload: &[u8]) {
+        self.has_sent_since_cursor = true;
+        if !self.is_overflowed && self.session.send(STREAM_CHANNEL, payload).is_err() {
+            self.session.close();
+        }
+    }
+
+    pub fn send_message(&mut self, message: &Message) {
+        self.send_payload(&encode(message));
+    }
+
+    /// Sends the buffered runs and returns their size.
+    pub fn send_buffer(&mut self) -> usize {
+        let byte_count = self.buffer.len();
+        if byte_count > 0 {
+            let capacity = byte_count.min(MESSAGE_TARGET_BYTES / 16);
+            let runs = std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity));
+            self.send_message(&Message::CompactRuns(runs));
+        }
+        byte_count
+    }
+
+    fn send_cursor(&mut self, cursor: ChangeCursor) {
+        self.send_message(&Message::Cursor(cursor));
+        (self.cursor, self.has_sent_since_cursor) = (Some(cursor), false);
+    }
+}
+
+impl Context {
+    pub fn open_outbound_stream(&self, session: &Session) {
+        let stream = OutboundStream {
+            session: session.clone(),
+            encoder: StreamEncoder::default(),
+            buffer: Vec::new(),
+            cursor: None,
+            has_sent_since_cursor: false,
+            is_overflowed: false,
+        };
+        self.outbound.state.lock().streams.insert(session.link(), stream);
+    }
+
+    pub fn close_outbound_stream(&self, link: Link) {
+        let mut state = self.outbound.state.lock();
+        state.streams.remove(&link);
+        if let Link::Organization(peer) = link {
+            state.assignments.retain(|_, (station, _)| *station != peer);
+            state.wide_realms.values_mut().for_each(|realm| realm.remove_relay(&peer));
+        }
+    }
+
+    /// Sends the heads that changed since `cursor`: governed ones to a peer, mirrored to a sibling.
+    pub fn answer_subscription(&self, link: Link, cursor: ChangeCursor) {
+        // Locked throughout, so that no run is dropped between the listing and the end of overflow.
+        let mut state = self.outbound.state.lock();
+        let Some(stream) = state.streams.get_mut(&link) else { return };
+        stream.is_overflowed = false;
+        let (heads, new_cursor) = match link {
+            Link::Organization(peer) => self.list_governed_heads(&peer, cursor),
+            _ => (
+                self.ledgers.mirror.list_heads().iter().map(AnnouncedHead::from).collect(),
+                ChangeCursor::default(),
+            ),
+        };
+        let is_complete = cursor.epoch != new_cursor.epoch && heads.len() <= MAX_HEADS_PER_MESSAGE;
+        if is_complete {
+            stream
+                .send_message(&Message::Heads { kind: HeadsKind::Complete, heads: heads.clone() });
+        } else {
+            for chunk in heads.chunks(MAX_HEADS_PER_MESSAGE) {
+                stream.send_message(&Message::Heads {
+                    kind: HeadsKind::Changed,
+                    heads: chunk.to_vec(),
+                });
+            }
+        }
+        if let Link::Organization(_) = link {
+            self.counters.heads_sent.add(heads.len());
+            stream.send_cursor(new_cursor);
+        }
+    }
+
+    /// Tells each subscriber that received something how far its stream is complete.
+    pub fn send_cursors(&self) {
+        let state = &mut *self.outbound.state.lock();
+        self.announce_relayed_heads(state);
+        let published = state.published_cursor;
+        for stream in state.streams.values_mut() {
+            let is_behind = |sent: ChangeCursor| {
+                sent.epoch == published.epoch && sent.sequence < published.sequence
+            };
+            if stream.has_sent_since_cursor
+                && !stream.is_overflowed
+                && stream.cursor.is_some_and(is_behind)
+            {
+                stream.send_cursor(published);
+            }
+        }
+    }
+
+    /// Starts dropping the runs of `stream` if its peer does not keep up.
+    pub(super) fn detect_overflow(self: &Arc<Self>, stream: &mut OutboundStream) {
+        if stream.is_overflowed || stream.session.queued_bytes() < MAX_UNSENT_BYTES {
+            return;
+        }
+        stream.is_overflowed = true;
+        self.counters.stream_overflows.add(1);
+        let (context, session, cursor) = (self.clone(), stream.session.clone(), stream.cursor);
+        self.spawn_task(async move {
+            if session.wait_until_queue_below(MAX_UNSENT_BYTES / 2).await.is_ok() {
+                context.answer_subscription(session.link(), cursor.unwrap_or_default());
+            }
+        });
+    }
+
+    /// Returns what `peer` may know of a governed realm's `head`.
+    pub(super) fn build_visible_head(
+        &self,
+        head: &RealmHead,
+        peer: &OrganizationId,
+    ) -> Option<AnnouncedHead> {
+        let number =
+            self.ledgers.governed.get_last_visible_commit(&head.realm, peer)?.min(head.number);
+        let state_digest = (number == head.number).then_some(head.state_digest);
+        Some(AnnouncedHead { realm: head.realm, number, state_digest })
+    }
+
+    fn list_governed_heads(
+        &self,
+        peer: &OrganizationId,
+        cursor: ChangeCursor,
+    ) -> (Vec<AnnouncedHead>, ChangeCursor) {
+        let governed = &self.ledgers.governed;
+        let current_cursor = governed.get_change_cursor();
+        let (heads, new_cursor) = if cursor.epoch == current_cursor.epoch {
+            governed.list_changes_since(cursor)
+        } else {
+            let realms = governed.list_realms_of_organization(peer);
+            (realms.iter().filter_map(|realm| governed.get_head(realm)).collect(), current_cursor)
+        };
+        (heads.iter().filter_map(|head| self.build_visible_head(head, peer)).collect(), new_cursor)
+    }
+}

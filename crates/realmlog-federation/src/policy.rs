@@ -1,0 +1,108 @@
+//! Realms that this node does not advance for a local reason: policy, quota or an old build.
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::{Mutex, RwLock};
+use realmlog_protocol::{OrganizationId, RealmId};
+
+use crate::RealmCondition;
+use crate::context::Context;
+
+/// Beyond this count a refusal is not remembered, and is decided again when the realm is offered.
+const MAX_PAUSED_REALMS: usize = 65_536;
+
+#[derive(Default)]
+pub(crate) struct PolicyState {
+    paused_realms: RwLock<HashMap<RealmId, RealmCondition>>,
+    realm_counts: Mutex<HashMap<OrganizationId, u64>>,
+    stations_over_quota: Mutex<HashSet<OrganizationId>>,
+}
+
+impl PolicyState {
+    pub fn get_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        self.paused_realms.read().get(realm).cloned()
+    }
+
+    pub fn list_paused_realms(&self) -> Vec<RealmId> {
+        self.paused_realms.read().keys().copied().collect()
+    }
+
+    /// Stops `realm` until the process restarts, which a new policy or build requires.
+    pub fn pause_realm(&self, realm: RealmId, condition: RealmCondition) {
+        let mut paused_realms = self.paused_realms.write();
+        if paused_realms.len() < MAX_PAUSED_REALMS && !paused_realms.contains_key(&realm) {
+            tracing::warn!(%realm, ?condition, "the realm is not mirrored further");
+            paused_realms.insert(realm, condition);
+        }
+    }
+
+    pub fn count_new_realm(&self, station: OrganizationId) {
+        *self.realm_counts.lock().entry(station).or_default() += 1;
+    }
+
+    fn refuse_realm(&self, realm: RealmId, reason: String) {
+        self.pause_realm(realm, RealmCondition::RefusedByPolicy { reason });
+    }
+}
+
+impl Context {
+    /// Applies the policy to the realms that the mirror already holds.
+    pub fn load_policy_state(&self) {
+        for realm in &self.config.mirror_policy.denied_realms {
+            self.policy.refuse_realm(*realm, "the realm is in denied_realms".to_owned());
+        }
+        self.policy.realm_counts.lock().clear();
+        for head in self.ledgers.mirror.list_heads() {
+            self.policy.count_new_realm(head.station);
+            self.enforce_station_policy(head.realm, &head.station);
+        }
+    }
+
+    /// Pauses `realm` if the policy excludes its `station`.
+    pub fn enforce_station_policy(&self, realm: RealmId, station: &OrganizationId) {
+        if let Some(reason) = self.find_station_refusal(station) {
+            self.policy.refuse_realm(realm, reason);
+        }
+    }
+
+    /// Returns whether a new `realm` of `station` may be mirrored, and records a refusal.
+    pub fn admit_new_realm(&self, realm: RealmId, station: &OrganizationId) -> bool {
+        let limit = self.config.mirror_policy.max_realms_per_station;
+        let realm_count = self.policy.realm_counts.lock().get(station).copied().unwrap_or(0);
+        let refusal = self.find_station_refusal(station).or_else(|| {
+            (realm_count >= limit && *station != self.organization)
+                .then(|| format!("station {station} has reached max_realms_per_station = {limit}"))
+        });
+        refusal.map(|reason| self.policy.refuse_realm(realm, reason)).is_none()
+    }
+
+    /// Pauses the realms of every station that has reached `max_bytes_per_station`.
+    pub fn enforce_byte_quota(&self) {
+        let Some(limit) = self.config.mirror_policy.max_bytes_per_station else { return };
+        let heads = self.ledgers.mirror.list_heads();
+        let mut byte_counts = HashMap::<OrganizationId, u64>::default();
+        for head in &heads {
+            let usage = self.ledgers.mirror.get_realm_usage(&head.realm).unwrap_or_default();
+            *byte_counts.entry(head.station).or_default() += usage.get_total_bytes();
+        }
+        byte_counts.retain(|_, byte_count| *byte_count >= limit);
+        *self.policy.stations_over_quota.lock() = byte_counts.into_keys().collect();
+        heads.iter().for_each(|head| self.enforce_station_policy(head.realm, &head.station));
+    }
+
+    fn find_station_refusal(&self, station: &OrganizationId) -> Option<String> {
+        let policy = &self.config.mirror_policy;
+        let cause = if *station == self.organization {
+            return None;
+        } else if policy.denied_stations.contains(station) {
+            "is in denied_stations"
+        } else if !policy.allowed_stations.is_empty() && !policy.allowed_stations.contains(station)
+        {
+            "is not in allowed_stations"
+        } else if self.policy.stations_over_quota.lock().contains(station) {
+            "has reached max_bytes_per_station"
+        } else {
+            return None;
+        };
+        Some(format!("station {station} {cause}"))
+    }
+}

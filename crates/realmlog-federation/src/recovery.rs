@@ -1,0 +1,134 @@
+//! What a restored station needs from its peers: the warning that it is behind, and its own data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures::{StreamExt, TryStreamExt, stream};
+use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_ledger::RealmHead;
+use realmlog_protocol::{EvidenceId, OrganizationId, RealmId};
+use realmlog_transport::Link;
+
+use crate::context::{Context, build_variant_error};
+use crate::error::{FederationError, Result};
+use crate::intake::{Origin, Route};
+use crate::wire::{
+    AnnouncedHead, CertifiedHeaders, EvidenceRequest, Message, PeerHeads, Request, Response,
+};
+
+const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_REALM_COUNT: usize = 32;
+/// One certificate is enough to stop the station, so more are neither sent nor checked.
+const MAX_CERTIFICATES_AHEAD: usize = 16;
+
+impl Context {
+    /// Shows `station` its own certificates for commits that its complete `listing` lacks.
+    pub fn report_commits_ahead(&self, station: OrganizationId, listing: &[AnnouncedHead]) {
+        let listed: HashMap<_, _> = listing.iter().map(|head| (head.realm, head.number)).collect();
+        let heads = self.list_mirrored_heads(&station).into_iter();
+        let ahead = heads.filter(|head| listed.get(&head.realm) < Some(&head.number));
+        let chains =
+            ahead.filter_map(|head| self.read_certified_headers(&head.realm, head.number).ok()?);
+        let chains: Vec<_> = chains.take(MAX_CERTIFICATES_AHEAD).collect();
+        if !chains.is_empty() {
+            self.send_message(Link::Organization(station), &Message::CertificatesAhead(chains));
+        }
+    }
+
+    /// Tells the station of each genuine own certificate for a commit beyond its ledger.
+    pub async fn receive_certificates_ahead(
+        self: &Arc<Self>,
+        source: Link,
+        chains: Vec<CertifiedHeaders>,
+    ) -> Result<()> {
+        for chain in chains.iter().take(MAX_CERTIFICATES_AHEAD) {
+            let Some(header) = chain.headers.last() else { continue };
+            self.resolve_certificates(
+                source,
+                header.realm,
+                &[chain.certificate.station_certificate],
+                &[],
+            )
+            .await?;
+            let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+            // Bundles carry certificates of the control realm, which is in no ledger.
+            if let Ok(certifier) =
+                verifier.verify_certificate(header.compute_hash(), &chain.certificate)
+                && certifier.organization == self.organization
+                && header.realm != self.organization.derive_control_realm()
+                && self
+                    .ledgers
+                    .governed
+                    .get_head(&header.realm)
+                    .is_none_or(|head| head.number < header.number)
+                && let Some(station) = self.station.get()
+            {
+                station.report_peer_ahead(header.realm, header.number, certifier.key_epoch);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn serve_mirrored_heads(&self, station: &OrganizationId) -> PeerHeads {
+        let frontiers =
+            self.ledgers.list_realms_of_organization(station).into_iter().filter_map(|realm| {
+                let ledger = self.ledgers.select_ledger(&realm)?;
+                let checkpoint = ledger
+                    .read_state(&realm, |state| Some(state.get_frontier(station)?.checkpoint))??;
+                Some((checkpoint.revocation_count, checkpoint.revocation_hash))
+            });
+        let pushed =
+            self.station.get().and_then(|own_station| own_station.get_revocation_head(station));
+        PeerHeads {
+            heads: self
+                .list_mirrored_heads(station)
+                .iter()
+                .map(|head| (head.realm, head.number))
+                .collect(),
+            revocation_head: frontiers
+                .chain(pushed)
+                .max()
+                .map(|(_, id)| id)
+                .filter(|id| *id != EvidenceId::ZERO),
+        }
+    }
+
+    /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified.
+    pub async fn recover_from_peer(self: &Arc<Self>, peer: OrganizationId) -> Result<PeerHeads> {
+        let link = Link::Organization(peer);
+        self.transport.connect(link, HEADS_TIMEOUT).await?;
+        let Response::MirroredHeads(mut report) =
+            self.call_peer(link, &Request::MirroredHeads, HEADS_TIMEOUT).await?
+        else {
+            return Err(build_variant_error());
+        };
+        let requests =
+            report.revocation_head.iter().map(|id| EvidenceRequest::new(*id, None)).collect();
+        if !self.resolve_evidence(requests, &[], &[link]).await?.is_empty() {
+            report.revocation_head = None;
+        }
+        let recoveries = stream::iter(report.heads.clone())
+            .map(|(realm, number)| self.clone().recover_realm(link, realm, number));
+        recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect::<()>().await?;
+        Ok(report)
+    }
+
+    pub fn list_mirrored_heads(&self, station: &OrganizationId) -> Vec<RealmHead> {
+        let mut heads = self.ledgers.mirror.list_heads();
+        heads.retain(|head| head.station == *station);
+        heads
+    }
+
+    async fn recover_realm(self: Arc<Self>, link: Link, realm: RealmId, number: u64) -> Result<()> {
+        if self.ledgers.governed.get_head(&realm).is_some_and(|head| head.number >= number) {
+            return Ok(());
+        }
+        self.pull_commits(realm, Origin { link, route: Route::Recovery }, number).await?;
+        match self.repair_bodies(realm, vec![link]).await {
+            // Other peers hold the bodies of the circles that this one is not in.
+            Err(FederationError::BodiesUnavailable { .. }) => Ok(()),
+            result => result,
+        }
+    }
+}

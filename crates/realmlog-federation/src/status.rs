@@ -1,0 +1,117 @@
+//! What the federation layer reports to operators.
+
+use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_transport::Link;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+/// The most realms that [`FederationStatus::realms`] lists.
+const MAX_LISTED_REALMS: usize = 1_000;
+
+/// Why a mirrored realm is not simply current.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "condition", rename_all = "snake_case")]
+pub enum RealmCondition {
+    /// Commits are being fetched.
+    CatchingUp {
+        applied_commit_count: u64,
+        target_commit_count: u64,
+        events_per_second: f64,
+        seconds_left: Option<f64>,
+        is_waiting_for_evidence: bool,
+        last_error: Option<String>,
+    },
+    /// The next commit needs a `rules_version` that this build lacks.
+    UpgradeRequired { rules_version: u32 },
+    /// The station certified an invalid commit, or two commits, at `commit_number`.
+    Quarantined { commit_number: u64, reason: String },
+    /// The applied commit `commit_number` conflicts with the station's current key epoch.
+    Diverged { commit_number: u64 },
+    /// The mirror policy or a quota excludes the realm.
+    RefusedByPolicy { reason: String },
+}
+
+/// A realm that is behind or stopped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RealmStatus {
+    pub realm: RealmId,
+    /// The last applied commit.
+    pub commit: Option<u64>,
+    #[serde(flatten)]
+    pub condition: RealmCondition,
+}
+
+/// An organization that shares a realm with this one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub organization: OrganizationId,
+    /// Always false on a node that is not the gateway.
+    pub is_connected: bool,
+    /// Bytes that wait to be sent to the peer.
+    pub queued_bytes: u64,
+    /// Commits that the peer has announced and this node has not applied.
+    pub lag_commit_count: u64,
+}
+
+/// The state of one node's federation layer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FederationStatus {
+    pub is_gateway: bool,
+    pub stopped_realm_count: u64,
+    pub catching_up_realm_count: u64,
+    /// Stopped realms first, and at most 1,000 in all.
+    pub realms: Vec<RealmStatus>,
+    /// Realms that run here although another member has proved that it diverged.
+    pub realms_with_diverged_members: Vec<RealmId>,
+    pub peers: Vec<PeerStatus>,
+}
+
+impl Context {
+    pub fn build_status(&self) -> FederationStatus {
+        let stopped = self.list_stopped_realms();
+        let mut catching_up = self.catch_up.list_realms();
+        catching_up.retain(|realm| self.get_stop_condition(realm).is_none());
+        let build_realm_status = |realm: &RealmId| {
+            let commit = self.ledgers.mirror.get_head(realm).map(|head| head.number);
+            Some(RealmStatus { realm: *realm, commit, condition: self.get_realm_condition(realm)? })
+        };
+        let realms = stopped.iter().chain(&catching_up).take(MAX_LISTED_REALMS);
+        FederationStatus {
+            is_gateway: self.is_gateway(),
+            stopped_realm_count: stopped.len() as u64,
+            catching_up_realm_count: catching_up.len() as u64,
+            realms: realms.filter_map(build_realm_status).collect(),
+            realms_with_diverged_members: self.incidents.list_running_realms_with_proofs(),
+            peers: self.list_peer_statuses(),
+        }
+    }
+
+    pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        self.get_stop_condition(realm).or_else(|| self.get_catch_up_progress(realm))
+    }
+
+    /// Returns why this node accepts no more commits of `realm` from other organizations.
+    pub fn get_stop_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        self.incidents.get_condition(realm).or_else(|| self.policy.get_condition(realm))
+    }
+
+    fn list_stopped_realms(&self) -> Vec<RealmId> {
+        [self.incidents.list_stopped_realms(), self.policy.list_paused_realms()].concat()
+    }
+
+    fn list_peer_statuses(&self) -> Vec<PeerStatus> {
+        let lags = self.sum_lag_by_source();
+        let build_peer_status = |organization| {
+            let link = Link::Organization(organization);
+            let session = self.transport.get_session(link);
+            PeerStatus {
+                organization,
+                is_connected: session.is_some(),
+                queued_bytes: session.map_or(0, |session| session.queued_bytes() as u64),
+                lag_commit_count: lags.get(&link).copied().unwrap_or(0),
+            }
+        };
+        self.topology.list_organizations().into_iter().map(build_peer_status).collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! Which organizations share which realms with this one, and the links that follow from that.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_ledger::AppliedBatch;
+use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_transport::Link;
+
+use crate::context::Context;
+
+/// A set of peer indexes.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PeerSet(Vec<u64>);
+
+impl PeerSet {
+    pub fn insert(&mut self, index: usize) {
+        if self.0.len() <= index / 64 {
+            self.0.resize(index / 64 + 1, 0);
+        }
+        self.0[index / 64] |= 1 << (index % 64);
+    }
+
+    pub fn contains(&self, index: usize) -> bool {
+        self.get_word(index / 64) >> (index % 64) & 1 == 1
+    }
+
+    pub fn is_superset(&self, other: &Self) -> bool {
+        other.0.iter().enumerate().all(|(index, word)| word & !self.get_word(index) == 0)
+    }
+
+    fn get_word(&self, word_index: usize) -> u64 {
+        self.0.get(word_index).copied().unwrap_or(0)
+    }
+}
+
+/// The other organizations that receive a realm: its members and its station.
+pub(crate) struct Audience {
+    pub station: OrganizationId,
+    /// Sorted.
+    pub organizations: Vec<OrganizationId>,
+    pub indexes: PeerSet,
+}
+
+#[derive(Default)]
+pub(crate) struct Topology {
+    /// A dense index for every organization that has shared a realm since this process started.
+    peer_indexes: Mutex<HashMap<OrganizationId, usize>>,
+    audiences: Mutex<HashMap<RealmId, Arc<Audience>>>,
+}
+
+impl Topology {
+    pub fn get_audience(&self, realm: &RealmId) -> Option<Arc<Audience>> {
+        self.audiences.lock().get(realm).cloned()
+    }
+
+    pub fn find_peer_index(&self, organization: &OrganizationId) -> Option<usize> {
+        self.peer_indexes.lock().get(organization).copied()
+    }
+
+    pub fn list_organizations(&self) -> Vec<OrganizationId> {
+        let mut organizations: Vec<_> = self.peer_indexes.lock().keys().copied().collect();
+        organizations.sort_unstable();
+        organizations
+    }
+}
+
+impl Context {
+    /// Keeps a link to `organization` from now on, and returns its peer index. Returns `None` for
+    /// the own organization and for one that is not in the directory.
+    pub fn register_peer(&self, organization: OrganizationId) -> Option<usize> {
+        if let Some(index) = self.topology.find_peer_index(&organization) {
+            return Some(index);
+        }
+        if organization == self.organization {
+            return None;
+        }
+        self.transport.directory().get_organization(&organization)?;
+        self.transport.maintain_link(organization);
+        let mut peer_indexes = self.topology.peer_indexes.lock();
+        let next_index = peer_indexes.len();
+        Some(*peer_indexes.entry(organization).or_insert(next_index))
+    }
+
+    /// Rebuilds every audience, after the ledgers or the directory changed without a listener call.
+    pub fn rebuild_topology(&self) {
+        self.ledgers.list_heads().iter().for_each(|head| self.rebuild_audience(&head.realm));
+        // A removed organization may still lack the commit that removed it.
+        for record in self.transport.directory().list_organizations() {
+            if !self.ledgers.governed.list_realms_of_organization(&record.id).is_empty() {
+                self.register_peer(record.id);
+            }
+        }
+    }
+
+    pub fn update_topology(&self, batch: &AppliedBatch) {
+        for run in batch.runs.iter().filter(|run| run.membership_changed) {
+            self.rebuild_audience(&run.head.realm);
+        }
+    }
+
+    /// Returns up to `count` connected members that follow the own organization in id order,
+    /// without the station. These links form a ring through the realm's members.
+    pub fn list_connected_successors(&self, realm: &RealmId, count: usize) -> Vec<OrganizationId> {
+        let Some(audience) = self.topology.get_audience(realm) else { return Vec::new() };
+        let start = audience.organizations.partition_point(|id| *id < self.organization);
+        let (before, after) = audience.organizations.split_at(start);
+        let members = after.iter().chain(before).copied().filter(|id| *id != audience.station);
+        let is_connected = |id: &_| self.transport.get_session(Link::Organization(*id)).is_some();
+        members.filter(is_connected).take(count).collect()
+    }
+
+    fn rebuild_audience(&self, realm: &RealmId) {
+        // Held throughout, so that an older state never overwrites a newer one.
+        let mut audiences = self.topology.audiences.lock();
+        let Some(ledger) = self.ledgers.select_ledger(realm) else { return };
+        let members = ledger.read_state(realm, |state| {
+            let station = state.get_settings()?.station;
+            Some((
+                station,
+                state.list_organizations().copied().chain([station]).collect::<Vec<_>>(),
+            ))
+        });
+        let Some((station, mut organizations)) = members.flatten() else { return };
+        let mut indexes = PeerSet::default();
+        organizations
+            .retain(|id| self.register_peer(*id).map(|index| indexes.insert(index)).is_some());
+        organizations.sort_unstable();
+        organizations.dedup();
+        audiences.insert(*realm, Arc::new(Audience { station, organizations, indexes }));
+    }
+}

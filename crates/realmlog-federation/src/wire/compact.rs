@@ -1,0 +1,108 @@
+//! Encodings of runs with bodies: the compact one, and Borsh without copying the commits.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use realmlog_core::VerifiedEntry;
+use realmlog_ledger::AppliedCommit;
+use realmlog_protocol::{Body, CertifiedRun, CommitCertificate, limits::MAX_BODY_BYTES};
+use realmlog_store::codec::{
+    CodecError, CommitView, StreamDecoder, StreamEncoder, decode_certificate, decode_run,
+    encode_borrowed_run, encode_certificate, encode_run, read_array, read_bounded_varint,
+    write_borsh, write_varint,
+};
+
+use super::RunWithBodies;
+
+/// Appends the commits, the certificate and one optional body per entry to `output`.
+pub fn encode_compact_run(run: &RunWithBodies, encoder: &mut StreamEncoder, output: &mut Vec<u8>) {
+    encode_run(&run.certified.run, encoder, output);
+    encode_certificate(&run.certified.certificate, encoder, output);
+    for index in 0..count_entries(&run.certified) {
+        encode_body(run.bodies.get(index).and_then(Option::as_ref), output);
+    }
+}
+
+/// Decodes runs that [`encode_compact_run`] wrote, up to the end of `input`.
+pub fn decode_compact_runs(
+    mut input: &[u8],
+    decoder: &mut StreamDecoder,
+) -> Result<Vec<RunWithBodies>, CodecError> {
+    let mut runs = Vec::new();
+    while !input.is_empty() {
+        let run = decode_run(&mut input, decoder)?;
+        let certified = CertifiedRun { run, certificate: decode_certificate(&mut input, decoder)? };
+        let entry_count = count_entries(&certified);
+        let mut bodies = Vec::with_capacity(entry_count);
+        for _ in 0..entry_count {
+            bodies.push(decode_body(&mut input)?);
+        }
+        runs.push(RunWithBodies { certified, bodies });
+    }
+    Ok(runs)
+}
+
+impl RunWithBodies {
+    /// Returns the number of entries in all commits.
+    pub fn count_entries(&self) -> usize {
+        count_entries(&self.certified)
+    }
+}
+
+/// Writes the bytes of [`encode_compact_run`] for consecutive applied `commits`.
+pub(crate) fn encode_applied_run<'a>(
+    commits: &[Arc<AppliedCommit>],
+    certificate: &CommitCertificate,
+    bodies: impl Iterator<Item = Option<&'a Body>>,
+    encoder: &mut StreamEncoder,
+    output: &mut Vec<u8>,
+) {
+    let views = commits.iter().map(|applied| CommitView {
+        timestamp: applied.commit.get_header().timestamp,
+        state_digest: &applied.commit.get_header().state_digest,
+        handoff: applied.commit.get_handoff(),
+        entries: applied.commit.get_entries().iter().map(VerifiedEntry::get_entry),
+    });
+    let first = commits[0].commit.get_header();
+    encode_borrowed_run(first.realm, first.number, &first.previous_hash, views, encoder, output);
+    encode_certificate(certificate, encoder, output);
+    bodies.for_each(|body| encode_body(body, output));
+}
+
+/// Writes the Borsh encoding of a [`RunWithBodies`] for consecutive applied `commits`.
+pub(crate) fn encode_plain_run(
+    commits: &[Arc<AppliedCommit>],
+    certificate: &CommitCertificate,
+    output: &mut Vec<u8>,
+) {
+    let first = commits[0].commit.get_header();
+    write_borsh(&(first.realm, first.number, first.previous_hash, commits.len() as u32), output);
+    for AppliedCommit { commit, .. } in commits.iter().map(Arc::as_ref) {
+        let (header, entries) = (commit.get_header(), commit.get_entries());
+        let fields = (header.timestamp, header.state_digest, commit.get_handoff());
+        write_borsh(&(fields, entries.len() as u32), output);
+        entries.iter().for_each(|entry| write_borsh(entry.get_entry(), output));
+    }
+    let body_count: usize = commits.iter().map(|applied| applied.bodies.len()).sum();
+    write_borsh(&(certificate, body_count as u32), output);
+    commits.iter().flat_map(|applied| &applied.bodies).for_each(|body| write_borsh(body, output));
+}
+
+fn count_entries(certified: &CertifiedRun) -> usize {
+    certified.run.commits.iter().map(|commit| commit.entries.len()).sum()
+}
+
+fn encode_body(body: Option<&Body>, output: &mut Vec<u8>) {
+    let Some(body) = body else { return output.push(0) };
+    write_varint(body.content.len() as u64 + 1, output);
+    output.extend_from_slice(&body.salt);
+    output.extend_from_slice(&body.content);
+}
+
+fn decode_body(input: &mut &[u8]) -> Result<Option<Body>, CodecError> {
+    let tag = read_bounded_varint(input, "body length plus one", MAX_BODY_BYTES as u64 + 1)?;
+    let Some(length) = (tag as usize).checked_sub(1) else { return Ok(None) };
+    let salt = read_array(input)?;
+    let content = input.split_off(..length).ok_or(CodecError::Truncated)?;
+    Ok(Some(Body { salt, content: Bytes::copy_from_slice(content) }))
+}

@@ -1,0 +1,215 @@
+//! The messages that nodes exchange. `docs/federation.md` says when each is sent.
+//!
+//! Every frame is the Borsh encoding of one [`Message`], [`Request`] or [`Response`].
+
+mod compact;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use compact::{decode_compact_runs, encode_compact_run};
+pub(crate) use compact::{encode_applied_run, encode_plain_run};
+pub use realmlog_ledger::ChangeCursor;
+use realmlog_ledger::RealmHead;
+use realmlog_protocol::{
+    Body, CertifiedRun, CommitCertificate, CommitHeader, Cursor, EvidenceId, EvidenceObject, Hash,
+    OrganizationId, RealmId, Resume, Signed,
+};
+use realmlog_store::codec::{CodecError, StreamCapacity};
+pub use realmlog_store::codec::{StreamDecoder, StreamEncoder};
+use realmlog_transport::{Channel, Priority};
+
+/// Carries [`Message`]s.
+pub const STREAM_CHANNEL: Channel = Channel::new(32, Priority::Normal);
+/// Carries calls whose payload is a [`Request`] and whose answer is a [`Response`].
+pub const REQUEST_CHANNEL: Channel = Channel::new(33, Priority::Normal);
+
+/// The most items in one [`Request::Evidence`] or [`Request::Bodies`].
+pub const MAX_REQUEST_ITEMS: usize = 512;
+/// The most revocation entries that one [`Response::Evidence`] adds to the requested objects.
+pub const MAX_ANCESTOR_COUNT: u32 = 16_384;
+/// The size at which a history page or a list of bodies ends.
+pub const MAX_PAGE_BYTES: u32 = 2 << 20;
+
+/// A one-way message. Nothing in it is trusted unless it comes from the own organization.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Asks for the heads of the shared realms that changed since the cursor. The default cursor
+    /// asks for all of them.
+    Subscribe(ChangeCursor),
+    Heads {
+        kind: HeadsKind,
+        heads: Vec<AnnouncedHead>,
+    },
+    /// Every change up to this cursor has been sent or announced on this session.
+    Cursor(ChangeCursor),
+    Runs(Vec<RunWithBodies>),
+    /// Runs in the compact encoding, with one default-sized dictionary per session and direction.
+    CompactRuns(Vec<u8>),
+    /// Evidence ahead of its first use, dependencies first.
+    Evidence(Vec<Arc<EvidenceObject>>),
+    /// Bodies without their commits.
+    Bodies {
+        realm: RealmId,
+        bodies: Vec<(Cursor, Body)>,
+    },
+    /// The station asks the receiver to forward this realm's runs. No targets end the assignment.
+    AssignRelay {
+        realm: RealmId,
+        targets: Vec<OrganizationId>,
+    },
+    /// The sender's relay has stalled, so the station should send this realm directly.
+    BypassRelay(RealmId),
+    Proof(Arc<MisbehaviourProof>),
+    /// `evidence` is the closure of the station certificate, without revocation entries.
+    Resume {
+        resume: Box<Signed<Resume>>,
+        evidence: Vec<Arc<EvidenceObject>>,
+    },
+    /// Commits that the receiver certified and that are beyond the heads it has just listed.
+    CertificatesAhead(Vec<CertifiedHeaders>),
+}
+
+/// Why heads are announced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HeadsKind {
+    /// All realms that the sender publishes to the receiver, which fetches what it lacks.
+    Complete,
+    /// Realms whose commits will not be pushed. The receiver fetches what it lacks.
+    Changed,
+    /// Realms whose commits are on their way through a relay.
+    Relayed,
+    /// A member's heads of mirrored realms, which expose forks and withheld commits.
+    Comparison,
+}
+
+/// An unsigned claim about the last commit of a realm that the receiver may see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AnnouncedHead {
+    pub realm: RealmId,
+    pub number: u64,
+    /// Absent if the commit is not the sender's head, as for a removed organization.
+    pub state_digest: Option<Hash>,
+}
+
+impl From<&RealmHead> for AnnouncedHead {
+    fn from(head: &RealmHead) -> Self {
+        Self { realm: head.realm, number: head.number, state_digest: Some(head.state_digest) }
+    }
+}
+
+/// Commits, and the bodies to which the receiver is entitled.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunWithBodies {
+    pub certified: CertifiedRun,
+    /// One per entry, in order. Missing items count as `None`.
+    pub bodies: Vec<Option<Body>>,
+}
+
+/// Consecutive commit headers and the certificate of the last one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedHeaders {
+    pub headers: Vec<CommitHeader>,
+    pub certificate: CommitCertificate,
+}
+
+/// Bytes that convict a station to anyone who holds the realm's log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MisbehaviourProof {
+    /// One commit of `certified` is invalid. `evidence` is what the run names, valid or not,
+    /// without valid revocation entries.
+    InvalidCommit { certified: CertifiedRun, evidence: Vec<Arc<EvidenceObject>> },
+    /// The two chains give different hashes for one commit number.
+    Fork([CertifiedHeaders; 2]),
+}
+
+impl MisbehaviourProof {
+    /// Returns the realm that the proof concerns, or `None` if it is malformed.
+    pub fn get_realm(&self) -> Option<RealmId> {
+        match self {
+            Self::InvalidCommit { certified, .. } => Some(certified.run.realm),
+            Self::Fork([chain, _]) => Some(chain.headers.first()?.realm),
+        }
+    }
+}
+
+/// A call to any node, on any kind of link.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    History(PageRequest),
+    Evidence(Vec<EvidenceRequest>),
+    Bodies {
+        realm: RealmId,
+        cursors: Vec<Cursor>,
+    },
+    /// A restored station asks for the receiver's heads of the realms that the caller governs.
+    MirroredHeads,
+}
+
+/// Asks for commits from `first_number`. The page may end before or after `last_number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageRequest {
+    pub realm: RealmId,
+    pub first_number: u64,
+    pub last_number: u64,
+    pub max_bytes: u32,
+}
+
+/// A commit of a realm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct CommitReference {
+    pub realm: RealmId,
+    pub number: u64,
+}
+
+/// Asks for one evidence object, without its dependencies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EvidenceRequest {
+    pub id: EvidenceId,
+    /// A commit that names the object or one that depends on it, which entitles the caller.
+    pub named_by: Option<CommitReference>,
+    /// For a revocation entry, how many entries before it are also requested.
+    pub ancestor_count: u32,
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// One run, as written by [`encode_page`].
+    History(Vec<u8>),
+    /// The requested objects that the node has and the caller is entitled to, in any order.
+    Evidence(Vec<Arc<EvidenceObject>>),
+    /// One item for each of the first cursors of the request.
+    Bodies(Vec<Option<Body>>),
+    MirroredHeads(PeerHeads),
+    /// The node lacks the data, or the caller is not entitled to it.
+    NotFound,
+    /// The node is overloaded or cannot sign now. The caller may retry.
+    Unavailable,
+}
+
+/// What one peer holds of a station's data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeerHeads {
+    /// The peer's last commit number of each realm that the station governs.
+    pub heads: Vec<(RealmId, u64)>,
+    /// The newest entry of the station's revocation log that the peer knows.
+    pub revocation_head: Option<EvidenceId>,
+}
+
+/// Encodes a history page compactly, with a dictionary of its own.
+pub fn encode_page(page: &RunWithBodies) -> Vec<u8> {
+    let mut output = Vec::with_capacity(page.bodies.len() * 512);
+    encode_compact_run(page, &mut StreamEncoder::with_capacity(StreamCapacity::LARGE), &mut output);
+    output
+}
+
+/// Reverses [`encode_page`].
+pub fn decode_page(input: &[u8]) -> Result<RunWithBodies, CodecError> {
+    let runs =
+        decode_compact_runs(input, &mut StreamDecoder::with_capacity(StreamCapacity::LARGE))?;
+    let value = runs.len() as u64;
+    let [page] =
+        runs.try_into().map_err(|_| CodecError::InvalidValue { field: "run count", value })?;
+    Ok(page)
+}
