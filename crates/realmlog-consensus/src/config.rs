@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use realmlog_store::disk::Disk;
+
 use crate::{Clock, NodeIndex};
 
 /// The settings of one replica. Start from [`ConsensusConfig::new`].
@@ -16,6 +18,8 @@ pub struct ConsensusConfig {
     pub node_index: NodeIndex,
     /// This node's wall clock.
     pub clock: Clock,
+    /// This node's disk, through which faults are injected.
+    pub disk: Disk,
     /// Declares that the disk was restored from a copy (`--restored`), which forces recovery.
     pub is_restored: bool,
     /// The interval between a leader's heartbeats.
@@ -38,10 +42,11 @@ impl ConsensusConfig {
             directory: directory.into(),
             node_index,
             clock: Clock::default(),
+            disk: Disk::new(),
             is_restored: false,
             heartbeat_interval: Duration::from_millis(150),
-            leader_timeout: Duration::from_millis(1100),
-            checkpoint_log_bytes: 256 << 20,
+            leader_timeout: Duration::from_millis(1300),
+            checkpoint_log_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(300),
             reserved_disk_bytes: 256 << 20,
         }

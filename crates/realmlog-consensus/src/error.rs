@@ -1,10 +1,12 @@
 //! The errors of this crate's public operations.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{MAX_PROPOSAL_BYTES, NodeIndex};
 
 /// Why an operation failed. A proposal that failed with any variant other than
 /// [`OutcomeUnknown`](Self::OutcomeUnknown) is not in the log and never will be.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum ConsensusError {
     /// The operation needs the leader.
     #[error("this node is not the leader (leader node index: {leader:?})")]

@@ -1,57 +1,53 @@
-//! The handles of a running replica. The signatures are final; the replica behind them follows.
+//! The public handles of a node.
 
 use std::marker::PhantomData;
-use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
-use crate::{ConsensusConfig, ConsensusError, Health, Network, NodeIndex, StateMachine, Status};
-
-/// Marks `directory` as part of a new station of the nodes `voters`. Call it on at least one of
-/// them. The station forms when all of them run and none has any data.
-pub fn initialize(_directory: &Path, _voters: &[NodeIndex]) -> Result<(), ConsensusError> {
-    Err(ConsensusError::Stopped)
-}
-
-/// Whether a proposal may use the reserved queue and disk space.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// Content.
-    Normal,
-    /// Revocations and key rotations.
-    High,
-}
-
-/// The result of a linearizable read barrier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReadBarrier {
-    /// The local state machine has applied at least this log index.
-    pub log_index: u64,
-    /// A time that a majority of clocks has reached, and not below station time.
-    pub time_ms: u64,
-}
+use crate::machine_host::MachineHost;
+use crate::message::Command;
+use crate::node::{Node, Phase, run_blocking};
+use crate::proposals::{ProposalResult, check_payload_size, enqueue_proposal};
+use crate::records::{get_index_or_zero, get_node_index};
+use crate::recovery::{Doubt, inspect_disk};
+use crate::replica::RunningReplica;
+use crate::{
+    ConsensusConfig, ConsensusError, Health, Member, Network, NodeIndex, Priority, ReadBarrier,
+    Role, StateMachine, Status, barrier, commands, compaction, dispatch, membership, raft,
+    supervisor,
+};
 
 /// Resolves once the proposal is applied locally. Dropping it does not cancel the proposal.
-pub struct PendingProposal<Output>(PhantomData<fn() -> Output>);
+pub struct PendingProposal<Output> {
+    receiver: Result<oneshot::Receiver<ProposalResult>, ConsensusError>,
+    output_type: PhantomData<fn() -> Output>,
+}
 
-impl<Output> Future for PendingProposal<Output> {
+impl<Output: 'static> Future for PendingProposal<Output> {
     type Output = Result<Output, ConsensusError>;
 
-    fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Self::Output> {
-        Poll::Ready(Err(ConsensusError::Stopped))
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let receiver = self.receiver.as_mut().map_err(|error| error.clone())?;
+        let output = ready!(Pin::new(receiver).poll(context))
+            .unwrap_or(Err(ConsensusError::OutcomeUnknown))?;
+        Poll::Ready(Ok(*output.downcast().expect("a Proposer has the type of its state machine")))
     }
 }
 
 /// The write handle of a replica.
-pub struct Proposer<M: StateMachine>(PhantomData<fn() -> M>);
+pub struct Proposer<M: StateMachine> {
+    consensus: Consensus,
+    machine_type: PhantomData<fn() -> M>,
+}
 
 impl<M: StateMachine> Clone for Proposer<M> {
     fn clone(&self) -> Self {
-        Self(PhantomData)
+        Self { consensus: self.consensus.clone(), machine_type: PhantomData }
     }
 }
 
@@ -59,76 +55,174 @@ impl<M: StateMachine> Proposer<M> {
     /// Queues `payload` on the leader without blocking. Proposals enter the log in call order.
     pub fn propose(
         &self,
-        _payload: Bytes,
-        _priority: Priority,
-        _context: M::Context,
+        payload: Bytes,
+        priority: Priority,
+        context: M::Context,
     ) -> PendingProposal<M::Output> {
-        PendingProposal(PhantomData)
+        let running = self.consensus.get_running();
+        let receiver = running.and_then(|running| {
+            enqueue_proposal(&running.replica, payload, priority, Box::new(context))
+        });
+        PendingProposal { receiver, output_type: PhantomData }
     }
 }
 
-/// The handle of a running replica.
+/// The handle of a replica. The replica runs until [`Consensus::shut_down`] or a storage failure.
 #[derive(Clone)]
-pub struct Consensus(watch::Sender<Health>);
+pub struct Consensus {
+    node: Arc<Node>,
+}
 
 impl Consensus {
-    /// Opens the log and starts the replica. It does not wait for a leader.
+    /// Reads the log and starts the replica. It does not wait for a leader.
     pub async fn start<M: StateMachine>(
-        _config: ConsensusConfig,
-        _network: Arc<dyn Network>,
-        _state_machine: M,
+        config: ConsensusConfig,
+        network: Arc<dyn Network>,
+        state_machine: M,
     ) -> Result<(Self, Proposer<M>), ConsensusError> {
-        Err(ConsensusError::Stopped)
+        raft::create_raft_config(&config)?;
+        let open = move || {
+            std::fs::create_dir_all(&config.directory)?;
+            let doubts = config.is_restored.then_some(Doubt::Stale).into_iter().collect();
+            let node = Arc::new(Node::new(config, network, MachineHost::new(state_machine)?));
+            inspect_disk(&node, doubts).map(|inspection| (node, inspection))
+        };
+        let (node, inspection) = run_blocking(open).await?;
+        tokio::spawn(supervisor::supervise_node(Arc::clone(&node), inspection));
+        let consensus = Self { node };
+        Ok((consensus.clone(), Proposer { consensus, machine_type: PhantomData }))
     }
-    /// Processes a message from the sibling `sender`, without blocking.
-    pub fn handle_message(&self, _sender: NodeIndex, _message: Bytes) {}
-    /// Waits until the local state reflects everything applied anywhere before this call.
+
+    fn get_running(&self) -> Result<Arc<RunningReplica>, ConsensusError> {
+        self.node.get_running().ok_or_else(|| match self.node.get_health().role {
+            Role::Stopped => ConsensusError::Stopped,
+            _ => ConsensusError::NoQuorum,
+        })
+    }
+
+    /// Processes a message from the sibling `sender`, without blocking. Call it within the runtime.
+    pub fn handle_message(&self, sender: NodeIndex, message: Bytes) {
+        dispatch::dispatch_message(&self.node, sender, &message);
+    }
+
+    /// Waits until the local state reflects everything applied anywhere before this future was
+    /// first polled. Concurrent calls share one round of messages. Fails after 2 s without a quorum.
     pub async fn wait_for_read_barrier(&self) -> Result<ReadBarrier, ConsensusError> {
-        Err(ConsensusError::Stopped)
+        barrier::wait_for_barrier(&self.get_running()?.replica).await
     }
+
     /// Returns the role, leader and term.
     pub fn get_health(&self) -> Health {
-        *self.0.borrow()
+        self.node.get_health()
     }
+
     /// Subscribes to changes of role, leader and term.
     pub fn watch_health(&self) -> watch::Receiver<Health> {
-        self.0.subscribe()
+        self.node.health.subscribe()
     }
+
     /// Returns the replica's state for operators and metrics.
     pub fn get_status(&self) -> Status {
-        Status::default()
+        let node = &self.node;
+        let applied = node.machine.get_applied();
+        let mut status = Status {
+            node_index: node.config.node_index,
+            health: node.get_health(),
+            recovery_reason: *node.recovery_reason.lock(),
+            needs_forced_recovery: node.needs_forced_recovery.load(Ordering::Relaxed),
+            failure: node.requests.lock().failure.clone(),
+            applied_index: get_index_or_zero(applied.last),
+            checkpoint_index: get_index_or_zero(node.machine.get_checkpoint().last),
+            time_ms: applied.time_ms,
+            is_disk_full: node.is_disk_full(),
+            ..Status::default()
+        };
+        match node.get_phase() {
+            Phase::Offline => {}
+            Phase::Recovering(report) => {
+                status.raft_id = report.raft_id;
+                status.last_log_index = get_index_or_zero(report.usable_last);
+            }
+            Phase::Running(running) => add_replica_status(&mut status, &running),
+        }
+        status
     }
+
     /// Reports damage that a reader found in the state machine's files, which starts recovery.
-    pub fn report_corruption(&self, _description: &str) {}
+    pub fn report_corruption(&self, description: &str) {
+        self.node.report_doubt(Doubt::CorruptState, description);
+    }
+
     /// Writes a checkpoint and removes the entries that it covers from this node's log.
     pub async fn compact_log(&self) -> Result<(), ConsensusError> {
-        Err(ConsensusError::Stopped)
+        let running = self.get_running()?;
+        Ok(compaction::compact_log(&running.replica, &running.raft).await?)
     }
+
     /// Adds the running, empty node `node_index` as a learner. It becomes a voter once caught up.
-    pub async fn add_node(&self, _node_index: NodeIndex) -> Result<(), ConsensusError> {
-        Err(ConsensusError::Stopped)
+    pub async fn add_node(&self, node_index: NodeIndex) -> Result<(), ConsensusError> {
+        commands::route_command(&self.node, Command::AddNode(node_index)).await
     }
+
     /// Removes the node `node_index` from the station.
-    pub async fn remove_node(&self, _node_index: NodeIndex) -> Result<(), ConsensusError> {
-        Err(ConsensusError::Stopped)
+    pub async fn remove_node(&self, node_index: NodeIndex) -> Result<(), ConsensusError> {
+        commands::route_command(&self.node, Command::RemoveNode(node_index)).await
     }
+
     /// Hands leadership to the most current other voter, if this node leads.
     pub async fn transfer_leadership(&self) -> Result<(), ConsensusError> {
-        Err(ConsensusError::Stopped)
+        membership::transfer_leadership(&*self.get_running()?).await
     }
-    /// Restarts a station that may have lost commits, from the longest log among `voters`.
-    /// `first_payload` is applied before any new proposal.
+
+    /// Restarts a station that may have lost commits, from the longest log among `voters`, which
+    /// must all be running. `first_payload` is applied before any new proposal.
     pub async fn force_recovery(
         &self,
-        _voters: &[NodeIndex],
-        _first_payload: Option<Bytes>,
+        voters: &[NodeIndex],
+        first_payload: Option<Bytes>,
     ) -> Result<(), ConsensusError> {
-        Err(ConsensusError::Stopped)
+        first_payload.as_ref().map(check_payload_size).transpose()?;
+        let voters = voters.iter().copied().collect();
+        commands::route_command(&self.node, Command::ForceRecovery { voters, first_payload }).await
     }
+
     /// Waits until the replica stops. An error is a storage failure: the process must exit.
     pub async fn wait_until_stopped(&self) -> Result<(), ConsensusError> {
-        Err(ConsensusError::Stopped)
+        // The node owns the sender, so the channel stays open.
+        let _ = self.watch_health().wait_for(|health| health.role == Role::Stopped).await;
+        self.node
+            .requests
+            .lock()
+            .failure
+            .clone()
+            .map_or(Ok(()), |failure| Err(ConsensusError::Storage(failure)))
     }
+
     /// Transfers leadership, writes a checkpoint and stops the replica.
-    pub async fn shut_down(&self) {}
+    pub async fn shut_down(&self) {
+        if let Err(error) = self.transfer_leadership().await {
+            tracing::debug!(%error, "stopping without a leadership transfer");
+        }
+        self.node.submit_request(|requests| requests.is_shutdown_requested = true);
+        // The supervisor has logged any failure.
+        let _ = self.wait_until_stopped().await;
+    }
+}
+
+fn add_replica_status(status: &mut Status, running: &RunningReplica) {
+    let replica = &running.replica;
+    let membership = replica.get_membership();
+    let describe_member = |&raft_id| Member {
+        node_index: get_node_index(raft_id),
+        raft_id,
+        is_voter: membership.is_voter(raft_id),
+        matched_index: raft::get_matched_index(&running.raft, raft_id),
+    };
+    status.raft_id = replica.raft_id;
+    status.members = membership.members.iter().map(describe_member).collect();
+    status.members.sort_by_key(|member| member.node_index);
+    status.last_log_index = get_index_or_zero(replica.wal.read_state(|state| state.last));
+    status.log_bytes = replica.wal.get_total_bytes();
+    status.fsync_count = replica.wal.get_fsync_count();
+    status.read_round_count = replica.barriers.round_count.load(Ordering::Relaxed);
 }

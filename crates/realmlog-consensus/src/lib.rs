@@ -4,19 +4,42 @@
 //! and returns two handles: a [`Proposer`] for writes and a [`Consensus`] for everything else.
 //! `docs/replication.md` describes the protocol and the files.
 
+mod barrier;
 mod clock;
+mod commands;
+mod compaction;
 mod config;
+mod dispatch;
 mod error;
 mod handle;
+mod machine_host;
+mod membership;
+mod message;
 mod network;
+mod node;
+mod peers;
+mod planted_bug;
+mod proposals;
+mod raft;
+mod records;
+mod recovery;
+mod replica;
+mod responses;
+mod snapshot;
 mod state_machine;
 mod status;
+mod supervisor;
+mod transport;
+mod wal;
 
+pub use barrier::ReadBarrier;
 pub use clock::Clock;
 pub use config::ConsensusConfig;
 pub use error::ConsensusError;
-pub use handle::{Consensus, PendingProposal, Priority, Proposer, ReadBarrier, initialize};
+pub use handle::{Consensus, PendingProposal, Proposer};
 pub use network::{MessageClass, Network};
+pub use proposals::Priority;
+pub use recovery::initialize;
 pub use state_machine::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
@@ -27,3 +50,6 @@ pub type NodeIndex = u16;
 
 /// The largest payload that [`Proposer::propose`] accepts.
 pub const MAX_PROPOSAL_BYTES: usize = 8 << 20;
+
+/// The largest number of nodes in a station.
+pub const MAX_NODES: usize = 9;

@@ -9,7 +9,7 @@ use crate::NodeIndex;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// The disk is empty or in doubt, and the replica waits to be added under a new Raft id.
+    /// The replica is loading its log, or waits to be added under a new Raft id.
     #[default]
     Recovering,
     /// The replica copies the log and is not yet a voter in a committed membership.
@@ -47,7 +47,15 @@ impl Health {
 
 /// Why a replica gave up its Raft id.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize
 )]
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryReason {
@@ -74,7 +82,7 @@ pub struct Member {
     pub matched_index: Option<u64>,
 }
 
-/// A replica's state, for operators and metrics. Counts are since the process started.
+/// A replica's state, for operators and metrics. Counts start at zero at each restart or recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// This node's index.

@@ -1,0 +1,75 @@
+//! Checkpoints the state machine and removes the log entries that a checkpoint covers.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use crate::machine_host::MachineHost;
+use crate::raft::Raft;
+use crate::records::get_next_index;
+use crate::replica::Replica;
+
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Bounds the log by size and by age for as long as the replica runs.
+pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
+    let (config, machine) = (&replica.node.config, &replica.node.machine);
+    let mut checkpoint_current_at = Instant::now();
+    loop {
+        tokio::time::sleep(MAX_CHECK_INTERVAL.min(config.checkpoint_interval / 4)).await;
+        let now = Instant::now();
+        let is_due = now - checkpoint_current_at >= config.checkpoint_interval
+            || replica.uncheckpointed_bytes.load(Ordering::Relaxed) >= config.checkpoint_log_bytes;
+        if machine.get_applied().last == machine.get_checkpoint().last
+            || (is_due && write_checkpoint(&replica).await.is_ok())
+        {
+            checkpoint_current_at = now;
+        }
+        // Entries outlive their checkpoint, so that a briefly absent sibling needs no snapshot.
+        let expired_end = replica.wal.find_expired_end(
+            config.checkpoint_interval,
+            config.checkpoint_log_bytes.saturating_mul(2),
+        );
+        if let Err(error) = purge_below(&replica, &raft, expired_end).await {
+            tracing::warn!(%error, "cannot purge the log");
+        }
+    }
+}
+
+/// Writes a checkpoint and purges all that it covers.
+pub(crate) async fn compact_log(replica: &Replica, raft: &Raft) -> io::Result<()> {
+    replica.wal.rotate_segment().await?;
+    write_checkpoint(replica).await?;
+    purge_below(replica, raft, u64::MAX).await
+}
+
+async fn write_checkpoint(replica: &Replica) -> io::Result<()> {
+    let byte_count = replica.uncheckpointed_bytes.swap(0, Ordering::Relaxed);
+    let result = replica.run_machine_operation(MachineHost::write_checkpoint).await;
+    result.inspect_err(|error| {
+        tracing::warn!(%error, "cannot write a checkpoint");
+        replica.uncheckpointed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    })
+}
+
+/// Purges the entries below `end_index` that the last checkpoint covers.
+async fn purge_below(replica: &Replica, raft: &Raft, end_index: u64) -> io::Result<()> {
+    let end_index = end_index.min(get_next_index(replica.node.machine.get_checkpoint().last));
+    if end_index <= replica.wal.read_state(|state| get_next_index(state.purged)) {
+        return Ok(());
+    }
+    let last_index = end_index - 1;
+    let waiter = raft.wait(Some(PURGE_TIMEOUT));
+    raft.trigger().snapshot().await.map_err(io::Error::other)?;
+    let has_snapshot = waiter.metrics(
+        |metrics| metrics.snapshot.is_some_and(|last| last.index >= last_index),
+        "snapshot",
+    );
+    has_snapshot.await.map_err(io::Error::other)?;
+    raft.trigger().purge_log(last_index).await.map_err(io::Error::other)?;
+    let is_purged = waiter
+        .metrics(|metrics| metrics.purged.is_some_and(|last| last.index >= last_index), "purge");
+    is_purged.await.map(drop).map_err(io::Error::other)
+}

@@ -1,0 +1,57 @@
+//! Routes each incoming message, on the network's task and without blocking.
+
+use std::sync::Arc;
+
+use crate::message::{Body, Message, Response};
+use crate::node::Node;
+use crate::replica::{Requester, RunningReplica};
+use crate::snapshot::IncomingStep;
+use crate::{NodeIndex, barrier, commands};
+
+pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]) {
+    let message = match Message::decode(bytes) {
+        Ok(message) => message,
+        Err(error) => {
+            return tracing::warn!(sender, %error, "dropped an invalid replication message");
+        }
+    };
+    let accepting_replica =
+        node.get_running().filter(|running| running.replica.accept_header(&message.header));
+    match message.body {
+        Body::Report { report, needs_reply } => {
+            node.record_report(sender, *report);
+            if needs_reply {
+                node.send_report(sender, message.header.sender, false);
+            }
+        }
+        Body::Command(command) => {
+            commands::handle_forwarded(node, sender, message.request_id, command)
+        }
+        Body::Response(response @ Response::Command(_)) => {
+            node.responses.deliver_response(message.request_id, response)
+        }
+        _ => {
+            if let Some(running) =
+                accepting_replica.filter(|running| running.replica.is_confirmed())
+            {
+                dispatch_to_replica(&running, message);
+            }
+        }
+    }
+}
+
+/// A request that meets a full queue is dropped, and its sender repeats it.
+fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, body }: Message) {
+    let replica = &running.replica;
+    let requester = Requester { raft_id: header.sender, request_id };
+    match body {
+        Body::Raft(request) => running.raft_requests.enqueue_request(requester, request),
+        Body::Snapshot { transfer_id, step } => {
+            _ = running.snapshot_steps.try_send(IncomingStep { requester, transfer_id, step })
+        }
+        Body::ConfirmLeader(ballot) => barrier::handle_confirm_leader(replica, requester, ballot),
+        Body::ReadIndex(ballot) => barrier::handle_read_index(replica, requester, ballot),
+        Body::Response(response) => replica.node.responses.deliver_response(request_id, response),
+        Body::Report { .. } | Body::Command(_) => {}
+    }
+}

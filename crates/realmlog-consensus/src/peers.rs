@@ -1,0 +1,112 @@
+//! What a replica knows about its siblings from their messages: liveness, clocks, free disk space
+//! and staleness counters.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::message::Header;
+use crate::records::{Membership, RaftId};
+
+/// A sibling that was silent for this long counts as unreachable, and its clock is ignored.
+pub(crate) const CONTACT_TIMEOUT: Duration = Duration::from_millis(1750);
+/// Bounds the table so that the hard state fits in one sector.
+const MAX_PEERS: usize = 16;
+
+#[derive(Default)]
+struct Peer {
+    raft_id: RaftId,
+    counter: u64,
+    received_at: Option<Instant>,
+    clock_ms: u64,
+    is_disk_full: bool,
+}
+
+impl Peer {
+    /// Returns the age of the last message, if it is within [`CONTACT_TIMEOUT`].
+    fn get_contact_age(&self) -> Option<Duration> {
+        self.received_at.map(|time| time.elapsed()).filter(|age| *age < CONTACT_TIMEOUT)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PeerTable(Mutex<Vec<Peer>>);
+
+impl PeerTable {
+    pub fn new(counters: &[(RaftId, u64)]) -> Self {
+        let peers =
+            counters.iter().map(|&(raft_id, counter)| Peer { raft_id, counter, ..Peer::default() });
+        Self(Mutex::new(peers.take(MAX_PEERS).collect()))
+    }
+
+    pub fn record_message(&self, header: &Header) {
+        let mut peers = self.0.lock();
+        let update = Peer {
+            raft_id: header.sender,
+            counter: header.sender_counter,
+            received_at: Some(Instant::now()),
+            clock_ms: header.clock_ms,
+            is_disk_full: header.is_disk_full,
+        };
+        if let Some(peer) = peers.iter_mut().find(|peer| peer.raft_id == header.sender) {
+            // A skipped counter proves that the sender is stale. It is kept for the sender to see.
+            if !header.skipped_counters.contains(&peer.counter) {
+                *peer = Peer { counter: peer.counter.max(update.counter), ..update };
+            }
+        } else if peers.len() < MAX_PEERS {
+            peers.push(update);
+        } else if let Some(oldest) = peers.iter_mut().min_by_key(|peer| peer.received_at) {
+            *oldest = update;
+        }
+    }
+
+    fn read_peer<T>(&self, raft_id: RaftId, read: impl FnOnce(&Peer) -> Option<T>) -> Option<T> {
+        self.0.lock().iter().find(|peer| peer.raft_id == raft_id).and_then(read)
+    }
+
+    pub fn get_counter(&self, raft_id: RaftId) -> u64 {
+        self.read_peer(raft_id, |peer| Some(peer.counter)).unwrap_or(0)
+    }
+
+    pub fn list_counters(&self) -> Vec<(RaftId, u64)> {
+        self.0.lock().iter().map(|peer| (peer.raft_id, peer.counter)).collect()
+    }
+
+    /// Counts the siblings that have sent a message since this replica started.
+    pub fn count_contacted(&self) -> usize {
+        self.0.lock().iter().filter(|peer| peer.received_at.is_some()).count()
+    }
+
+    pub fn is_reachable(&self, raft_id: RaftId) -> bool {
+        self.read_peer(raft_id, Peer::get_contact_age).is_some()
+    }
+
+    /// Returns whether the sibling is reachable and has free disk space.
+    pub fn is_writable(&self, raft_id: RaftId) -> bool {
+        self.read_peer(raft_id, |peer| peer.get_contact_age().filter(|_| !peer.is_disk_full))
+            .is_some()
+    }
+
+    /// Returns the highest time that a quorum's clocks have reached, or zero without a quorum.
+    /// A sibling's clock is its last reading plus the monotonic time since that arrived.
+    pub fn compute_agreed_time(
+        &self,
+        membership: &Membership,
+        own_id: RaftId,
+        own_time_ms: u64,
+    ) -> u64 {
+        let mut clocks = vec![(own_id, own_time_ms)];
+        clocks.extend(self.0.lock().iter().filter_map(|peer| {
+            Some((
+                peer.raft_id,
+                peer.clock_ms.saturating_add(peer.get_contact_age()?.as_millis() as u64),
+            ))
+        }));
+        let is_reached = |time_ms: &u64| {
+            membership.has_quorum(|voter| {
+                clocks.iter().any(|(id, clock_ms)| *id == voter && clock_ms >= time_ms)
+            })
+        };
+        clocks.iter().map(|(_, clock_ms)| *clock_ms).filter(is_reached).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,184 @@
+//! The leader's proposals, from `propose` until they are applied or abandoned.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::machine_host::AnyValue;
+use crate::raft::{Raft, WriteCallback};
+use crate::records::{Ballot, Proposal, get_node_index};
+use crate::replica::Replica;
+use crate::{ConsensusError, MAX_PROPOSAL_BYTES};
+
+/// Bounds on unapplied proposals. [`Priority::High`] may use twice as much.
+const MAX_PENDING_BYTES: usize = 32 << 20;
+const MAX_PENDING_PROPOSALS: usize = 4096;
+/// [`Priority::Normal`] is refused while an earlier proposal has waited this long.
+const MAX_PENDING_AGE: Duration = Duration::from_secs(2);
+
+/// Whether a proposal may use the reserved queue and disk space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Content.
+    Normal,
+    /// Revocations and key rotations.
+    High,
+}
+
+pub(crate) type ProposalResult = Result<AnyValue, ConsensusError>;
+
+struct Pending {
+    context: Option<AnyValue>,
+    /// Dropping it reports [`ConsensusError::OutcomeUnknown`].
+    result_sender: oneshot::Sender<ProposalResult>,
+    byte_count: usize,
+    proposed_at: Instant,
+}
+
+#[derive(Default)]
+struct State {
+    next_id: u64,
+    pending: BTreeMap<u64, Pending>,
+    pending_bytes: usize,
+    unsubmitted: Vec<(Ballot, Proposal)>,
+}
+
+impl State {
+    fn has_capacity(&self, priority: Priority) -> bool {
+        let is_below = |factor| {
+            self.pending_bytes < factor * MAX_PENDING_BYTES
+                && self.pending.len() < factor * MAX_PENDING_PROPOSALS
+        };
+        let oldest = self.pending.values().next();
+        match priority {
+            Priority::Normal => {
+                is_below(1)
+                    && oldest.is_none_or(|oldest| oldest.proposed_at.elapsed() < MAX_PENDING_AGE)
+            }
+            Priority::High => is_below(2),
+        }
+    }
+}
+
+pub(crate) struct ProposalQueue {
+    state: Mutex<State>,
+    submitter_wakeup: Notify,
+}
+
+impl ProposalQueue {
+    pub fn new() -> Self {
+        // A random start keeps the entries of other processes from matching pending proposals.
+        let state = State { next_id: rand::random_range(1..1 << 63), ..State::default() };
+        Self { state: Mutex::new(state), submitter_wakeup: Notify::new() }
+    }
+
+    pub fn take_context(&self, proposal_id: u64) -> Option<AnyValue> {
+        self.state.lock().pending.get_mut(&proposal_id)?.context.take()
+    }
+
+    pub fn complete_proposal(&self, proposal_id: u64, result: ProposalResult) {
+        let mut state = self.state.lock();
+        if let Some(pending) = state.pending.remove(&proposal_id) {
+            state.pending_bytes -= pending.byte_count;
+            drop(state);
+            let _ = pending.result_sender.send(result);
+        }
+    }
+
+    /// Ends every pending proposal with [`ConsensusError::OutcomeUnknown`].
+    pub fn abandon_all(&self) {
+        let mut state = self.state.lock();
+        let empty = State { next_id: state.next_id, ..State::default() };
+        let abandoned = std::mem::replace(&mut *state, empty);
+        // Contexts are dropped outside the lock, because their destructors are the application's.
+        drop(state);
+        drop(abandoned);
+    }
+}
+
+pub(crate) fn check_payload_size(payload: &Bytes) -> Result<(), ConsensusError> {
+    if payload.len() > MAX_PROPOSAL_BYTES {
+        return Err(ConsensusError::ProposalTooLarge { byte_count: payload.len() });
+    }
+    Ok(())
+}
+
+/// Queues a proposal and returns the receiver of its result.
+pub(crate) fn enqueue_proposal(
+    replica: &Replica,
+    payload: Bytes,
+    priority: Priority,
+    context: AnyValue,
+) -> Result<oneshot::Receiver<ProposalResult>, ConsensusError> {
+    check_payload_size(&payload)?;
+    let byte_count = payload.len();
+    // Health is read under the lock, so that `abandon_all` after a change of health misses nothing.
+    let mut state = replica.proposals.state.lock();
+    let health = replica.node.get_health();
+    let Some(ballot) = replica.get_leading_ballot().filter(|_| health.is_leader()) else {
+        return Err(ConsensusError::NotLeader {
+            leader: health.leader.filter(|_| !health.is_leader()),
+        });
+    };
+    if priority == Priority::Normal
+        && (replica.node.is_disk_full() || !replica.has_writable_quorum())
+    {
+        return Err(if replica.has_reachable_quorum() {
+            ConsensusError::DiskFull
+        } else {
+            ConsensusError::NoQuorum
+        });
+    }
+    if !state.has_capacity(priority) {
+        return Err(ConsensusError::Overloaded);
+    }
+    let (result_sender, result_receiver) = oneshot::channel();
+    let proposal_id = state.next_id;
+    state.next_id += 1;
+    state.pending_bytes += byte_count;
+    state.pending.insert(
+        proposal_id,
+        Pending { context: Some(context), result_sender, byte_count, proposed_at: Instant::now() },
+    );
+    state
+        .unsubmitted
+        .push((ballot, Proposal { proposal_id, time_ms: replica.compute_agreed_time(), payload }));
+    drop(state);
+    replica.proposals.submitter_wakeup.notify_one();
+    Ok(result_receiver)
+}
+
+/// Passes queued proposals to Raft in order, until Raft stops.
+pub(crate) async fn submit_proposals(replica: Arc<Replica>, raft: Raft) {
+    loop {
+        replica.proposals.submitter_wakeup.notified().await;
+        let proposals = take(&mut replica.proposals.state.lock().unsubmitted);
+        for (ballot, proposal) in proposals {
+            let callback = create_failure_callback(Arc::clone(&replica), proposal.proposal_id);
+            if raft.write(proposal).with_leader(ballot).responder(callback).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+/// Reports only failures: the state machine adapter completes a proposal that it applies.
+fn create_failure_callback(replica: Arc<Replica>, proposal_id: u64) -> WriteCallback {
+    use openraft::errors::ClientWriteError;
+
+    WriteCallback::new(move |result| {
+        let error = match result {
+            Ok(_) => return,
+            Err(ClientWriteError::ForwardToLeader(refusal)) => {
+                ConsensusError::NotLeader { leader: refusal.leader_id.map(get_node_index) }
+            }
+            Err(_) => ConsensusError::OutcomeUnknown,
+        };
+        replica.proposals.complete_proposal(proposal_id, Err(error));
+    })
+}

@@ -1,0 +1,148 @@
+//! openraft's outgoing requests, as messages to a sibling.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+    RaftNetworkFactory,
+};
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::{SnapshotOf, VoteOf};
+
+use super::append_stream::{AppendStream, StreamItem};
+use super::{Adapter, Types};
+use crate::machine_host::AppliedState;
+use crate::message::{Body, NO_RESPONSE, RaftRequest, Response};
+use crate::records::{RaftId, get_node_index};
+use crate::replica::Replica;
+use crate::snapshot::send_snapshot;
+
+pub(crate) struct Client {
+    replica: Arc<Replica>,
+    target: RaftId,
+}
+
+pub(super) fn create_unreachable_error(target: RaftId) -> RPCError<Types> {
+    Unreachable::new(&io::Error::other(format!(
+        "node {} does not accept requests",
+        get_node_index(target)
+    )))
+    .into()
+}
+
+impl RaftNetworkFactory<Types> for Adapter {
+    type Network = Client;
+
+    async fn new_client(&mut self, target: RaftId, _node: &openraft::EmptyNode) -> Client {
+        Client { replica: Arc::clone(&self.0), target }
+    }
+}
+
+impl Client {
+    async fn request_vote(
+        &self,
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let mut responses = self.replica.node.responses.open_queue();
+        let request = RaftRequest::Vote {
+            is_pre_vote,
+            vote: request.vote.into(),
+            last: request.last_log_id.map(Into::into),
+            transfer_from: request.leadership_transfer_from.map(Into::into),
+        };
+        self.replica.send_message(self.target, responses.request_id, Body::Raft(request));
+        match responses.receive_within(self.replica.node.config.leader_timeout).await {
+            Some(Response::Vote { vote, last, is_granted }) => Ok(VoteResponse {
+                vote: vote.into(),
+                last_log_id: last.map(Into::into),
+                vote_granted: is_granted,
+            }),
+            _ => Err(create_unreachable_error(self.target)),
+        }
+    }
+}
+
+impl NetVote<Types> for Client {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.request_vote(request, false).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.request_vote(request, true).await
+    }
+}
+
+impl NetStreamAppend<Types> for Client {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, StreamItem>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        Box::pin(async { Ok(AppendStream::new(&self.replica, self.target, requests).boxed()) })
+    }
+}
+
+impl NetSnapshot<Types> for Client {
+    type SnapshotData = AppliedState;
+
+    /// Sends the last checkpoint, which covers at least as much as `_snapshot`.
+    async fn full_snapshot(
+        &mut self,
+        vote: VoteOf<Types>,
+        _snapshot: SnapshotOf<Types, AppliedState>,
+        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let result = tokio::select! {
+            closed = cancellation => return Err(closed.into()),
+            result = send_snapshot(&self.replica, self.target, vote.into()) => result,
+        };
+        result
+            .map(|vote| SnapshotResponse::new(vote.into()))
+            .map_err(|error| Unreachable::new(&error).into())
+    }
+}
+
+impl NetTransferLeader<Types> for Client {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let request = RaftRequest::TransferLeader {
+            from: (*request.from_leader()).into(),
+            to: *request.to_node_id(),
+            last: request.last_log_id().copied().map(Into::into),
+        };
+        if !self.replica.send_message(self.target, NO_RESPONSE, Body::Raft(request)) {
+            return Err(create_unreachable_error(self.target));
+        }
+        Ok(Ok(()))
+    }
+}
+
+impl NetBackoff<Types> for Client {
+    /// Selects the backoff of openraft's configuration.
+    fn backoff(&self) -> Option<Backoff> {
+        None
+    }
+}

@@ -1,0 +1,22 @@
+//! Recovery from empty, stale and damaged disks, and the creation of a station.
+//!
+//! A node that doubts its disk stops using its Raft id for good, but keeps its files. It picks a
+//! new id and exchanges [`Report`]s with its siblings until one of two things happens:
+//!
+//! - A quorum commits a membership with the new id. The node then discards its data and joins.
+//! - No quorum can exist. One node, the seed, then starts a new lineage from its own log.
+
+mod directory;
+mod inspection;
+mod planning;
+mod rebuild;
+mod report;
+
+pub use self::directory::initialize;
+pub(crate) use self::directory::{
+    Doubt, get_log_directory, read_init_marker, record_doubt, remove_directory, remove_init_marker,
+};
+pub(crate) use self::inspection::{Inspection, inspect_disk};
+pub(crate) use self::planning::{Decision, SeedPlan, StationView};
+pub(crate) use self::rebuild::{create_empty_log, create_seed_log};
+pub(crate) use self::report::Report;

@@ -1,0 +1,298 @@
+//! One Raft replica: the state that lasts as long as one Raft id is in use by this process.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::barrier::{self, BarrierQueue};
+use crate::machine_host::MachineHost;
+use crate::message::{Body, Header, Message, NO_RESPONSE, Response};
+use crate::node::{Node, run_blocking};
+use crate::peers::{CONTACT_TIMEOUT, PeerTable};
+use crate::planted_bug::PlantedBug;
+use crate::proposals::{self, ProposalQueue};
+use crate::raft::{self, CommitNotifications, Raft, RequestQueue};
+use crate::records::{Ballot, Lineage, Membership, RaftId, get_next_index, get_node_index};
+use crate::recovery::{self, Doubt};
+use crate::snapshot::{self, IncomingStep};
+use crate::wal::{LoadedLog, Wal, WalOptions};
+use crate::{Health, Role, StateMachineError, compaction};
+
+/// The sender of a request, to which the response goes.
+#[derive(Clone, Copy)]
+pub(crate) struct Requester {
+    pub raft_id: RaftId,
+    pub request_id: u64,
+}
+
+/// The state that openraft's adapters and this crate's tasks share.
+pub(crate) struct Replica {
+    pub node: Arc<Node>,
+    pub raft_id: RaftId,
+    pub lineage: Lineage,
+    pub wal: Wal,
+    pub peers: Arc<PeerTable>,
+    pub proposals: ProposalQueue,
+    pub barriers: BarrierQueue,
+    pub commit_notifications: CommitNotifications,
+    /// The highest commit index that this replica has passed to its state machine or to a sibling.
+    pub visible_index: AtomicU64,
+    /// The payload bytes applied since the last checkpoint began.
+    pub uncheckpointed_bytes: AtomicU64,
+    /// Once set, the replica sends, accepts and applies nothing.
+    pub is_halted: AtomicBool,
+    /// Set once a majority has had the chance to show that this disk is stale.
+    is_confirmed: AtomicBool,
+    /// The first log index that this run of the replica appended.
+    first_new_index: u64,
+    /// The highest ballot that has sent entries or heartbeats, and when it last did.
+    leader_contact: Mutex<Option<(Ballot, Instant)>>,
+}
+
+impl Replica {
+    /// Opens `log` for writing. Blocks.
+    fn open(node: Arc<Node>, log: LoadedLog) -> io::Result<Self> {
+        let peers = Arc::new(PeerTable::new(&log.state.peer_counters));
+        let failed_node = Arc::clone(&node);
+        let options = WalOptions {
+            disk: node.config.disk.clone(),
+            peers: Arc::clone(&peers),
+            max_segment_age: node.config.checkpoint_interval,
+            on_failure: Box::new(move |error| {
+                failed_node.report_failure(format!("cannot write the log: {error}"))
+            }),
+        };
+        Ok(Self {
+            raft_id: log.state.raft_id,
+            lineage: log.state.lineage,
+            first_new_index: get_next_index(log.state.last.max(node.machine.get_applied().last)),
+            wal: Wal::open(&recovery::get_log_directory(&node.config.directory), log, options)?,
+            node,
+            peers,
+            proposals: ProposalQueue::new(),
+            barriers: BarrierQueue::default(),
+            commit_notifications: CommitNotifications::default(),
+            visible_index: AtomicU64::new(0),
+            uncheckpointed_bytes: AtomicU64::new(0),
+            is_halted: AtomicBool::new(false),
+            is_confirmed: AtomicBool::new(false),
+            leader_contact: Mutex::new(None),
+        })
+    }
+
+    pub fn halt(&self) {
+        self.is_halted.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.is_halted.load(Ordering::SeqCst)
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed.load(Ordering::SeqCst)
+    }
+
+    fn update_confirmation(&self) {
+        let voter_count = self.get_membership().voter_sets.iter().map(|voters| voters.len()).min();
+        if self.peers.count_contacted() >= voter_count.unwrap_or(0) / 2 {
+            self.is_confirmed.store(true, Ordering::SeqCst);
+            self.node.supervisor_wakeup.notify_one();
+        }
+    }
+
+    /// Returns whether the message is for this replica, after checking it for proof of staleness.
+    pub fn accept_header(&self, header: &Header) -> bool {
+        if header.lineage != self.lineage || header.target != self.raft_id {
+            return false;
+        }
+        if self.wal.has_lost_counter(header.target_counter)
+            && !PlantedBug::VoteWithEmptyDisk.is_enabled()
+        {
+            let description = format!(
+                "node {} has seen a later state of this disk",
+                get_node_index(header.sender)
+            );
+            self.node.report_doubt(Doubt::Stale, &description);
+            return false;
+        }
+        self.peers.record_message(header);
+        if !self.is_confirmed() {
+            self.update_confirmation();
+        }
+        true
+    }
+
+    pub fn create_header(&self, target: RaftId) -> Header {
+        Header {
+            lineage: self.lineage,
+            sender: self.raft_id,
+            sender_counter: self.wal.get_durable_counter(),
+            skipped_counters: self.wal.skipped_counters.clone(),
+            target,
+            target_counter: self.peers.get_counter(target),
+            clock_ms: self.node.config.clock.get_time_ms(),
+            is_disk_full: self.node.is_disk_full(),
+        }
+    }
+
+    /// Returns false if the message was certainly dropped.
+    pub fn send_message(&self, target: RaftId, request_id: u64, body: Body) -> bool {
+        let message = Message { header: self.create_header(target), request_id, body };
+        !self.is_halted() && self.node.send_message(get_node_index(target), &message)
+    }
+
+    pub fn send_response(&self, requester: Requester, response: Response) {
+        if requester.request_id != NO_RESPONSE {
+            self.send_message(requester.raft_id, requester.request_id, Body::Response(response));
+        }
+    }
+
+    /// Returns the latest membership in the log, committed or not.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        let logged = self.wal.get_last_membership();
+        self.node.machine.applied.borrow().select_membership(logged)
+    }
+
+    /// Returns the highest ballot that this replica has granted or is about to grant.
+    pub fn get_ballot(&self) -> Option<Ballot> {
+        self.wal.read_state(|state| state.vote).map(|vote| vote.ballot)
+    }
+
+    /// Returns this replica's ballot if it won that ballot in this run, has applied an entry of it
+    /// and has granted no higher one.
+    pub fn get_leading_ballot(&self) -> Option<Ballot> {
+        let applied = self.node.machine.applied.borrow().last?;
+        let is_own = applied.ballot.leader == self.raft_id && applied.index >= self.first_new_index;
+        (is_own && self.get_ballot() == Some(applied.ballot) && !self.is_halted())
+            .then_some(applied.ballot)
+    }
+
+    pub fn record_leader_contact(&self, ballot: Ballot) {
+        let mut contact = self.leader_contact.lock();
+        let previous = contact.map(|(ballot, _)| ballot);
+        if previous <= Some(ballot) {
+            *contact = Some((ballot, Instant::now()));
+        }
+        if previous < Some(ballot) {
+            self.node.supervisor_wakeup.notify_one();
+        }
+    }
+
+    pub fn has_reachable_quorum(&self) -> bool {
+        self.get_membership().has_quorum(|id| id == self.raft_id || self.peers.is_reachable(id))
+    }
+
+    /// Returns whether this replica leads, is a voter and is in contact with a quorum.
+    pub fn is_leading_quorum(&self) -> bool {
+        self.get_leading_ballot().is_some()
+            && self.get_membership().is_voter(self.raft_id)
+            && self.has_reachable_quorum()
+    }
+
+    /// Returns whether a quorum is reachable and has free disk space.
+    pub fn has_writable_quorum(&self) -> bool {
+        self.get_membership().has_quorum(|id| {
+            if id == self.raft_id { !self.node.is_disk_full() } else { self.peers.is_writable(id) }
+        })
+    }
+
+    pub fn compute_agreed_time(&self) -> u64 {
+        self.peers.compute_agreed_time(
+            &self.get_membership(),
+            self.raft_id,
+            self.node.config.clock.get_time_ms(),
+        )
+    }
+
+    pub fn compute_health(&self) -> Health {
+        let ballot = self.get_ballot();
+        let term = ballot.map_or(0, |ballot| ballot.term);
+        let applied = self.node.machine.get_applied();
+        let is_voter = applied
+            .membership
+            .voter_sets
+            .first()
+            .is_some_and(|voters| voters.contains(&self.raft_id));
+        if is_voter && self.is_leading_quorum() {
+            return Health { role: Role::Leader, leader: Some(self.node.config.node_index), term };
+        }
+        let contact = self
+            .leader_contact
+            .lock()
+            .filter(|(sender, time)| Some(*sender) >= ballot && time.elapsed() < CONTACT_TIMEOUT);
+        let role = if is_voter && self.is_confirmed() { Role::Follower } else { Role::Learner };
+        Health { role, leader: contact.map(|(ballot, _)| get_node_index(ballot.leader)), term }
+    }
+
+    /// Starts recovery or stops the node, as `error` requires, and returns it as an I/O error.
+    pub fn report_machine_error(&self, error: StateMachineError) -> io::Error {
+        match &error {
+            _ if self.is_halted() => {}
+            StateMachineError::Corrupt(description) => {
+                self.node.report_doubt(Doubt::CorruptState, description)
+            }
+            StateMachineError::Io(_) => self.node.report_failure(error.to_string()),
+        }
+        io::Error::other(error)
+    }
+
+    /// Runs a blocking `operation` that leaves the applied state unchanged, so that a full disk
+    /// fails the operation and not the node.
+    pub async fn run_machine_operation<T: Send + 'static>(
+        &self,
+        operation: fn(&MachineHost) -> Result<T, StateMachineError>,
+    ) -> io::Result<T> {
+        let node = Arc::clone(&self.node);
+        run_blocking(move || operation(&node.machine)).await.map_err(|error| match error {
+            StateMachineError::Io(error) if error.kind() == io::ErrorKind::StorageFull => error,
+            error => self.report_machine_error(error),
+        })
+    }
+}
+
+/// A [`Replica`] with its Raft instance and tasks.
+pub(crate) struct RunningReplica {
+    pub replica: Arc<Replica>,
+    pub raft: Raft,
+    pub raft_requests: RequestQueue,
+    pub snapshot_steps: mpsc::Sender<IncomingStep>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl RunningReplica {
+    /// Opens `log`, applies its committed entries and starts Raft.
+    pub async fn start(node: &Arc<Node>, log: LoadedLog) -> io::Result<Self> {
+        let node = Arc::clone(node);
+        let replica = Arc::new(run_blocking(move || Replica::open(node, log)).await?);
+        let raft = raft::start_raft(&replica).await?;
+        replica.update_confirmation();
+        let mut tasks = JoinSet::new();
+        let raft_requests = RequestQueue::start(&replica, &raft, &mut tasks);
+        let snapshot_steps = snapshot::start_receiver(&replica, &raft, &mut tasks);
+        tasks.spawn(proposals::submit_proposals(Arc::clone(&replica), raft.clone()));
+        tasks.spawn(barrier::run_rounds(Arc::clone(&replica)));
+        tasks.spawn(compaction::run_compaction(Arc::clone(&replica), raft.clone()));
+        Ok(Self { replica, raft, raft_requests, snapshot_steps, tasks: Mutex::new(tasks) })
+    }
+
+    /// Stops Raft, fails everything that waits and closes the log.
+    pub async fn stop(&self) -> io::Result<()> {
+        self.replica.halt();
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
+        self.replica.proposals.abandon_all();
+        self.replica.barriers.fail_all();
+        // Closing the log first releases a Raft task that waits for disk space.
+        let replica = Arc::clone(&self.replica);
+        let result = run_blocking(move || replica.wal.close()).await;
+        if let Err(error) = self.raft.shutdown().await {
+            tracing::debug!(%error, "Raft had already stopped");
+        }
+        result
+    }
+}

@@ -1,0 +1,214 @@
+//! Transfers a snapshot's files to a sibling in chunks, with bounded memory on both sides.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, TryStreamExt};
+use realmlog_store::disk::Disk;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::machine_host::{AppliedState, MachineHost};
+use crate::message::{Body, Response, SnapshotStep};
+use crate::node::run_blocking;
+use crate::raft::{self, Raft};
+use crate::records::{RaftId, Vote};
+use crate::recovery::remove_directory;
+use crate::replica::{Replica, Requester};
+use crate::{ConsensusConfig, SnapshotFile};
+
+const CHUNK_BYTES: u64 = 512 << 10;
+const MAX_CHUNKS_IN_FLIGHT: usize = 8;
+const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Returns the directory that receives a snapshot's files.
+pub(crate) fn get_incoming_directory(config: &ConsensusConfig) -> PathBuf {
+    config.directory.join("incoming")
+}
+
+/// One transfer, on the leader.
+struct Sender<'a> {
+    replica: &'a Replica,
+    target: RaftId,
+    transfer_id: u64,
+}
+
+/// Sends the last checkpoint to `target` and returns the target's vote after it has installed it.
+pub(crate) async fn send_snapshot(
+    replica: &Replica,
+    target: RaftId,
+    vote: Vote,
+) -> io::Result<Vote> {
+    let sender = Sender { replica, target, transfer_id: rand::random() };
+    sender.send_step(SnapshotStep::Begin).await?;
+    let snapshot = replica.run_machine_operation(MachineHost::export_snapshot).await?;
+    let byte_count: u64 = snapshot.files.iter().map(|file| file.byte_count).sum();
+    tracing::info!(target_raft_id = target, byte_count, "sending a snapshot");
+    let mut chunks = FuturesUnordered::new();
+    for file in snapshot.files {
+        let file = Arc::new(file);
+        // An empty file needs one chunk too.
+        for offset in (0..file.byte_count.max(1)).step_by(CHUNK_BYTES as usize) {
+            if chunks.len() == MAX_CHUNKS_IN_FLIGHT {
+                chunks.try_next().await?;
+            }
+            chunks.push(sender.send_chunk(Arc::clone(&file), offset));
+        }
+    }
+    while chunks.try_next().await?.is_some() {}
+    match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await? {
+        Response::SnapshotInstalled(vote) => Ok(vote),
+        _ => Err(io::Error::other("unexpected response to a snapshot installation")),
+    }
+}
+
+impl Sender<'_> {
+    async fn send_chunk(&self, file: Arc<SnapshotFile>, offset: u64) -> io::Result<Response> {
+        let read_chunk = move || {
+            let mut content = vec![0; CHUNK_BYTES.min(file.byte_count - offset) as usize];
+            file.file.read_exact_at(&mut content, offset)?;
+            io::Result::Ok(SnapshotStep::Chunk {
+                relative_path: file.relative_path.clone(),
+                offset,
+                content: content.into(),
+            })
+        };
+        self.send_step(run_blocking(read_chunk).await?).await
+    }
+
+    /// Repeats `step` until it is answered, for as long as the target is reachable.
+    async fn send_step(&self, step: SnapshotStep) -> io::Result<Response> {
+        let mut responses = self.replica.node.responses.open_queue();
+        let body = Body::Snapshot { transfer_id: self.transfer_id, step };
+        while self.replica.peers.is_writable(self.target) {
+            self.replica.send_message(self.target, responses.request_id, body.clone());
+            match responses.receive_within(RESEND_INTERVAL).await {
+                Some(Response::SnapshotFailed(description)) => {
+                    return Err(io::Error::other(description));
+                }
+                Some(response) => return Ok(response),
+                None => {}
+            }
+        }
+        Err(io::Error::other("the snapshot's target is unreachable or its disk is full"))
+    }
+}
+
+pub(crate) struct IncomingStep {
+    pub requester: Requester,
+    pub transfer_id: u64,
+    pub step: SnapshotStep,
+}
+
+struct Receiver {
+    replica: Arc<Replica>,
+    raft: Raft,
+    transfer_id: Option<u64>,
+    paths: BTreeSet<PathBuf>,
+}
+
+/// Starts the task that executes incoming steps in order.
+pub(crate) fn start_receiver(
+    replica: &Arc<Replica>,
+    raft: &Raft,
+    tasks: &mut JoinSet<()>,
+) -> mpsc::Sender<IncomingStep> {
+    let (step_sender, mut steps) = mpsc::channel(2 * MAX_CHUNKS_IN_FLIGHT);
+    let mut receiver = Receiver {
+        replica: Arc::clone(replica),
+        raft: raft.clone(),
+        transfer_id: None,
+        paths: BTreeSet::new(),
+    };
+    tasks.spawn(async move {
+        while let Some(IncomingStep { requester, transfer_id, step }) = steps.recv().await {
+            let result = receiver.execute_step(transfer_id, step).await;
+            let response =
+                result.unwrap_or_else(|error| Response::SnapshotFailed(error.to_string()));
+            receiver.replica.send_response(requester, response);
+        }
+    });
+    step_sender
+}
+
+impl Receiver {
+    async fn execute_step(&mut self, transfer_id: u64, step: SnapshotStep) -> io::Result<Response> {
+        let config = &self.replica.node.config;
+        let (disk, directory) = (config.disk.clone(), get_incoming_directory(config));
+        let is_current = self.transfer_id == Some(transfer_id);
+        match step {
+            SnapshotStep::Begin if is_current => {}
+            SnapshotStep::Begin => {
+                self.transfer_id = None;
+                self.paths.clear();
+                run_blocking(move || {
+                    remove_directory(&directory).and_then(|()| std::fs::create_dir(&directory))
+                })
+                .await?;
+                self.transfer_id = Some(transfer_id);
+            }
+            _ if !is_current => {
+                return Err(io::Error::other(format!(
+                    "snapshot transfer {transfer_id} is unknown"
+                )));
+            }
+            SnapshotStep::Chunk { relative_path, offset, content } => {
+                let path = resolve_path(&directory, &relative_path)?;
+                self.paths.insert(path.clone());
+                run_blocking(move || write_chunk(&disk, &path, offset, &content)).await?;
+            }
+            SnapshotStep::Install { vote, metadata } => {
+                self.transfer_id = None;
+                let paths = std::mem::take(&mut self.paths);
+                run_blocking(move || sync_files(&disk, &directory, &paths)).await?;
+                return self.install_snapshot(vote, &metadata).await;
+            }
+        }
+        Ok(Response::SnapshotStepDone)
+    }
+
+    async fn install_snapshot(&self, vote: Vote, metadata: &Bytes) -> io::Result<Response> {
+        let snapshot =
+            raft::create_snapshot(AppliedState::decode(metadata).map_err(io::Error::other)?);
+        let response = self
+            .raft
+            .install_full_snapshot(vote.into(), snapshot)
+            .await
+            .map_err(io::Error::other)?;
+        let directory = get_incoming_directory(&self.replica.node.config);
+        run_blocking(move || remove_directory(&directory)).await?;
+        Ok(Response::SnapshotInstalled(response.vote.into()))
+    }
+}
+
+fn resolve_path(directory: &Path, relative_path: &str) -> io::Result<PathBuf> {
+    if !Path::new(relative_path)
+        .components()
+        .all(|component| matches!(component, Component::Normal(_)))
+    {
+        return Err(io::Error::other(format!(
+            "snapshot path {relative_path:?} is not below the snapshot directory"
+        )));
+    }
+    Ok(directory.join(relative_path))
+}
+
+fn write_chunk(disk: &Disk, path: &Path, offset: u64, content: &[u8]) -> io::Result<()> {
+    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
+    disk.open_or_create_file(path)?.write_all_at(content, offset)
+}
+
+fn sync_files(disk: &Disk, root: &Path, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
+    let mut directories = BTreeSet::new();
+    for path in paths {
+        disk.open_file(path)?.sync()?;
+        directories
+            .extend(path.ancestors().skip(1).take_while(|ancestor| ancestor.starts_with(root)));
+    }
+    directories.into_iter().try_for_each(|directory| disk.sync_directory(directory))
+}

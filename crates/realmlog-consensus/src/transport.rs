@@ -1,0 +1,52 @@
+//! Runs a replica over the sibling links of a [`Transport`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
+
+use crate::{
+    Consensus, ConsensusConfig, ConsensusError, MessageClass, Network, NodeIndex, Proposer,
+    StateMachine,
+};
+
+const CHANNEL: Channel = Channel::new(8, Priority::High);
+
+struct SiblingLinks(Transport);
+
+impl Network for SiblingLinks {
+    fn send_message(&self, target: NodeIndex, class: MessageClass, message: Bytes) -> bool {
+        let priority = match class {
+            MessageClass::Control => Priority::High,
+            MessageClass::Log => Priority::Normal,
+            MessageClass::Snapshot => Priority::Low,
+        };
+        self.0.send(Link::Sibling(target), CHANNEL.with_priority(priority), &message).is_ok()
+    }
+
+    fn list_siblings(&self) -> Vec<NodeIndex> {
+        let local = self.0.local_node();
+        let nodes = self.0.directory().list_nodes(&local.organization);
+        nodes.into_iter().map(|node| node.index).filter(|index| *index != local.index).collect()
+    }
+}
+
+impl Consensus {
+    /// Like [`Consensus::start`], and registers the replica's handler with `transport`.
+    pub async fn start_on_transport<M: StateMachine>(
+        config: ConsensusConfig,
+        transport: &Transport,
+        state_machine: M,
+    ) -> Result<(Self, Proposer<M>), ConsensusError> {
+        let network = Arc::new(SiblingLinks(transport.clone()));
+        let (consensus, proposer) = Self::start(config, network, state_machine).await?;
+        let receiver = consensus.clone();
+        let handle_frames = move |session: &Session, frames: Vec<Frame>| {
+            for frame in frames {
+                receiver.handle_message(session.peer().index, frame.payload);
+            }
+        };
+        transport.register_internal(CHANNEL, Arc::new(handle_frames));
+        Ok((consensus, proposer))
+    }
+}

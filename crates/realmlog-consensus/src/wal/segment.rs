@@ -1,0 +1,102 @@
+//! Segment files: fixed in size and filled with zeros before use, so that an fsync of a batch
+//! changes no file system metadata and needs no free space.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_store::disk::{Disk, DiskFile};
+
+use super::batch::{Extent, SECTOR_BYTES, decode_checksummed, encode_checksummed};
+use super::{FORMAT_VERSION, create_corruption_error};
+use crate::records::Entry;
+
+const MAGIC: [u8; 8] = *b"RLRAFTWL";
+const EXTENSION: &str = "wal";
+/// Larger writes make the kernel use larger page cache folios, which slow each later small write.
+const ZERO_FILL_BYTES: usize = 32 << 10;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SegmentHeader {
+    magic: [u8; 8],
+    version: u32,
+    number: u64,
+    capacity: u64,
+    salt: u32,
+}
+
+pub(super) struct Segment {
+    pub file: DiskFile,
+    pub number: u64,
+    /// The file's length, including the header sector.
+    pub capacity: usize,
+    pub salt: u32,
+}
+
+impl Segment {
+    /// Durably creates an empty segment of at least `capacity` bytes.
+    pub fn create(disk: &Disk, directory: &Path, number: u64, capacity: usize) -> io::Result<Self> {
+        let capacity = capacity.next_multiple_of(ZERO_FILL_BYTES);
+        let salt = rand::random();
+        let header = SegmentHeader {
+            magic: MAGIC,
+            version: FORMAT_VERSION,
+            number,
+            capacity: capacity as u64,
+            salt,
+        };
+        let temporary_path = directory.join("segment.tmp");
+        let file = disk.create_file(&temporary_path)?;
+        for offset in (0..capacity).step_by(ZERO_FILL_BYTES) {
+            file.write_all_at(&[0; ZERO_FILL_BYTES], offset as u64)?;
+        }
+        file.write_all_at(&encode_checksummed(&header, 0), 0)?;
+        file.sync()?;
+        let path = get_path(directory, number);
+        disk.rename(&temporary_path, &path)?;
+        Ok(Self { file: disk.open_file(&path)?, number, capacity, salt })
+    }
+
+    /// Opens a segment and returns it with its content, which is shorter than the capacity if the
+    /// file was truncated.
+    pub fn open(disk: &Disk, directory: &Path, number: u64) -> io::Result<(Self, Vec<u8>)> {
+        let file = disk.open_file(&get_path(directory, number))?;
+        let content = file.read_range(0, file.get_length()? as usize)?;
+        let header = decode_checksummed::<SegmentHeader>(&content, 0)
+            .filter(|header| {
+                (header.magic, header.version, header.number) == (MAGIC, FORMAT_VERSION, number)
+            })
+            .filter(|_| content.len() >= SECTOR_BYTES)
+            .ok_or_else(|| {
+                create_corruption_error(format!("segment {number} has an invalid header"))
+            })?;
+        Ok((Self { file, number, capacity: header.capacity as usize, salt: header.salt }, content))
+    }
+
+    pub fn read_entry(&self, extent: Extent) -> io::Result<Entry> {
+        match self.file.read_range(extent.offset.into(), extent.length as usize) {
+            Ok(bytes) if crc32fast::hash(&bytes) == extent.checksum => borsh::from_slice(&bytes),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Err(create_corruption_error(format!(
+                "segment {} has a damaged entry at offset {}",
+                self.number, extent.offset
+            ))),
+        }
+    }
+}
+
+pub(super) fn get_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{number:012}.{EXTENSION}"))
+}
+
+/// Lists the numbers of the segments in `directory`, in ascending order.
+pub(super) fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for directory_entry in std::fs::read_dir(directory)? {
+        let path = directory_entry?.path();
+        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
+        numbers.extend(number.filter(|number| get_path(directory, *number) == path));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}

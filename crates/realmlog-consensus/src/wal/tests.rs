@@ -1,0 +1,215 @@
+//! Reloading a log after clean stops, torn writes and damage.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+use super::batch::SECTOR_BYTES;
+use super::*;
+use crate::records::{Ballot, Proposal};
+
+fn load_log(directory: &TempDir) -> LoadedLog {
+    LoadedLog::load(&Disk::new(), directory.path()).unwrap()
+}
+
+fn open_wal(directory: &TempDir, log: LoadedLog) -> Wal {
+    let options = WalOptions {
+        disk: Disk::new(),
+        peers: Arc::default(),
+        max_segment_age: Duration::from_secs(600),
+        on_failure: Box::new(|_| {}),
+    };
+    Wal::open(directory.path(), log, options).unwrap()
+}
+
+fn append_entry(wal: &Wal, term: u64, payload: Vec<u8>) -> Entry {
+    let log_id = LogId {
+        ballot: Ballot { term, leader: 1 },
+        index: wal.read_state(|state| get_next_index(state.last)),
+    };
+    let entry = Entry {
+        log_id,
+        content: EntryContent::Proposal(Proposal {
+            proposal_id: term,
+            time_ms: 0,
+            payload: payload.into(),
+        }),
+    };
+    wal.append_entries([entry.clone()], Box::new(|| {}));
+    entry
+}
+
+/// A log of two entries, as the files stood just after the second entry's fsync.
+struct CrashedLog {
+    directory: TempDir,
+    segment_path: PathBuf,
+    segment: Vec<u8>,
+    /// The bytes of the second entry's batch, without its padding.
+    last_batch: Range<usize>,
+    latest_state: Vec<u8>,
+}
+
+impl CrashedLog {
+    /// The state file is left as a power loss leaves it: without its last write.
+    async fn create() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (segment_path, state_path) =
+            (segment::get_path(directory.path(), 0), directory.path().join("state"));
+        let count_used_bytes =
+            || fs::read(&segment_path).unwrap().iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        let wal = open_wal(&directory, LoadedLog::default());
+        append_entry(&wal, 1, vec![1; 100]);
+        wal.sync().await.unwrap();
+        let (start, earlier_state) =
+            (count_used_bytes().next_multiple_of(SECTOR_BYTES), fs::read(&state_path).unwrap());
+        let counter = wal.get_durable_counter();
+        append_entry(&wal, 1, [[2; 1100], [0; 1100], [3; 1100]].concat());
+        while wal.get_durable_counter() == counter {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let last_batch = start..count_used_bytes();
+        let (segment, latest_state) =
+            (fs::read(&segment_path).unwrap(), fs::read(&state_path).unwrap());
+        drop(wal);
+        fs::write(state_path, earlier_state).unwrap();
+        Self { directory, segment_path, segment, last_batch, latest_state }
+    }
+
+    fn load_modified(&self, modify: impl FnOnce(&mut Vec<u8>)) -> LoadedLog {
+        let mut content = self.segment.clone();
+        modify(&mut content);
+        let file = Disk::new().open_file(&self.segment_path).unwrap();
+        file.write_all_at(&content, 0).unwrap();
+        file.set_length(content.len() as u64).unwrap();
+        load_log(&self.directory)
+    }
+}
+
+#[tokio::test]
+async fn random_operations_survive_reloading() {
+    let mut generator = StdRng::seed_from_u64(1);
+    let directory = tempfile::tempdir().unwrap();
+    let mut wal = open_wal(&directory, LoadedLog::default());
+    let mut expected: Vec<Entry> = Vec::new();
+    for term in 1..400 {
+        let position = generator.random_range(0..expected.len().max(1));
+        match generator.random_range(0..40) {
+            0..3 if !expected.is_empty() => {
+                expected.truncate(position);
+                wal.truncate_after(expected.last().map(|entry| entry.log_id)).await.unwrap();
+            }
+            3..5 if !expected.is_empty() => {
+                wal.purge_through(expected[position].log_id).await.unwrap();
+                expected.drain(..=position);
+            }
+            5 => {
+                expected.clear();
+                wal.purge_through(LogId { ballot: Ballot { term, leader: 1 }, index: term * 1000 })
+                    .await
+                    .unwrap();
+            }
+            6 => wal.rotate_segment().await.unwrap(),
+            7..10 => {
+                wal.close().unwrap();
+                let log = load_log(&directory);
+                assert_eq!((&log.damage, log.is_copy), (&None, false));
+                assert_eq!(log.state, wal.read_state(HardState::clone));
+                wal = open_wal(&directory, log);
+            }
+            _ => expected.push(append_entry(
+                &wal,
+                term,
+                vec![term as u8; 1 << generator.random_range(0..20)],
+            )),
+        }
+        assert_eq!(wal.read_entries(0..u64::MAX, usize::MAX).unwrap(), expected, "step {term}");
+    }
+}
+
+#[tokio::test]
+async fn every_torn_write_is_discarded_without_damage() {
+    let crashed = CrashedLog::create().await;
+    let sectors: Vec<usize> = crashed.last_batch.clone().step_by(SECTOR_BYTES).collect();
+    for lost_sectors in 0..1u32 << sectors.len() {
+        let mut is_complete = false;
+        let log = crashed.load_modified(|content| {
+            for (_, offset) in
+                sectors.iter().enumerate().filter(|(bit, _)| lost_sectors >> bit & 1 == 1)
+            {
+                content[*offset..][..SECTOR_BYTES].fill(0);
+            }
+            is_complete = *content == crashed.segment;
+        });
+        assert_eq!(
+            (log.damage, get_next_index(log.state.last)),
+            (None, 1 + u64::from(is_complete)),
+            "mask {lost_sectors:b}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn log_continues_after_a_torn_write() {
+    let crashed = CrashedLog::create().await;
+    let log =
+        crashed.load_modified(|content| content[crashed.last_batch.start + SECTOR_BYTES..].fill(0));
+    let wal = open_wal(&crashed.directory, log);
+    let entry = append_entry(&wal, 2, vec![4]);
+    drop(wal);
+
+    let log = load_log(&crashed.directory);
+
+    assert_eq!((log.read_entry(1).unwrap(), log.damage), (Some(entry), None));
+}
+
+#[tokio::test]
+async fn bit_flip_in_the_last_batch_is_damage_even_after_power_loss() {
+    let crashed = CrashedLog::create().await;
+    for offset in crashed.last_batch.clone().take(32).chain(crashed.last_batch.clone().step_by(37))
+    {
+        let log = crashed.load_modified(|content| content[offset] ^= 1 << (offset % 8));
+        assert!(log.damage.is_some(), "offset {offset}");
+    }
+}
+
+#[tokio::test]
+async fn truncation_and_earlier_damage_are_detected() {
+    let crashed = CrashedLog::create().await;
+    let start = crashed.last_batch.start;
+    for length in [0, 10, SECTOR_BYTES, start, start + 30, crashed.segment.len() - 1] {
+        assert!(
+            crashed.load_modified(|content| content.truncate(length)).damage.is_some(),
+            "length {length}"
+        );
+    }
+    assert!(
+        crashed
+            .load_modified(|content| content[start - SECTOR_BYTES..start].fill(0))
+            .damage
+            .is_some()
+    );
+}
+
+#[tokio::test]
+async fn state_file_exposes_an_erased_last_batch() {
+    let crashed = CrashedLog::create().await;
+    fs::write(crashed.directory.path().join("state"), &crashed.latest_state).unwrap();
+
+    let log = crashed.load_modified(|content| content[crashed.last_batch.clone()].fill(0));
+
+    assert!(log.damage.is_some());
+    assert_eq!(get_next_index(log.acknowledged.unwrap().last), 2);
+}
+
+#[tokio::test]
+async fn damage_after_loading_fails_the_read() {
+    let crashed = CrashedLog::create().await;
+    let wal = open_wal(&crashed.directory, crashed.load_modified(|_| {}));
+
+    crashed.load_modified(|content| content[crashed.last_batch.end - 1] ^= 1);
+
+    assert!(is_corruption(&wal.read_entries(0..2, usize::MAX).unwrap_err()));
+}

@@ -1,0 +1,285 @@
+//! The writer thread: one write and one fsync for everything queued since the previous batch.
+
+use std::io;
+use std::mem::take;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use realmlog_store::disk::Disk;
+
+use super::batch::{SECTOR_BYTES, encode_batch};
+use super::segment::{self, Segment};
+use super::state_file::StateFile;
+use super::{HardState, Queue, Shared, WalOptions};
+use crate::peers::PeerTable;
+use crate::records::get_next_index;
+
+/// The staleness counter advances, and the state file is synced, at least this often.
+const COUNTER_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_SEGMENT_BYTES: usize = 512 << 10;
+const MAX_SEGMENT_BYTES: usize = 8 << 20;
+/// The next segment doubles in size if the last one filled within this time, and halves otherwise.
+const TARGET_SEGMENT_DURATION: Duration = Duration::from_secs(2);
+const MAX_RETAINED_BUFFER_BYTES: usize = 2 << 20;
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(super) struct Writer {
+    shared: Arc<Shared>,
+    disk: Disk,
+    directory: PathBuf,
+    peers: Arc<PeerTable>,
+    max_segment_age: Duration,
+    state_file: StateFile,
+    /// The state of the last batch, with the latest counters.
+    durable_state: HardState,
+    segment: Arc<Segment>,
+    offset: usize,
+    first_entry_at: Option<Instant>,
+    /// Creates the next segment, which is also the log's reserve on a full disk.
+    allocation_thread: Option<JoinHandle<io::Result<Segment>>>,
+    deletion_thread: Option<JoinHandle<io::Result<()>>>,
+    buffer: Vec<u8>,
+}
+
+fn spawn_thread<T: Send + 'static>(
+    name: &str,
+    run: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    thread::Builder::new().name(name.to_owned()).spawn(run)
+}
+
+pub(super) fn join_thread<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
+    thread.join().unwrap_or_else(|_| Err(io::Error::other("a write-ahead log thread panicked")))
+}
+
+impl Writer {
+    /// Writes a first batch into a new segment, then continues on a new thread.
+    pub fn start(
+        shared: Arc<Shared>,
+        directory: &Path,
+        options: WalOptions,
+    ) -> io::Result<JoinHandle<io::Result<()>>> {
+        let WalOptions { disk, peers, max_segment_age, on_failure } = options;
+        let last_segment = shared.queue.lock().index.get_last_segment().cloned();
+        let segment = Arc::new(create_first_segment(&disk, directory, last_segment.as_deref())?);
+        shared.queue.lock().index.push_segment(Arc::clone(&segment), None);
+        let mut writer = Self {
+            state_file: StateFile::open(&disk, directory)?,
+            shared,
+            disk,
+            directory: directory.to_owned(),
+            peers,
+            max_segment_age,
+            durable_state: HardState::default(),
+            segment,
+            offset: SECTOR_BYTES,
+            first_entry_at: None,
+            allocation_thread: None,
+            deletion_thread: None,
+            buffer: Vec::new(),
+        };
+        writer.write_batch()?;
+        writer.state_file.sync()?;
+        writer.start_allocation(MIN_SEGMENT_BYTES)?;
+        spawn_thread("raft-wal", move || {
+            let result = writer.run().inspect_err(on_failure);
+            writer.release_resources();
+            result
+        })
+    }
+
+    fn run(&mut self) -> io::Result<()> {
+        let mut counter_deadline = Instant::now() + COUNTER_INTERVAL;
+        loop {
+            let rotation_deadline = self.first_entry_at.map(|time| time + self.max_segment_age);
+            let mut queue = self.shared.queue.lock();
+            if queue.callbacks.is_empty() && !queue.is_closed {
+                let deadline =
+                    rotation_deadline.map_or(counter_deadline, |time| time.min(counter_deadline));
+                self.shared.work_available.wait_until(&mut queue, deadline);
+            }
+            let now = Instant::now();
+            queue.is_rotation_requested |=
+                rotation_deadline.is_some_and(|deadline| now >= deadline);
+            let is_closed = queue.is_closed;
+            let needs_batch =
+                is_closed || queue.is_rotation_requested || !queue.callbacks.is_empty();
+            drop(queue);
+            if needs_batch {
+                self.write_batch()?;
+            }
+            if is_closed {
+                return self.sync_state_file(true);
+            }
+            if now >= counter_deadline {
+                self.sync_state_file(false)?;
+                counter_deadline = Instant::now() + COUNTER_INTERVAL;
+            }
+        }
+    }
+
+    fn release_resources(&mut self) {
+        let mut queue = self.shared.queue.lock();
+        queue.is_closed = true;
+        queue.callbacks.clear();
+        drop(queue);
+        // The next start repeats an allocation or a deletion that failed.
+        let _ = self.allocation_thread.take().map(join_thread);
+        let _ = self.deletion_thread.take().map(join_thread);
+    }
+
+    fn advance_counter(&self, queue: &mut Queue) {
+        queue.state.counter += 1;
+        queue.state.peer_counters = self.peers.list_counters();
+    }
+
+    fn write_batch(&mut self) -> io::Result<()> {
+        let mut queue = self.shared.queue.lock();
+        self.advance_counter(&mut queue);
+        queue.state.sequence += 1;
+        queue.unwritten_bytes = 0;
+        let state = queue.state.clone();
+        let (entries, callbacks) = (take(&mut queue.unwritten), take(&mut queue.callbacks));
+        let is_rotation_requested = take(&mut queue.is_rotation_requested);
+        drop(queue);
+
+        let (header, extents) = encode_batch(&mut self.buffer, &state, &entries);
+        if is_rotation_requested || self.offset + self.buffer.len() > self.segment.capacity {
+            self.rotate_segment()?;
+        }
+        header.write_to(&mut self.buffer, self.segment.salt);
+        self.segment.file.write_all_at(&self.buffer, self.offset as u64)?;
+        self.segment.file.sync()?;
+        self.state_file.write_state(state.clone(), false)?;
+        self.publish_state(state);
+
+        let mut queue = self.shared.queue.lock();
+        for (entry, extent) in entries.iter().zip(extents) {
+            queue.index.insert_entry(entry.log_id.index, self.offset, extent);
+            self.first_entry_at.get_or_insert_with(Instant::now);
+        }
+        queue.evict_written_entries();
+        let obsolete_segments =
+            queue.index.take_obsolete_segments(get_next_index(self.durable_state.purged));
+        drop(queue);
+        callbacks.into_iter().for_each(|callback| callback());
+        self.offset += self.buffer.len();
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        self.start_deletion(obsolete_segments)
+    }
+
+    fn sync_state_file(&mut self, is_closing: bool) -> io::Result<()> {
+        let mut queue = self.shared.queue.lock();
+        self.advance_counter(&mut queue);
+        let (counter, peer_counters) = (queue.state.counter, queue.state.peer_counters.clone());
+        drop(queue);
+        let state = HardState { counter, peer_counters, ..self.durable_state };
+        self.state_file.write_state(state.clone(), is_closing)?;
+        self.state_file.sync()?;
+        self.publish_state(state);
+        Ok(())
+    }
+
+    fn publish_state(&mut self, state: HardState) {
+        self.shared.durable_counter.store(state.counter, Ordering::SeqCst);
+        self.shared.fsync_count.fetch_add(1, Ordering::Relaxed);
+        self.durable_state = state;
+    }
+
+    /// Continues in a segment with room for the batch in `buffer`. On a full disk it keeps the
+    /// current segment if that has room, and otherwise waits for space.
+    fn rotate_segment(&mut self) -> io::Result<()> {
+        let has_room = self.offset + self.buffer.len() <= self.segment.capacity;
+        let segment = loop {
+            match self.obtain_next_segment(SECTOR_BYTES + self.buffer.len()) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull && has_room => {
+                    self.first_entry_at = Some(Instant::now());
+                    return Ok(());
+                }
+                Err(error)
+                    if error.kind() == io::ErrorKind::StorageFull
+                        && !self.shared.queue.lock().is_closed =>
+                {
+                    self.shared.is_out_of_space.store(true, Ordering::Relaxed);
+                    thread::sleep(FULL_DISK_RETRY_INTERVAL);
+                }
+                result => break Arc::new(result?),
+            }
+        };
+        self.shared.is_out_of_space.store(false, Ordering::Relaxed);
+        let is_busy =
+            self.first_entry_at.take().is_some_and(|time| time.elapsed() < TARGET_SEGMENT_DURATION);
+        let next_capacity =
+            if is_busy && !has_room { segment.capacity * 2 } else { segment.capacity / 2 };
+        self.shared.queue.lock().index.push_segment(Arc::clone(&segment), None);
+        self.segment = segment;
+        self.offset = SECTOR_BYTES;
+        self.start_allocation(next_capacity.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES))
+    }
+
+    fn obtain_next_segment(&mut self, min_capacity: usize) -> io::Result<Segment> {
+        match self.allocation_thread.take().map(join_thread) {
+            Some(Ok(segment)) if segment.capacity >= min_capacity => Ok(segment),
+            Some(Err(error)) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+            _ => Segment::create(
+                &self.disk,
+                &self.directory,
+                self.segment.number + 1,
+                min_capacity.max(MIN_SEGMENT_BYTES),
+            ),
+        }
+    }
+
+    fn start_allocation(&mut self, capacity: usize) -> io::Result<()> {
+        let (disk, directory, number) =
+            (self.disk.clone(), self.directory.clone(), self.segment.number + 1);
+        let allocate = move || Segment::create(&disk, &directory, number, capacity);
+        self.allocation_thread = Some(spawn_thread("raft-wal-create", allocate)?);
+        Ok(())
+    }
+
+    /// Deletes `segments` durably in ascending order, so that a crash leaves no gap.
+    fn start_deletion(&mut self, segments: Vec<Arc<Segment>>) -> io::Result<()> {
+        if segments.is_empty() {
+            return Ok(());
+        }
+        self.deletion_thread.take_if(|thread| thread.is_finished()).map_or(Ok(()), join_thread)?;
+        let (disk, directory, previous) =
+            (self.disk.clone(), self.directory.clone(), self.deletion_thread.take());
+        let delete = move || {
+            previous.map_or(Ok(()), join_thread)?;
+            segments.into_iter().try_for_each(|segment| {
+                std::fs::remove_file(segment.file.get_path())?;
+                disk.sync_directory(&directory)
+            })
+        };
+        self.deletion_thread = Some(spawn_thread("raft-wal-delete", delete)?);
+        Ok(())
+    }
+}
+
+/// Replaces the segments after `last_segment`, which hold no valid batch, with an empty one.
+fn create_first_segment(
+    disk: &Disk,
+    directory: &Path,
+    last_segment: Option<&Segment>,
+) -> io::Result<Segment> {
+    // A killed process can leave its last batch complete but unsynced.
+    last_segment.map_or(Ok(()), |segment| segment.file.sync())?;
+    let number = last_segment.map_or(0, |segment| segment.number + 1);
+    for unused in segment::list_segments(directory)?.into_iter().filter(|other| *other > number) {
+        std::fs::remove_file(segment::get_path(directory, unused))?;
+    }
+    // Reusing the preallocated segment lets a node restart on a full disk.
+    match Segment::open(disk, directory, number) {
+        Ok((segment, content)) if content[SECTOR_BYTES..].iter().all(|byte| *byte == 0) => {
+            disk.sync_directory(directory)?;
+            Ok(segment)
+        }
+        _ => Segment::create(disk, directory, number, MIN_SEGMENT_BYTES),
+    }
+}

@@ -1,0 +1,214 @@
+//! Proposals, read barriers, station time, elections and log compaction.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use realmlog_consensus::{Clock, ConsensusError, MAX_PROPOSAL_BYTES, Priority};
+
+use crate::station::Station;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Keeps one leader even on a heavily loaded machine.
+pub async fn start_stable_station() -> Station {
+    Station::start_with(3, |config| config.leader_timeout = Duration::from_secs(20)).await
+}
+
+#[tokio::test]
+async fn pipelined_proposals_apply_in_order_with_their_contexts() {
+    let station = start_stable_station().await;
+    let leader = station.get_node(station.wait_for_leader().await);
+    let payloads: Vec<Bytes> = (0..1000).map(|number| number.to_string().into()).collect();
+    let pending = payloads
+        .iter()
+        .map(|payload| leader.proposer.propose(payload.clone(), Priority::Normal, payload.clone()));
+
+    let outputs = join_all(pending).await;
+
+    let expected: Vec<_> = payloads.into_iter().map(Some).enumerate().map(Ok).collect();
+    assert_eq!(outputs, expected);
+    station.wait_until_converged().await;
+    assert!(leader.consensus.get_status().fsync_count < 500, "proposals must share fsyncs");
+}
+
+#[tokio::test]
+async fn refused_proposals_take_no_log_position() {
+    let station = start_stable_station().await;
+    let [leader, follower, _] = station.wait_for_roles().await;
+    let byte_count = MAX_PROPOSAL_BYTES + 1;
+
+    let on_follower = station.get_node(follower).propose("refused", Priority::High).await;
+    let oversized = station.get_node(leader).propose(vec![0; byte_count], Priority::High).await;
+
+    assert_eq!(on_follower, Err(ConsensusError::NotLeader { leader: Some(leader) }));
+    assert_eq!(oversized, Err(ConsensusError::ProposalTooLarge { byte_count }));
+    assert_eq!(station.commit_payload(vec![0; MAX_PROPOSAL_BYTES]).await, 0);
+}
+
+#[tokio::test]
+async fn read_barrier_on_any_node_reflects_completed_writes() {
+    for node_count in [1, 3, 5] {
+        let station = Station::start(node_count).await;
+        for round in 0..10 * node_count {
+            let position = station.commit_payload("write").await;
+            let reader = station.get_node(round % node_count);
+            station
+                .wait_for("a barrier", async || reader.consensus.wait_for_read_barrier().await.ok())
+                .await;
+            assert!(reader.history.lock().len() > position);
+        }
+    }
+}
+
+#[tokio::test]
+async fn concurrent_read_barriers_share_a_round() {
+    let station = start_stable_station().await;
+    let consensus = station.get_node(0).consensus;
+
+    let barriers = join_all((0..20).map(|_| consensus.wait_for_read_barrier())).await;
+
+    assert!(barriers.iter().all(Result::is_ok));
+    assert_eq!(consensus.get_status().read_round_count, 1);
+}
+
+#[tokio::test]
+async fn deposed_leader_passes_no_barrier_and_commits_nothing() {
+    let station = Station::start(3).await;
+    let [old_leader, ..] = station.wait_for_roles().await;
+    let node = station.get_node(old_leader);
+    station.isolate_node(old_leader);
+    station
+        .wait_until("a new leader", || {
+            station.find_leader().is_some_and(|leader| leader != old_leader)
+        })
+        .await;
+    let position = station.commit_payload("revocation").await;
+
+    let (barrier, write) =
+        tokio::join!(node.consensus.wait_for_read_barrier(), node.propose("stale", Priority::High));
+
+    assert_eq!(barrier, Err(ConsensusError::NoQuorum));
+    assert!(write.is_err());
+    station.heal_network();
+    station.wait_for("a barrier", async || node.consensus.wait_for_read_barrier().await.ok()).await;
+    assert_eq!(node.history.lock()[position].1, "revocation");
+    station.wait_until_converged().await;
+    assert!(station.oracle.lock().history.iter().all(|(_, payload)| payload != "stale"));
+}
+
+#[tokio::test]
+async fn leader_that_cannot_receive_is_replaced() {
+    let station = Station::start(3).await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    station.links.lock().blocked.extend([(second, leader), (third, leader)]);
+
+    station.commit_payload("write").await;
+
+    assert_ne!(station.find_leader(), Some(leader));
+}
+
+#[tokio::test]
+async fn one_wrong_clock_neither_advances_nor_freezes_station_time() {
+    let station = start_stable_station().await;
+    let [leader, follower, _] = station.wait_for_roles().await;
+    for (index, offset_ms) in
+        [(leader, HOUR_MS), (leader, -HOUR_MS), (follower, HOUR_MS), (follower, -HOUR_MS)]
+    {
+        let node = station.get_node(index);
+        node.clock.set_offset_ms(offset_ms);
+        station.commit_payload("exchanges clock readings").await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+
+        let position = station.commit_payload("write").await;
+        let barrier = node.consensus.wait_for_read_barrier().await.unwrap();
+
+        let history = node.history.lock().clone();
+        assert!(history[position - 1].0 < history[position].0);
+        assert!(history[position].0 <= barrier.time_ms);
+        assert!(barrier.time_ms <= Clock::default().get_time_ms());
+        node.clock.set_offset_ms(0);
+    }
+}
+
+#[tokio::test]
+async fn station_time_does_not_decrease_across_a_restart() {
+    let station = Station::start(1).await;
+    station.get_node(0).clock.set_offset_ms(HOUR_MS);
+    station.commit_payload("ahead").await;
+    station.get_node(0).consensus.shut_down().await;
+    station.start_node(0).await;
+
+    station.commit_payload("behind").await;
+
+    let history = station.oracle.lock().history.clone();
+    assert!(history[0].0 > Clock::default().get_time_ms());
+    assert_eq!(history[1].0, history[0].0);
+}
+
+#[tokio::test]
+async fn follower_behind_the_log_receives_a_snapshot_of_many_chunks() {
+    let station = Station::start(3).await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    station.kill_node(third).await;
+    for byte in 1..=6 {
+        station.commit_payload(vec![byte; 1 << 20]).await;
+    }
+    for index in [leader, second] {
+        station.get_node(index).consensus.compact_log().await.unwrap();
+    }
+
+    station.start_node(third).await;
+
+    station.wait_until_converged().await;
+    let status = station.get_status(third);
+    assert!(status.checkpoint_index > 0);
+    assert_eq!(status.recovery_reason, None);
+    station.cut_power(&[third]).await;
+    station.start_node(third).await;
+    station.commit_payload("after the snapshot").await;
+    station.wait_until_converged().await;
+    assert_eq!(station.get_status(third).raft_id, status.raft_id);
+}
+
+#[tokio::test]
+async fn log_size_is_bounded() {
+    let station = Station::start_with(1, |config| config.checkpoint_log_bytes = 1 << 20).await;
+    for _ in 0..120 {
+        station.commit_payload(vec![1; 200_000]).await;
+    }
+    station.wait_until("a short log", || station.get_status(0).log_bytes <= 10 << 20).await;
+
+    station.kill_node(0).await;
+    station.start_node(0).await;
+
+    station.wait_until_converged().await;
+    assert_eq!(station.get_node(0).history.lock().len(), 120);
+}
+
+#[tokio::test]
+async fn payloads_leave_an_idle_log_by_age() {
+    let station =
+        Station::start_with(3, |config| config.checkpoint_interval = Duration::from_secs(2)).await;
+    let is_in_log = |index| {
+        let mut log_files = station
+            .read_disk(index)
+            .into_iter()
+            .filter(|(path, _)| path.parent().unwrap().ends_with("log"));
+        log_files.any(|(_, content)| content.windows(8).any(|window| window == b"redacted"))
+    };
+
+    station.commit_payload("redacted").await;
+
+    assert!((0..3).any(is_in_log));
+    station.wait_until("the payload's removal", || !(0..3).any(is_in_log)).await;
+}
+
+#[tokio::test]
+async fn invalid_messages_are_ignored() {
+    let station = Station::start(1).await;
+    for length in 0..200 {
+        station.get_node(0).consensus.handle_message(1, vec![1; length].into());
+    }
+    assert_eq!(station.commit_payload("write").await, 0);
+}

@@ -1,0 +1,110 @@
+//! Failed fsyncs, full disks and slow disks.
+
+use bytes::Bytes;
+use realmlog_consensus::{ConsensusError, NodeIndex, Priority, Role};
+use realmlog_store::disk::DiskFaults;
+
+use crate::basics::start_stable_station;
+use crate::station::Station;
+
+async fn set_disks_full(station: &Station, indexes: &[NodeIndex], is_full: bool) {
+    for &index in indexes {
+        station.get_node(index).disk.set_faults(DiskFaults { is_full, ..DiskFaults::default() });
+        station
+            .wait_until("a disk measurement", || station.get_status(index).is_disk_full == is_full)
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn failed_fsync_stops_the_node_without_confirming() {
+    let station = Station::start(1).await;
+    let node = station.get_node(0);
+    node.disk.set_faults(DiskFaults { fail_sync: true, ..DiskFaults::default() });
+
+    assert!(node.propose("write", Priority::Normal).await.is_err());
+
+    let error = node.consensus.wait_until_stopped().await.unwrap_err();
+    assert!(error.to_string().contains("injected fsync failure"), "{error}");
+    assert_eq!(node.consensus.get_health().role, Role::Stopped);
+    assert_eq!(node.propose("write", Priority::Normal).await, Err(ConsensusError::Stopped));
+}
+
+#[tokio::test]
+async fn leader_with_a_full_disk_steps_down_and_catches_up_later() {
+    let station = Station::start(3).await;
+    let leader = station.wait_for_leader().await;
+    set_disks_full(&station, &[leader], true).await;
+
+    for _ in 0..8 {
+        station.commit_payload(vec![1; 300_000]).await;
+    }
+
+    assert_ne!(station.find_leader(), Some(leader));
+    set_disks_full(&station, &[leader], false).await;
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn full_majority_commits_only_priority_proposals_and_resumes() {
+    let station = start_stable_station().await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    let node = station.get_node(leader);
+    for indexes in [&[second, third][..], &[leader]] {
+        set_disks_full(&station, indexes, true).await;
+        let refusal = station
+            .wait_for("a refusal", async || node.propose("content", Priority::Normal).await.err())
+            .await;
+        assert_eq!(refusal, ConsensusError::DiskFull);
+        node.propose("revocation", Priority::High).await.unwrap();
+    }
+
+    set_disks_full(&station, &[leader, second, third], false).await;
+
+    station.commit_payload("content").await;
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn proposal_beyond_the_reserve_waits_for_disk_space() {
+    let station = Station::start(1).await;
+    set_disks_full(&station, &[0], true).await;
+    let mut pending =
+        station.get_node(0).proposer.propose(vec![1; 2 << 20].into(), Priority::High, Bytes::new());
+    assert!(
+        tokio::time::timeout(std::time::Duration::from_millis(500), &mut pending).await.is_err()
+    );
+
+    set_disks_full(&station, &[0], false).await;
+
+    assert_eq!(pending.await.unwrap().0, 0);
+}
+
+#[tokio::test]
+async fn slow_majority_causes_retryable_refusals_and_resumes() {
+    let station = start_stable_station().await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    let set_delay = |sync_delay_ms| {
+        [second, third].map(|index| {
+            station
+                .get_node(index)
+                .disk
+                .set_faults(DiskFaults { sync_delay_ms, ..DiskFaults::default() })
+        })
+    };
+    let proposer = station.get_node(leader).proposer;
+    set_delay(6000);
+
+    let propose = async || {
+        futures::FutureExt::now_or_never(proposer.propose(
+            "write".into(),
+            Priority::Normal,
+            Bytes::new(),
+        ))
+    };
+    assert_eq!(station.wait_for("a refusal", propose).await, Err(ConsensusError::Overloaded));
+
+    set_delay(0);
+    station.commit_payload("write").await;
+    station.wait_until_converged().await;
+}

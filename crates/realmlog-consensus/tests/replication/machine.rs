@@ -1,0 +1,114 @@
+//! A state machine that records every payload with its time.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use realmlog_consensus::{
+    CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
+};
+use realmlog_store::disk::Disk;
+
+pub type History = Vec<(u64, Bytes)>;
+type Result<T> = std::result::Result<T, StateMachineError>;
+
+const SNAPSHOT_PATH: &str = "nested/checkpoint";
+
+/// Compares what each replica applies with what was first applied at that position.
+#[derive(Default)]
+pub struct Oracle {
+    pub history: History,
+    pub violations: Vec<String>,
+}
+
+pub struct RecordingMachine {
+    pub path: PathBuf,
+    pub disk: Disk,
+    pub history: Arc<Mutex<History>>,
+    pub oracle: Arc<Mutex<Oracle>>,
+}
+
+impl RecordingMachine {
+    fn read_checkpoint(&self) -> Result<(Bytes, History)> {
+        match fs::read(&self.path)?.split_last_chunk() {
+            Some((content, checksum)) if crc32fast::hash(content).to_le_bytes() == *checksum => {
+                Ok(borsh::from_slice(content)?)
+            }
+            _ => Err(StateMachineError::Corrupt("checksum mismatch".to_owned())),
+        }
+    }
+}
+
+impl StateMachine for RecordingMachine {
+    type Context = Bytes;
+    /// The payload's position in the history, and the context.
+    type Output = (usize, Option<Bytes>);
+
+    fn get_checkpoint_metadata(&mut self) -> Result<Option<Bytes>> {
+        if !self.path.exists() {
+            return Ok(None);
+        }
+        let (metadata, history) = self.read_checkpoint()?;
+        *self.history.lock() = history;
+        Ok(Some(metadata))
+    }
+
+    async fn apply(
+        &mut self,
+        proposals: Vec<CommittedProposal<Bytes>>,
+    ) -> Result<Vec<Self::Output>> {
+        let (mut history, mut oracle) = (self.history.lock(), self.oracle.lock());
+        let apply = |proposal: CommittedProposal<Bytes>| {
+            let (position, record) = (history.len(), (proposal.time_ms, proposal.payload));
+            match oracle.history.get(position) {
+                None => oracle.history.push(record.clone()),
+                Some(expected) if *expected == record => {}
+                Some(_) => oracle.violations.push(format!("two records at position {position}")),
+            }
+            history.push(record);
+            (position, proposal.context)
+        };
+        Ok(proposals.into_iter().map(apply).collect())
+    }
+
+    fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob> {
+        let mut content = borsh::to_vec(&(metadata, &*self.history.lock()))?;
+        content.extend(crc32fast::hash(&content).to_le_bytes());
+        let (disk, path) = (self.disk.clone(), self.path.clone());
+        Ok(Box::new(move || Ok(disk.replace_file(&path, &content)?)))
+    }
+
+    fn export_snapshot(&mut self) -> Result<Snapshot> {
+        let (metadata, _) = self.read_checkpoint()?;
+        let file = File::open(&self.path)?;
+        let files = vec![
+            SnapshotFile {
+                relative_path: "empty".to_owned(),
+                byte_count: 0,
+                file: file.try_clone()?,
+            },
+            SnapshotFile {
+                relative_path: SNAPSHOT_PATH.to_owned(),
+                byte_count: file.metadata()?.len(),
+                file,
+            },
+        ];
+        Ok(Snapshot { metadata, files })
+    }
+
+    fn install_snapshot(&mut self, directory: &Path) -> Result<()> {
+        assert_eq!(fs::read(directory.join("empty"))?, b"");
+        self.disk.rename(&directory.join(SNAPSHOT_PATH), &self.path)?;
+        self.get_checkpoint_metadata().map(drop)
+    }
+
+    fn reset(&mut self) -> Result<()> {
+        self.history.lock().clear();
+        if self.path.exists() {
+            fs::remove_file(&self.path)?;
+        }
+        Ok(())
+    }
+}

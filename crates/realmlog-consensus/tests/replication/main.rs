@@ -1,0 +1,10 @@
+//! Stations of in-process replicas with real files, under injected faults.
+
+mod basics;
+mod disk_faults;
+mod fault_schedules;
+mod machine;
+mod membership;
+mod network;
+mod recovery;
+mod station;

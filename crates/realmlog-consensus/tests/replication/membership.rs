@@ -1,0 +1,81 @@
+//! Initialization, growth, replacement and leadership transfer.
+
+use realmlog_consensus::{ConsensusError, RecoveryReason, Role};
+
+use crate::basics::start_stable_station;
+use crate::station::Station;
+
+#[tokio::test]
+async fn station_grows_from_one_to_five_nodes() {
+    let station = Station::start(1).await;
+    for index in 1..5 {
+        station.commit_payload("write").await;
+        station.get_node(0).consensus.compact_log().await.unwrap();
+        station.start_node(index).await;
+        assert_eq!(station.get_status(index).health.role, Role::Recovering);
+        station
+            .wait_for("an addition", async || {
+                station.get_node(index - 1).consensus.add_node(index).await.ok()
+            })
+            .await;
+        station.wait_until_converged().await;
+    }
+
+    station.cut_power(&[0, 1]).await;
+
+    assert!(station.commit_payload("write").await >= 4);
+}
+
+#[tokio::test]
+async fn removed_leader_is_replaced_and_stays_out() {
+    let station = Station::start(3).await;
+    let [leader, follower, _] = station.wait_for_roles().await;
+    let consensus = station.get_node(follower).consensus;
+    station.commit_payload("before").await;
+    station.start_node(3).await;
+    station.wait_for("an addition", async || consensus.add_node(3).await.ok()).await;
+    station.wait_until_converged().await;
+
+    station.wait_for("a removal", async || consensus.remove_node(leader).await.ok()).await;
+
+    station
+        .wait_until("retirement", || {
+            station.get_status(leader).recovery_reason == Some(RecoveryReason::Removed)
+        })
+        .await;
+    station.commit_payload("after").await;
+    assert_eq!(station.get_status(leader).health.role, Role::Recovering);
+    station.kill_node(leader).await;
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn invalid_operations_are_refused() {
+    let station = Station::start(1).await;
+    let consensus = station.get_node(0).consensus;
+    let results = [
+        consensus.remove_node(0).await,
+        consensus.force_recovery(&[0], None).await,
+        realmlog_consensus::initialize(&station.get_directory(0).join("raft"), &[0]),
+        realmlog_consensus::initialize(&station.get_directory(1), &[]),
+    ];
+    for result in results {
+        assert!(matches!(result, Err(ConsensusError::InvalidOperation(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn graceful_shutdown_transfers_leadership() {
+    let station = start_stable_station().await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    station.commit_payload("write").await;
+    let term = station.get_status(leader).health.term;
+
+    station.get_node(leader).consensus.shut_down().await;
+
+    assert!([second, third].iter().any(|index| station.get_status(*index).health.term > term));
+    let status = station.get_status(leader);
+    assert_eq!(status.checkpoint_index, status.applied_index);
+    assert_eq!(station.get_node(leader).consensus.wait_until_stopped().await, Ok(()));
+    station.commit_payload("write").await;
+}
