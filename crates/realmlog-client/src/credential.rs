@@ -8,8 +8,9 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, Grant, GrantId, Identity,
-    OrganizationId, ReadToken, RealmId, Signable, SigningKey, Submission, Timestamp, encode,
+    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, Grant, GrantId, GrantKind,
+    Identity, OrganizationId, ReadToken, RealmId, Signable, SigningKey, Submission, Timestamp,
+    encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +109,14 @@ impl Credential {
     /// Returns the signer's person, as realms name members.
     pub fn identity(&self) -> Identity {
         self.grant().get_identity()
+    }
+
+    /// Returns the earliest expiry from the person downward. An administrator's expiry does not
+    /// end the persons that they enrolled.
+    pub fn find_expiry(&self) -> Option<Timestamp> {
+        let links =
+            self.bundle().list_grants().filter(|grant| grant.kind != GrantKind::Administrator);
+        links.chain([self.grant()]).filter_map(|grant| grant.expires_at).min()
     }
 
     /// Signs an event with a random nonce and salt. The event has no body if `content` is empty

@@ -5,11 +5,12 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use realmlog_protocol::SigningKey;
+use realmlog_protocol::{EvidenceBundle, SigningKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 
 /// The `version` of key files and credential files.
@@ -45,6 +46,23 @@ pub fn load_key(path: impl AsRef<Path>) -> Result<SigningKey> {
 /// Writes `key` to a key file with mode 0600.
 pub fn save_key(path: impl AsRef<Path>, key: &SigningKey) -> Result<()> {
     write_json_file(path.as_ref(), &KeyFile::new(key))
+}
+
+/// The public half of a credential file, which an issuer sends to the subject.
+#[derive(Serialize, Deserialize)]
+struct BundleFile {
+    #[serde(with = "base64_borsh")]
+    bundle: EvidenceBundle,
+}
+
+/// Reads the bundle of a bundle file or a credential file.
+pub fn load_bundle(path: impl AsRef<Path>) -> Result<EvidenceBundle> {
+    Ok(read_json_file::<BundleFile>(path.as_ref())?.bundle)
+}
+
+/// Writes a bundle file.
+pub fn save_bundle(path: impl AsRef<Path>, bundle: &EvidenceBundle) -> Result<()> {
+    write_json_file(path.as_ref(), &BundleFile { bundle: bundle.clone() })
 }
 
 /// Reads a JSON file. The error names `path`.

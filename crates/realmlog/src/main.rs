@@ -2,14 +2,17 @@
 
 mod demo;
 mod dev;
+mod exit_status;
 mod offline_key;
+mod output;
 mod runtime;
 mod setup;
+mod user;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::runtime::run_until_interrupted;
 
@@ -30,6 +33,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    User(Box<user::Command>),
+    /// Print the completion script for a shell
+    Completions(user::completions::Arguments),
     /// Start, inspect or remove a federation on this machine
     #[command(subcommand)]
     Dev(dev::Command),
@@ -48,17 +55,19 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run_command(Cli::parse()) {
+    user::completions::answer_shell_request(Cli::command);
+    let cli = Cli::parse();
+    let json = cli.json;
+    match run_command(cli) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+        Err(error) => exit_status::report_error(&error, json),
     }
 }
 
 fn run_command(Cli { json, command }: Cli) -> Result<()> {
     match command {
+        Command::User(command) => run_until_interrupted(user::run(*command, json)),
+        Command::Completions(arguments) => user::completions::print_script(arguments),
         Command::Dev(command) => run_until_interrupted(dev::run(command, json)),
         Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
         Command::Init(arguments) => setup::init::run(arguments, json),

@@ -6,6 +6,7 @@ mod submit;
 mod verifier;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -50,6 +51,8 @@ struct ConnectionState {
     transport: Transport,
     batcher: Batcher,
     verifier: Verifier,
+    /// The number of responses that held a receipt.
+    success_count: AtomicU64,
 }
 
 impl Connection {
@@ -59,6 +62,7 @@ impl Connection {
             transport: Transport::new(&options)?,
             batcher: Batcher::default(),
             verifier: Verifier::default(),
+            success_count: AtomicU64::new(0),
         })))
     }
 

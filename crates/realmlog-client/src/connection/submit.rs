@@ -1,6 +1,7 @@
 //! Submits signed events, and repeats the same bytes until their outcome is known.
 
 use std::io::ErrorKind;
+use std::sync::atomic::Ordering;
 
 use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, Submission, decode, encode};
 
@@ -16,6 +17,7 @@ impl Connection {
     /// Sends exactly one request and returns one outcome per submission. Verifies no receipt.
     pub async fn submit_once(&self, submissions: &[Submission]) -> Result<Vec<Outcome>> {
         let node_index = self.transport().get_preferred_index();
+        let success_count = self.0.success_count.load(Ordering::Relaxed);
         let request = Request::post(BATCH_PATH, encode(&submissions));
         let response = self.transport().send_once(&request).await?;
         let outcomes: Vec<Outcome> = decode(&response).map_err(ClientError::from_response)?;
@@ -24,7 +26,12 @@ impl Connection {
                 format!("{} outcomes for {} submissions", outcomes.len(), submissions.len());
             return Err(ClientError::InvalidResponse(message));
         }
-        if outcomes.iter().any(indicates_node_failure) {
+        // If other requests commit meanwhile, the fault is at this realm's station, not this node.
+        if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_))) {
+            self.0.success_count.fetch_add(1, Ordering::Relaxed);
+        } else if outcomes.iter().any(needs_retry)
+            && self.0.success_count.load(Ordering::Relaxed) == success_count
+        {
             self.transport().prefer_next_node(node_index);
         }
         Ok(outcomes)
@@ -108,14 +115,6 @@ fn needs_retry(outcome: &Outcome) -> bool {
         Outcome::Refused(reason) => reason.code.is_retryable(),
         Outcome::Committed(_) | Outcome::Expired(_) => false,
     }
-}
-
-/// Returns whether another node of the organization might give a better outcome. The other
-/// transient codes concern the realm's station, which is the same from every node.
-fn indicates_node_failure(outcome: &Outcome) -> bool {
-    use ErrorCode::{AuthorityUnavailable, Internal, ReplicaBehind};
-    matches!(outcome, Outcome::Unknown(reason)
-        if matches!(reason.code, AuthorityUnavailable | ReplicaBehind | Internal))
 }
 
 /// Returns the outcome of all copies so far, given that of the earlier copies and the latest one.

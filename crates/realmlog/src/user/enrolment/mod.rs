@@ -1,0 +1,271 @@
+//! `realmlog enrolment`: import people, redeem a code, approve the batch.
+
+mod roster;
+mod spreadsheet;
+
+use std::io::Read;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use clap::{Args, Subcommand};
+use encoding_rs::Encoding;
+use realmlog_client::files::{load_key, save_key, write_private_file};
+use realmlog_client::{
+    Client, Context, Contexts, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer,
+    get_home_directory, get_time_after,
+};
+use realmlog_protocol::{SigningKey, require};
+use serde_json::json;
+
+use self::roster::{Roster, RosterEntry, Status};
+use self::spreadsheet::{Person, format_csv, parse_people};
+use super::Session;
+use super::context::validate_context;
+use super::input::{open_file, parse_duration};
+use crate::output::{format_table, format_time, shorten_id};
+
+const APPROVAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// As an administrator, give each new person in a CSV file a one-time code
+    Import(ImportArguments),
+    /// Generate your key and redeem your code; run it again after approval to get your credential
+    Redeem(RedeemArguments),
+    /// As an administrator, show each imported person's progress
+    List,
+    /// As an administrator, issue grants to people who have redeemed their codes
+    Approve {
+        /// Approve only these people [default: all who have redeemed]
+        emails: Vec<String>,
+    },
+    /// As an administrator, forget a person's code, so that the next import gives them a new one
+    Remove {
+        /// The person's email address
+        email: String,
+    },
+}
+
+#[derive(Args)]
+pub struct ImportArguments {
+    /// A CSV file with an `email` column and optionally a `name` column
+    file: PathBuf,
+    /// The CSV file to write the unredeemed codes to, with mode 0600
+    #[arg(long, short, value_name = "FILE", required_unless_present = "dry_run")]
+    output: Option<PathBuf>,
+    /// Only print the people that the file holds
+    #[arg(long, conflicts_with = "output")]
+    dry_run: bool,
+    /// How long a new code can be redeemed
+    #[arg(long, default_value = "7d", value_name = "DURATION", value_parser = parse_duration)]
+    lifetime: Duration,
+    /// The encoding of a file without a byte order mark
+    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
+    encoding: &'static Encoding,
+}
+
+#[derive(Args)]
+pub struct RedeemArguments {
+    /// The code from your administrator
+    code: EnrolmentCode,
+    /// Your key file, which becomes your credential [default: in the realmlog home directory]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Keep running until an administrator approves
+    #[arg(long)]
+    wait: bool,
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label(label.as_bytes()).ok_or("expected a name such as utf-8 or windows-1252")
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    match command {
+        Command::Import(arguments) => import_people(arguments, session).await,
+        Command::Redeem(arguments) => redeem_code(arguments, session).await,
+        Command::List => list_enrolments(session).await,
+        Command::Approve { emails } => approve_enrolments(&emails, session).await,
+        Command::Remove { email } => {
+            let mut roster = Roster::load(&session.create_client()?)?;
+            require!(
+                roster.entries.remove(&email.to_lowercase()).is_some(),
+                NotFound,
+                "{email:?} was not imported"
+            );
+            roster.save()?;
+            session
+                .output
+                .print(&json!({ "removed": email }), format!("removed the code of {email}"))
+        }
+    }
+}
+
+async fn import_people(arguments: ImportArguments, session: &Session) -> Result<()> {
+    let (path, mut bytes) = (&arguments.file, Vec::new());
+    open_file(path)?.read_to_end(&mut bytes)?;
+    let people =
+        parse_people(&bytes, arguments.encoding).with_context(|| path.display().to_string())?;
+    let Some(output_path) = arguments.output else {
+        let rows = people.iter().map(|person| [person.email.clone(), person.name.clone()]);
+        return session
+            .output
+            .print(&json!({ "people": people }), format_table(["EMAIL", "NAME"], rows));
+    };
+    require!(
+        output_path.canonicalize().ok() != Some(path.canonicalize()?),
+        InvalidRequest,
+        "--output is the input file"
+    );
+    let pending = offer_codes(&session.create_client()?, &people, arguments.lifetime).await?;
+    let rows = pending.iter().map(|entry| {
+        [
+            entry.person.email.clone(),
+            entry.person.name.clone(),
+            entry.code.to_string(),
+            format_time(entry.expires_at),
+        ]
+    });
+    write_private_file(&output_path, &format_csv(["email", "name", "code", "expires"], rows)?)?;
+    let text = format!(
+        "read {} people and wrote {} unredeemed codes to {}",
+        people.len(),
+        pending.len(),
+        output_path.display()
+    );
+    session
+        .output
+        .print(&json!({ "person_count": people.len(), "code_count": pending.len() }), text)
+}
+
+/// Creates a code for each person who has none that works, and returns the unredeemed entries.
+async fn offer_codes(
+    client: &Client,
+    people: &[Person],
+    lifetime: Duration,
+) -> Result<Vec<RosterEntry>> {
+    let mut roster = Roster::load(client)?;
+    let statuses = roster.fetch_statuses(client.connection()).await?;
+    let (mut pending, mut offers) = (Vec::new(), Vec::new());
+    for person in people {
+        match statuses.get(&person.email) {
+            Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
+            Some(Status::Invited) => {}
+            None | Some(Status::Expired) => {
+                let entry = RosterEntry::new(person.clone(), get_time_after(lifetime));
+                offers.push(EnrolmentOffer {
+                    id: entry.code.derive_id(),
+                    expires_at: entry.expires_at,
+                });
+                roster.entries.insert(person.email.clone(), entry);
+            }
+        }
+        pending.push(roster.entries[&person.email].clone());
+    }
+    roster.save()?;
+    client.offer_enrolments(&offers).await?;
+    Ok(pending)
+}
+
+async fn list_enrolments(session: &Session) -> Result<()> {
+    let client = session.create_client()?;
+    let roster = Roster::load(&client)?;
+    let (mut people, mut rows) = (Vec::new(), Vec::new());
+    for (email, status) in roster.fetch_statuses(client.connection()).await? {
+        let (name, public_key) =
+            (roster.entries[&email].person.name.clone(), status.get_public_key());
+        people.push(json!({ "email": email, "name": name, "status": status.get_name(), "public_key": public_key }));
+        rows.push([
+            email,
+            name,
+            status.get_name().to_owned(),
+            public_key.map(|key| key.to_string()).unwrap_or_default(),
+        ]);
+    }
+    session.output.print(
+        &json!({ "people": people }),
+        format_table(["EMAIL", "NAME", "STATUS", "PUBLIC KEY"], rows),
+    )
+}
+
+async fn approve_enrolments(emails: &[String], session: &Session) -> Result<()> {
+    let client = session.create_client()?;
+    let roster = Roster::load(&client)?;
+    let mut statuses = roster.fetch_statuses(client.connection()).await?;
+    let emails = Vec::from_iter(emails.iter().map(|email| email.to_lowercase()));
+    for email in &emails {
+        require!(
+            statuses.get(email).is_some_and(|status| status.get_public_key().is_some()),
+            NotFound,
+            "{email:?} has not redeemed a code"
+        );
+    }
+    statuses.retain(|email, status| {
+        matches!(status, Status::Redeemed(_)) && (emails.is_empty() || emails.contains(email))
+    });
+    let requests = statuses.iter().filter_map(|(email, status)| {
+        Some(roster.entries[email].create_grant_request(status.get_public_key()?))
+    });
+    let bundles = client.issue_grants(requests.collect()).await?;
+    let approvals = statuses.keys().zip(bundles).map(|(email, bundle)| EnrolmentApproval {
+        id: roster.entries[email].code.derive_id(),
+        evidence_id: bundle.compute_id().unwrap_or_default(),
+    });
+    client.approve_enrolments(&Vec::from_iter(approvals)).await?;
+    session.output.print(
+        &json!({ "approved": Vec::from_iter(statuses.keys()) }),
+        format!("approved {} people", statuses.len()),
+    )
+}
+
+async fn redeem_code(
+    RedeemArguments { code, output, wait }: RedeemArguments,
+    session: &Session,
+) -> Result<()> {
+    let connection = session.create_connection()?;
+    connection.get_enrolment(code.derive_id()).await?;
+    let default_path =
+        get_home_directory()?.join(format!("credentials/{}.json", shorten_id(code.derive_id())));
+    let path = output.unwrap_or(default_path);
+    if !path.exists() {
+        save_key(&path, &SigningKey::generate())?;
+    }
+    let key = load_key(&path)?;
+    let (public_key, redemption) = (key.public_key(), code.sign_redemption(key.public_key()));
+    loop {
+        if let Some(bundle) = connection.redeem_enrolment(&redemption).await?.bundle {
+            return install_credential(
+                Client::new(connection, Credential::new(key, bundle)?),
+                path,
+                session,
+            )
+            .await;
+        }
+        if !wait {
+            let text = format!(
+                "redeemed the code with public key {public_key}\nRun this command again once your administrator has approved it."
+            );
+            return session
+                .output
+                .print(&json!({ "status": "redeemed", "public_key": public_key }), text);
+        }
+        tokio::time::sleep(APPROVAL_POLL_INTERVAL).await;
+    }
+}
+
+/// Saves the credential, and a context named after the person.
+async fn install_credential(client: Client, path: PathBuf, session: &Session) -> Result<()> {
+    let credential = client.credential();
+    credential.save(&path)?;
+    let name = client.get_own_chain().await?.pop().and_then(|link| link.name);
+    let name = name.unwrap_or_else(|| shorten_id(credential.grant_id()));
+    let mut contexts = Contexts::load_default()?;
+    contexts.insert(
+        &name,
+        validate_context(Context { credential_path: Some(path), ..session.resolve_context()? })?,
+    );
+    contexts.save()?;
+    let value = json!({ "status": "approved", "public_key": credential.grant().subject_key, "context": name });
+    session.output.print(&value, format!("approved; your context is {name}"))
+}

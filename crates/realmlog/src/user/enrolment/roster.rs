@@ -1,0 +1,152 @@
+//! An administrator's private file of imported people and their codes.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::{
+    Client, Connection, EnrolmentCode, GrantRequest, SaltedName, get_current_time,
+    get_home_directory,
+};
+use realmlog_protocol::{ErrorCode, GrantKind, GrantTerms, PublicKey, Timestamp, require};
+use serde::{Deserialize, Serialize};
+
+use super::spreadsheet::Person;
+use crate::output::create_progress_bar;
+
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+
+pub struct Roster {
+    path: PathBuf,
+    /// By email address.
+    pub entries: BTreeMap<String, RosterEntry>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RosterEntry {
+    #[serde(flatten)]
+    pub person: Person,
+    pub code: EnrolmentCode,
+    pub expires_at: Timestamp,
+    /// Fixed here so that an interrupted approval issues the same grant again.
+    #[serde(with = "hex")]
+    grant_nonce: [u8; 16],
+    #[serde(with = "hex")]
+    name_salt: [u8; 16],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Status {
+    Invited,
+    Expired,
+    Redeemed(PublicKey),
+    Approved(PublicKey),
+}
+
+impl Status {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Invited => "invited",
+            Self::Expired => "expired",
+            Self::Redeemed(_) => "redeemed",
+            Self::Approved(_) => "approved",
+        }
+    }
+
+    pub fn get_public_key(self) -> Option<PublicKey> {
+        match self {
+            Self::Redeemed(key) | Self::Approved(key) => Some(key),
+            Self::Invited | Self::Expired => None,
+        }
+    }
+}
+
+impl Roster {
+    /// Reads the roster of the organization that `client` administers. A missing file is empty.
+    pub fn load(client: &Client) -> Result<Self> {
+        let credential = client.credential();
+        require!(
+            credential.grant().kind == GrantKind::Administrator,
+            Forbidden,
+            "this command needs an administrator's credential"
+        );
+        let path =
+            get_home_directory()?.join(format!("enrolment/{}.json", credential.organization_id()));
+        let entries = if path.exists() { read_json_file(&path)? } else { BTreeMap::new() };
+        Ok(Self { path, entries })
+    }
+
+    pub fn save(&self) -> Result<()> {
+        Ok(write_json_file(&self.path, &self.entries)?)
+    }
+
+    /// Returns the status of each entry, by email address.
+    pub async fn fetch_statuses(
+        &self,
+        connection: &Connection,
+    ) -> Result<BTreeMap<String, Status>> {
+        let progress = create_progress_bar(self.entries.len());
+        let requests = self.entries.iter().map(|(email, entry)| async move {
+            Ok((email.clone(), entry.fetch_status(connection).await?))
+        });
+        stream::iter(requests)
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .inspect(|_| progress.inc(1))
+            .try_collect()
+            .await
+    }
+}
+
+impl RosterEntry {
+    pub fn new(person: Person, expires_at: Timestamp) -> Self {
+        Self {
+            person,
+            code: EnrolmentCode::generate(),
+            expires_at,
+            grant_nonce: rand::random(),
+            name_salt: rand::random(),
+        }
+    }
+
+    pub fn create_grant_request(&self, subject_key: PublicKey) -> GrantRequest {
+        let name = SaltedName { salt: self.name_salt, text: self.person.email.clone() };
+        let (name_hash, nonce) = (name.compute_hash(), self.grant_nonce);
+        let terms = GrantTerms {
+            name_hash,
+            nonce,
+            identity_nonce: nonce,
+            ..GrantTerms::new(GrantKind::Person, subject_key)
+        };
+        GrantRequest { terms, name: Some(name) }
+    }
+
+    async fn fetch_status(&self, connection: &Connection) -> Result<Status> {
+        let id = self.code.derive_id();
+        let (redemption, is_approved) = match connection.get_enrolment(id).await {
+            Ok(view) => (view.redemption, view.bundle.is_some()),
+            // The import was interrupted before it offered this code.
+            Err(error) if error.code() == ErrorCode::NotFound => return Ok(Status::Expired),
+            Err(error) => return Err(error.into()),
+        };
+        let Some(redemption) = redemption else {
+            return Ok(if get_current_time() < self.expires_at {
+                Status::Invited
+            } else {
+                Status::Expired
+            });
+        };
+        require!(
+            redemption.is_valid_for(&id),
+            InvalidSignature,
+            "the server's key for {} is not signed with their code",
+            self.person.email
+        );
+        Ok(if is_approved {
+            Status::Approved(redemption.subject_key)
+        } else {
+            Status::Redeemed(redemption.subject_key)
+        })
+    }
+}

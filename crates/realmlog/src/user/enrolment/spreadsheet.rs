@@ -1,0 +1,200 @@
+//! Reads people from the CSV files that spreadsheets save, and writes their codes to one.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use csv::{ReaderBuilder, StringRecord, Trim, Writer};
+use encoding_rs::Encoding;
+use realmlog_client::MAX_NAME_BYTES;
+use realmlog_protocol::{reject, require};
+use serde::{Deserialize, Serialize};
+
+const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
+/// Rows at the top of a file that can be the header. Title rows come before it.
+const MAX_HEADER_ROW: usize = 20;
+/// Header spellings, in lower case and without punctuation.
+const EMAIL_HEADERS: &[&str] = &["email", "emailaddress", "mail", "workemail"];
+const NAME_HEADERS: &[&str] = &["name", "fullname", "displayname"];
+const FIRST_NAME_HEADERS: &[&str] = &["firstname", "givenname"];
+const LAST_NAME_HEADERS: &[&str] = &["lastname", "surname", "familyname"];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Person {
+    /// In lower case. It identifies the person across imports and is the name in their grant.
+    pub email: String,
+    pub name: String,
+}
+
+struct Columns {
+    email: usize,
+    name_parts: Vec<usize>,
+    count: usize,
+}
+
+/// Returns each person once, in file order. A byte order mark overrides `encoding`.
+pub fn parse_people(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<Person>> {
+    let (text, encoding, has_errors) = encoding.decode(bytes);
+    require!(
+        !has_errors && !text.contains('\0'),
+        InvalidRequest,
+        "the file is not {} text; save it as CSV UTF-8, or pass --encoding, such as windows-1252",
+        encoding.name()
+    );
+    for delimiter in DELIMITERS {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+        let rows =
+            builder.from_reader(text.as_bytes()).into_records().collect::<Result<Vec<_>, _>>()?;
+        let mut candidates = rows.iter().take(MAX_HEADER_ROW).enumerate();
+        if let Some((index, columns)) =
+            candidates.find_map(|(index, row)| Some((index, find_columns(row)?)))
+        {
+            return parse_rows(&rows[index + 1..], &columns?);
+        }
+    }
+    Err(reject!(
+        InvalidRequest,
+        "the first {MAX_HEADER_ROW} rows have no header with an `email` column"
+    )
+    .into())
+}
+
+/// Returns `None` if `row` is not a header.
+fn find_columns(row: &StringRecord) -> Option<Result<Columns>> {
+    let find_all = |spellings: &[&str]| {
+        let normalize = |cell: &str| {
+            cell.replace(|character: char| !character.is_alphanumeric(), "").to_lowercase()
+        };
+        Vec::from_iter(
+            (0..row.len()).filter(|index| spellings.contains(&normalize(&row[*index]).as_str())),
+        )
+    };
+    let mut name_parts = find_all(NAME_HEADERS);
+    name_parts.truncate(1);
+    if name_parts.is_empty() {
+        name_parts = [find_all(FIRST_NAME_HEADERS), find_all(LAST_NAME_HEADERS)].concat();
+    }
+    match find_all(EMAIL_HEADERS)[..] {
+        [] => None,
+        [email] => Some(Ok(Columns { email, name_parts, count: row.len() })),
+        _ => Some(Err(
+            reject!(InvalidRequest, "the header has several email columns; keep one").into()
+        )),
+    }
+}
+
+fn parse_rows(rows: &[StringRecord], columns: &Columns) -> Result<Vec<Person>> {
+    let (mut people, mut first_rows) = (Vec::new(), BTreeMap::new());
+    for row in rows.iter().filter(|row| row.iter().any(|cell| !cell.is_empty())) {
+        let line = row.position().map_or(0, |position| position.line());
+        let person = parse_person(row, columns)
+            .map_err(|reason| reject!(InvalidRequest, "line {line}: {reason}"))?;
+        let (first_line, first_name) =
+            first_rows.entry(person.email.clone()).or_insert_with(|| {
+                people.push(person.clone());
+                (line, person.name.clone())
+            });
+        require!(
+            *first_name == person.name,
+            InvalidRequest,
+            "lines {first_line} and {line} give {:?} to both {first_name:?} and {:?}",
+            person.email,
+            person.name
+        );
+    }
+    Ok(people)
+}
+
+fn parse_person(row: &StringRecord, columns: &Columns) -> Result<Person, String> {
+    if let Some(cell) = row.iter().skip(columns.count).find(|cell| !cell.is_empty()) {
+        return Err(format!(
+            "{cell:?} is beyond the header's {} columns; quote values that hold the delimiter",
+            columns.count
+        ));
+    }
+    let email = row.get(columns.email).unwrap_or_default().to_lowercase();
+    let is_forbidden = |character: char| {
+        character.is_whitespace() || character.is_control() || "@<>,;\"".contains(character)
+    };
+    let is_valid_part = |part: &str| !part.is_empty() && !part.contains(is_forbidden);
+    if email.len() > MAX_NAME_BYTES
+        || !email
+            .split_once('@')
+            .is_some_and(|(user, domain)| is_valid_part(user) && is_valid_part(domain))
+    {
+        return Err(format!(
+            "{email:?} in column {} is not an email address; correct or delete the row",
+            columns.email + 1
+        ));
+    }
+    let words = columns
+        .name_parts
+        .iter()
+        .filter_map(|index| row.get(*index))
+        .flat_map(str::split_whitespace);
+    Ok(Person { email, name: Vec::from_iter(words).join(" ") })
+}
+
+/// Writes UTF-8 with a byte order mark, which Excel needs. No cell can run as a formula.
+pub fn format_csv<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> Result<Vec<u8>> {
+    let mut writer = Writer::from_writer(Vec::from("\u{feff}"));
+    writer.write_record(header)?;
+    for row in rows {
+        let escape = |cell: String| {
+            if cell.starts_with(['=', '+', '-', '@']) { format!("'{cell}") } else { cell }
+        };
+        writer.write_record(row.map(escape))?;
+    }
+    Ok(writer.into_inner()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use encoding_rs::{UTF_8, WINDOWS_1252};
+
+    use super::*;
+
+    #[test]
+    fn spreadsheet_forms_give_the_same_person() {
+        let utf16 = "\u{feff}name\temail\r\nZoë Ito\tzoe@example.org\r\n"
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes)
+            .collect();
+        let files: [(Vec<u8>, _); 6] = [
+            ("name,email\nZoë Ito,zoe@example.org\nZoë Ito,ZOE@example.org".into(), UTF_8),
+            ("\u{feff}Staff list;\r\n;\r\nE-Mail;Full Name\r\n Zoe@Example.org ;Zoë  Ito\r\n;\r\n".into(), UTF_8),
+            ("Last name,First name,Team,Email address\rIto,Zoë,\"a,\nb\",zoe@example.org,,\r".into(), UTF_8),
+            ("sep=;\nname;email\nZoë Ito;zoe@example.org\n".into(), UTF_8),
+            (b"name,email\nZo\xeb Ito,zoe@example.org\n".into(), WINDOWS_1252),
+            (utf16, UTF_8),
+        ];
+        let expected = [Person { email: "zoe@example.org".into(), name: "Zoë Ito".into() }];
+        for (bytes, encoding) in files {
+            assert_eq!(parse_people(&bytes, encoding).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn ambiguous_files_fail_with_the_cause() {
+        for (bytes, expected) in [
+            (&b"name,email\nZo\xeb,zoe@example.org\n"[..], "--encoding"),
+            (b"Zoe,zoe@example.org\n", "no header"),
+            (b"email,mail\n", "several email columns"),
+            (b"name,email\nZoe,zoe\n", "line 2: \"zoe\""),
+            (b"email,name\nzoe@example.org,Ito, Zoe\n", "line 2: \"Zoe\" is beyond"),
+            (b"name,email\nZoe,a@example.org\nMax,a@example.org\n", "lines 2 and 3"),
+        ] {
+            let message = parse_people(bytes, UTF_8).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn formulas_are_written_as_text() {
+        let bytes = format_csv(["name"], [["=1+1".to_owned()]]).unwrap();
+        assert_eq!(String::from_utf8(bytes).unwrap(), "\u{feff}name\n'=1+1\n");
+    }
+}

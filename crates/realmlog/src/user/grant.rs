@@ -1,0 +1,354 @@
+//! `realmlog grant`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use realmlog_client::files::save_bundle;
+use realmlog_client::{
+    ControlCommit, Credential, GrantQuery, GrantRequest, GrantView, select_by_name,
+};
+use realmlog_protocol::{
+    CircleScope, EvidenceBundle, GrantId, GrantKind, Permission, PublicKey, Scope, Selection,
+    SigningKey, require,
+};
+use serde_json::json;
+
+use super::Session;
+use super::input::{check_new_file, parse_duration};
+use super::realm::format_organization;
+use crate::offline_key::load_offline_key;
+use crate::output::{format_expiry, format_table, shorten_id};
+
+const DEFAULT_AGENT_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Delegate to an agent; as an administrator, enrol a person; with --root-key, an administrator
+    Issue(IssueArguments),
+    /// List the live grants that you may see
+    List {
+        /// administrator, person or agent
+        #[arg(long, value_parser = parse_kind)]
+        kind: Option<GrantKind>,
+    },
+    /// As its issuer, give a credential file a new key and expiry; its identity and scope stay
+    Renew {
+        /// The credential file to replace
+        file: PathBuf,
+        /// How long the new grant lasts
+        #[arg(long, default_value = "24h", value_name = "DURATION", value_parser = parse_duration)]
+        lifetime: Duration,
+        /// Keep running, and renew whenever half of the lifetime has passed
+        #[arg(long)]
+        repeat: bool,
+    },
+    /// Permanently end a grant, and the agents below a person or agent
+    Revoke(RevokeArguments),
+}
+
+#[derive(Args)]
+pub struct IssueArguments {
+    /// The subject's name, which only your organization sees
+    name: String,
+    /// The credential file to create, or with --public-key the bundle file
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+    /// Grant to a key that the subject generated, instead of generating one
+    #[arg(long, value_name = "HEX")]
+    public_key: Option<PublicKey>,
+    /// administrator, person or agent [default: the kind below the issuer's]
+    #[arg(long, value_parser = parse_kind)]
+    kind: Option<GrantKind>,
+    /// Sign with the organization's root key instead of your credential
+    #[arg(long, value_name = "FILE")]
+    root_key: Option<PathBuf>,
+    /// How long the grant lasts [default: 24h for an agent, otherwise unlimited]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    lifetime: Option<Duration>,
+    /// How many more links may follow; 0 forbids sub-agents [default: as many as possible]
+    #[arg(long, value_name = "N")]
+    depth: Option<u8>,
+    #[command(flatten)]
+    scope: ScopeArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Scope (the default is all that the issuer may do)")]
+struct ScopeArguments {
+    /// Allow this whole realm; repeatable
+    #[arg(long = "realm", value_name = "REALM")]
+    realms: Vec<String>,
+    /// Allow this circle, as REALM/CIRCLE; repeatable
+    #[arg(long = "circle", value_name = "CIRCLE")]
+    circles: Vec<String>,
+    /// Also allow the descendants of each --circle
+    #[arg(long, requires = "circles")]
+    descendants: bool,
+    /// Allow only these, such as read,message.post,record.put
+    #[arg(long = "action", value_name = "ACTION", value_delimiter = ',')]
+    actions: Vec<Permission>,
+}
+
+#[derive(Args)]
+pub struct RevokeArguments {
+    /// A grant's id or id prefix, or a subject's name for all of its grants
+    grant: String,
+    /// Also wait until the other organizations' stations have stored the revocation
+    #[arg(long)]
+    wait: bool,
+    /// Sign with the organization's root key instead of your credential
+    #[arg(long, value_name = "FILE")]
+    root_key: Option<PathBuf>,
+}
+
+fn parse_kind(text: &str) -> Result<GrantKind, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    match command {
+        Command::Issue(arguments) => issue_grant(arguments, session).await,
+        Command::List { kind } => {
+            let mut grants = session
+                .create_client()?
+                .list_grants(GrantQuery { kind, ..GrantQuery::default() })
+                .await?;
+            grants.sort_by_cached_key(|view| (view.grant.kind as u8, view.name.clone()));
+            session.output.print(&json!({ "grants": grants }), format_grants(&grants))
+        }
+        Command::Renew { file, lifetime, repeat } => {
+            renew_file(&file, lifetime, repeat, session).await
+        }
+        Command::Revoke(arguments) => {
+            let grant_ids = resolve_grants(&arguments.grant, session).await?;
+            revoke_grants(&grant_ids, arguments.root_key.as_deref(), arguments.wait, session).await
+        }
+    }
+}
+
+async fn issue_grant(arguments: IssueArguments, session: &Session) -> Result<()> {
+    check_new_file(&arguments.output)?;
+    let kind = match (arguments.kind, &arguments.root_key) {
+        (Some(kind), _) => kind,
+        (None, Some(_)) => GrantKind::Administrator,
+        _ if session.create_client()?.credential().grant().kind == GrantKind::Administrator => {
+            GrantKind::Person
+        }
+        _ => GrantKind::Agent,
+    };
+    let key = SigningKey::generate();
+    let subject_key = arguments.public_key.unwrap_or(key.public_key());
+    let mut request = GrantRequest::new(kind, arguments.name, subject_key)
+        .with_scope(arguments.scope.resolve(session).await?);
+    request.terms.delegation_depth = arguments.depth;
+    if let Some(lifetime) =
+        arguments.lifetime.or((kind == GrantKind::Agent).then_some(DEFAULT_AGENT_LIFETIME))
+    {
+        request = request.with_lifetime(lifetime);
+    }
+    let (grant_id, bundle) =
+        submit_grant(request.clone(), arguments.root_key.as_deref(), session).await?;
+    match arguments.public_key {
+        Some(_) => save_bundle(&arguments.output, &bundle)?,
+        None => Credential::new(key, bundle)?.save(&arguments.output)?,
+    }
+    print_issued(grant_id, request.terms.expires_at, &arguments.output, session)
+}
+
+/// Issues one grant with the root key at `root_key_path`, or else with the session's credential.
+pub async fn submit_grant(
+    request: GrantRequest,
+    root_key_path: Option<&Path>,
+    session: &Session,
+) -> Result<(GrantId, EvidenceBundle)> {
+    let mut bundles = match root_key_path {
+        Some(path) => {
+            session
+                .create_connection()?
+                .issue_root_grants(&load_offline_key(path)?, vec![request])
+                .await?
+        }
+        None => session.create_client()?.issue_grants(vec![request]).await?,
+    };
+    let bundle = bundles.swap_remove(0);
+    let grant_id = bundle.list_grants().next_back().map(|grant| grant.compute_id());
+    Ok((grant_id.context("the server returned a bundle without a grant")?, bundle))
+}
+
+impl ScopeArguments {
+    async fn resolve(self, session: &Session) -> Result<Scope> {
+        let whole_realms = self.realms.iter().map(|path| (path, true));
+        let (mut realms, mut circles) = (Vec::new(), Vec::new());
+        for (path, include_descendants) in
+            whole_realms.chain(self.circles.iter().map(|path| (path, self.descendants)))
+        {
+            let (realm, circle) = session.create_client()?.resolve_circle(path).await?;
+            realms.extend((!realms.contains(&realm)).then_some(realm));
+            circles.push(CircleScope { circle, include_descendants });
+        }
+        Ok(Scope {
+            realms: build_selection(realms),
+            circles: build_selection(circles),
+            actions: build_selection(self.actions),
+        })
+    }
+}
+
+fn build_selection<T>(items: Vec<T>) -> Selection<T> {
+    if items.is_empty() { Selection::Any } else { Selection::Only(items) }
+}
+
+async fn renew_file(
+    path: &Path,
+    lifetime: Duration,
+    repeat: bool,
+    session: &Session,
+) -> Result<()> {
+    let (issuer, original) = (session.create_client()?, Credential::load(path)?);
+    loop {
+        let renewed = match issuer.renew_grant(original.grant(), lifetime).await {
+            Err(error) if repeat && error.is_retryable() => {
+                eprintln!("retrying the renewal: {}", error.code());
+                tokio::time::sleep(RENEWAL_RETRY_DELAY).await;
+                continue;
+            }
+            result => result?,
+        };
+        renewed.save(path)?;
+        print_issued(renewed.grant_id(), renewed.grant().expires_at, path, session)?;
+        if !repeat {
+            return Ok(());
+        }
+        tokio::time::sleep((lifetime / 2).max(RENEWAL_RETRY_DELAY)).await;
+    }
+}
+
+pub fn print_issued(
+    grant_id: GrantId,
+    expires_at: Option<u64>,
+    path: &Path,
+    session: &Session,
+) -> Result<()> {
+    let text = format!(
+        "wrote {}: grant {grant_id}, expires {}",
+        path.display(),
+        format_expiry(expires_at)
+    );
+    session.output.print(&json!({ "grant_id": grant_id, "expires_at": expires_at }), text)
+}
+
+/// A name selects every live grant of one subject, because renewed grants overlap.
+async fn resolve_grants(reference: &str, session: &Session) -> Result<Vec<GrantId>> {
+    if let Ok(id) = reference.parse() {
+        return Ok(vec![id]);
+    }
+    let grants = session.create_client()?.list_grants(GrantQuery::default()).await?;
+    let named =
+        Vec::from_iter(grants.iter().filter(|view| view.name.as_deref() == Some(reference)));
+    let get_subject = |view: &GrantView| (view.grant.get_actor(), view.grant.identity_nonce);
+    let is_id_prefix = grants.iter().any(|view| shorten_id(view.id) == reference);
+    if !named.is_empty()
+        && !is_id_prefix
+        && named.iter().all(|view| get_subject(view) == get_subject(named[0]))
+    {
+        return Ok(named.iter().map(|view| view.id).collect());
+    }
+    Ok(vec![
+        select_by_name("grant", reference, &grants, |view| (view.id, view.name.as_deref()))?.id,
+    ])
+}
+
+/// Revokes each grant and returns the last commit.
+pub async fn submit_revocations(
+    grant_ids: &[GrantId],
+    root_key_path: Option<&Path>,
+    session: &Session,
+) -> Result<Option<ControlCommit>> {
+    let (root_key, mut last_commit) = (root_key_path.map(load_offline_key).transpose()?, None);
+    for id in grant_ids {
+        last_commit = Some(match &root_key {
+            Some(root_key) => session.create_connection()?.revoke_with_root(root_key, *id).await?,
+            None => session.create_client()?.revoke_grant(*id).await?,
+        });
+    }
+    Ok(last_commit)
+}
+
+pub async fn revoke_grants(
+    grant_ids: &[GrantId],
+    root_key_path: Option<&Path>,
+    wait: bool,
+    session: &Session,
+) -> Result<()> {
+    let commit = submit_revocations(grant_ids, root_key_path, session)
+        .await?
+        .context("there is no grant to revoke")?;
+    let mut value = json!({ "revoked": grant_ids, "commit_number": commit.commit_number });
+    let mut lines = Vec::from_iter(grant_ids.iter().map(|id| format!("revoked grant {id}")));
+    let mut unreachable_count = 0;
+    if wait {
+        let client = session.create_client()?;
+        let (delivery, directory) = tokio::try_join!(
+            client.wait_for_revocation(commit.revocation_count),
+            client.list_organizations()
+        )?;
+        for (label, stations) in
+            [("stored by", &delivery.stored), ("could not reach", &delivery.unreachable)]
+        {
+            lines.extend(
+                stations
+                    .iter()
+                    .map(|id| format!("{label} {}", format_organization(&directory, *id))),
+            );
+        }
+        (value["delivery"], unreachable_count) = (json!(delivery), delivery.unreachable.len());
+    }
+    session.output.print(&value, lines.join("\n"))?;
+    require!(
+        unreachable_count == 0,
+        StationUnavailable,
+        "the revocation is in force, but {unreachable_count} stations have not stored it yet"
+    );
+    Ok(())
+}
+
+pub fn format_grants(grants: &[GrantView]) -> String {
+    let rows = grants.iter().map(|GrantView { id, name, grant }| {
+        let kind = format!("{:?}", grant.kind).to_lowercase();
+        [
+            name.clone().unwrap_or_default(),
+            kind,
+            shorten_id(id),
+            format_expiry(grant.expires_at),
+            format_scope(&grant.scope),
+        ]
+    });
+    format_table(["NAME", "KIND", "GRANT", "EXPIRES", "SCOPE"], rows)
+}
+
+fn format_scope(scope: &Scope) -> String {
+    fn format_selection<T>(
+        label: &str,
+        selection: &Selection<T>,
+        format_item: impl Fn(&T) -> String,
+    ) -> Option<String> {
+        let Selection::Only(items) = selection else { return None };
+        Some(format!("{label}={}", Vec::from_iter(items.iter().map(format_item)).join(",")))
+    }
+    let format_circle = |item: &CircleScope| {
+        shorten_id(item.circle) + if item.include_descendants { "/*" } else { "" }
+    };
+    let limits = [
+        format_selection("realms", &scope.realms, |realm| shorten_id(realm)),
+        format_selection("circles", &scope.circles, format_circle),
+        format_selection("actions", &scope.actions, Permission::to_string),
+    ];
+    limits
+        .into_iter()
+        .flatten()
+        .reduce(|left, right| format!("{left} {right}"))
+        .unwrap_or_else(|| "any".to_owned())
+}

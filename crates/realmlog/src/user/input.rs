@@ -1,0 +1,74 @@
+//! Arguments that several commands share.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use jiff::{Span, SpanRelativeTo};
+use realmlog_client::Client;
+use realmlog_protocol::limits::MAX_BODY_BYTES;
+use realmlog_protocol::{CircleId, RealmId, reject, require};
+
+#[derive(Args)]
+pub struct CirclePath {
+    /// REALM for its root circle, or REALM/CIRCLE/CHILD; each part is a name, id or id prefix
+    #[arg(value_name = "CIRCLE")]
+    circle_path: String,
+}
+
+impl CirclePath {
+    pub async fn resolve(&self, client: &Client) -> Result<(RealmId, CircleId)> {
+        Ok(client.resolve_circle(&self.circle_path).await?)
+    }
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct ContentSource {
+    /// The content
+    text: Option<String>,
+    /// Read the content from this file, or from standard input if it is `-`
+    #[arg(long, short)]
+    file: Option<PathBuf>,
+}
+
+impl ContentSource {
+    pub fn open_reader(self) -> Result<Box<dyn BufRead>> {
+        Ok(match self.file {
+            None => Box::new(io::Cursor::new(self.text.unwrap_or_default())),
+            Some(path) if path.as_os_str() == "-" => Box::new(io::stdin().lock()),
+            Some(path) => Box::new(BufReader::new(open_file(&path)?)),
+        })
+    }
+
+    pub fn read_content(self) -> Result<Vec<u8>> {
+        let mut content = Vec::new();
+        self.open_reader()?.take(MAX_BODY_BYTES as u64 + 1).read_to_end(&mut content)?;
+        require!(
+            content.len() <= MAX_BODY_BYTES,
+            BodyTooLarge,
+            "the content exceeds {MAX_BODY_BYTES} bytes"
+        );
+        Ok(content)
+    }
+}
+
+pub fn open_file(path: &Path) -> Result<File> {
+    Ok(File::open(path).map_err(|error| reject!(InvalidRequest, "{}: {error}", path.display()))?)
+}
+
+/// Keeps a command from overwriting a key.
+pub fn check_new_file(path: &Path) -> Result<()> {
+    require!(!path.exists(), InvalidRequest, "{} already exists", path.display());
+    Ok(())
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let parse = || -> Result<Duration, jiff::Error> {
+        text.parse::<Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?.try_into()
+    };
+    parse().map_err(|_| "expected a duration such as 90s, 15m, 1h30m or 7d".to_owned())
+}

@@ -1,0 +1,119 @@
+//! The commands of people and agents, which `docs/cli.md` describes. They use only the SDK.
+
+mod circle;
+pub mod completions;
+mod context;
+mod enrolment;
+mod events;
+mod explain;
+mod grant;
+mod identity;
+mod input;
+mod key;
+mod mcp;
+mod member;
+mod message;
+mod person;
+mod realm;
+mod record;
+mod session;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+pub use self::session::{Session, SessionArguments};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the credential's identity and delegation chain
+    Whoami(SessionArguments),
+    /// Show the node's station health and peer lag
+    Status(SessionArguments),
+    /// Create, list, close or upgrade realms
+    Realm(Group<realm::Command>),
+    /// Create or list circles
+    Circle(Group<circle::Command>),
+    /// Add a person to a realm and to circles in it
+    Invite(Single<member::InviteArguments>),
+    /// List, add or remove the members of one circle, or leave it
+    Member(Group<member::Command>),
+    /// Post a message
+    Post(Single<message::PostArguments>),
+    /// Edit or redact a message
+    Message(Group<message::Command>),
+    /// Read, write or claim records
+    Record(Group<record::Command>),
+    /// List committed events, or show one with its delegation chain
+    Events(Single<events::ListArguments>),
+    /// Print events as they commit
+    Tail(Single<events::TailArguments>),
+    /// Say whether an action is allowed, and why not
+    Explain(Single<explain::Arguments>),
+    /// Issue, list, renew or revoke grants
+    Grant(Group<grant::Command>),
+    /// List persons, offboard one or replace their key
+    Person(Group<person::Command>),
+    /// Enrol people with one-time codes
+    #[command(alias = "enrollment")]
+    Enrolment(Group<enrolment::Command>),
+    /// Generate a key, or turn one into a credential
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Name a set of endpoints and a credential
+    Context(Group<context::Command>),
+    /// Serve the Model Context Protocol on standard input and output, as an agent
+    Mcp(SessionArguments),
+    /// Print a sign-in link for the web console
+    Console(Single<identity::ConsoleArguments>),
+}
+
+#[derive(Args)]
+pub struct Single<T: Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    session: SessionArguments,
+}
+
+#[derive(Args)]
+pub struct Group<T: Subcommand> {
+    #[command(subcommand)]
+    command: T,
+    #[command(flatten)]
+    session: SessionArguments,
+}
+
+pub async fn run(command: Command, json: bool) -> Result<()> {
+    let open = |arguments| Session::new(arguments, json);
+    match command {
+        Command::Whoami(session) => identity::print_identity(&open(session)).await,
+        Command::Status(session) => identity::print_status(&open(session)).await,
+        Command::Realm(group) => realm::run(group.command, &open(group.session)).await,
+        Command::Circle(group) => circle::run(group.command, &open(group.session)).await,
+        Command::Invite(single) => {
+            member::invite_person(single.arguments, &open(single.session)).await
+        }
+        Command::Member(group) => member::run(group.command, &open(group.session)).await,
+        Command::Post(single) => {
+            message::post_messages(single.arguments, &open(single.session)).await
+        }
+        Command::Message(group) => message::run(group.command, &open(group.session)).await,
+        Command::Record(group) => record::run(group.command, &open(group.session)).await,
+        Command::Events(single) => {
+            events::list_events(single.arguments, &open(single.session)).await
+        }
+        Command::Tail(single) => {
+            events::follow_events(single.arguments, &open(single.session)).await
+        }
+        Command::Explain(single) => explain::run(single.arguments, &open(single.session)).await,
+        Command::Grant(group) => grant::run(group.command, &open(group.session)).await,
+        Command::Person(group) => person::run(group.command, &open(group.session)).await,
+        Command::Enrolment(group) => enrolment::run(group.command, &open(group.session)).await,
+        Command::Key(command) => key::run(command, crate::output::Output { json }),
+        Command::Context(group) => context::run(group.command, &open(group.session)),
+        Command::Mcp(session) => mcp::run(&open(session)).await,
+        Command::Console(single) => {
+            identity::print_console_link(single.arguments, &open(single.session))
+        }
+    }
+}

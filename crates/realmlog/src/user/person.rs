@@ -1,0 +1,114 @@
+//! `realmlog person`.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use realmlog_client::files::save_bundle;
+use realmlog_client::{Client, GrantQuery, GrantRequest, GrantView};
+use realmlog_protocol::{GrantKind, PublicKey, require};
+use serde_json::json;
+
+use super::Session;
+use super::grant::{print_issued, revoke_grants, submit_grant, submit_revocations};
+use super::input::check_new_file;
+use crate::output::format_table;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List your organization's persons with the identities that other organizations invite
+    List,
+    /// Revoke all keys of a person and of their agents
+    Offboard {
+        /// The person's name or id
+        person: String,
+        /// Also wait until the other organizations' stations have stored the revocation
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Bind a new key to a person, who keeps every membership, and revoke the old keys
+    RotateKey(RotateArguments),
+}
+
+#[derive(Args)]
+pub struct RotateArguments {
+    /// The person's name or id
+    person: String,
+    /// The key that the person made with `realmlog key generate`
+    #[arg(long, value_name = "HEX")]
+    public_key: PublicKey,
+    /// The bundle file to create, for the person's `realmlog key install`
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+    /// Leave the old keys and their agents valid
+    #[arg(long)]
+    keep_old_keys: bool,
+    /// Sign with the root key, if you are not the administrator who enrolled the person
+    #[arg(long, value_name = "FILE")]
+    root_key: Option<PathBuf>,
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let client = session.create_client()?;
+    match command {
+        Command::List => list_persons(&client, session).await,
+        Command::Offboard { person, wait } => {
+            let grants = list_person_grants(&client, &person).await?;
+            revoke_grants(&Vec::from_iter(grants.iter().map(|view| view.id)), None, wait, session)
+                .await
+        }
+        Command::RotateKey(arguments) => rotate_key(arguments, &client, session).await,
+    }
+}
+
+async fn list_persons(client: &Client, session: &Session) -> Result<()> {
+    let query = GrantQuery { kind: Some(GrantKind::Person), ..GrantQuery::default() };
+    let (grants, node) =
+        tokio::try_join!(client.list_grants(query), client.connection().get_node_info())?;
+    let organization = node.organization_name.unwrap_or_else(|| node.organization.to_string());
+    let describe = |view: GrantView| {
+        [view.name.unwrap_or_default(), format!("{}@{organization}", view.grant.person)]
+    };
+    let rows = BTreeSet::from_iter(grants.into_iter().map(describe));
+    let persons = Vec::from_iter(
+        rows.iter().map(|[name, identity]| json!({ "name": name, "identity": identity })),
+    );
+    session.output.print(&json!({ "persons": persons }), format_table(["NAME", "IDENTITY"], rows))
+}
+
+/// Returns the live grants of the person's own keys: at least one.
+async fn list_person_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
+    let person = Some(client.resolve_person(reference).await?.person);
+    let grants = client
+        .list_grants(GrantQuery { kind: Some(GrantKind::Person), person, ..GrantQuery::default() })
+        .await?;
+    require!(
+        !grants.is_empty(),
+        NotFound,
+        "person {reference:?} has no live grant in your organization"
+    );
+    Ok(grants)
+}
+
+async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Session) -> Result<()> {
+    check_new_file(&arguments.output)?;
+    let (grants, root_key_path) =
+        (list_person_grants(client, &arguments.person).await?, arguments.root_key.as_deref());
+    let current = &grants[0].grant;
+    let request = match root_key_path {
+        Some(_) => GrantRequest::renewal(current, arguments.public_key),
+        None => client.create_renewal(current, arguments.public_key)?,
+    };
+    let (grant_id, bundle) = submit_grant(request, root_key_path, session).await?;
+    save_bundle(&arguments.output, &bundle)?;
+    if !arguments.keep_old_keys {
+        submit_revocations(
+            &Vec::from_iter(grants.iter().map(|view| view.id)),
+            root_key_path,
+            session,
+        )
+        .await?;
+    }
+    print_issued(grant_id, current.expires_at, &arguments.output, session)
+}

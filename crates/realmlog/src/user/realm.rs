@@ -1,0 +1,146 @@
+//! `realmlog realm`.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use realmlog_client::{Client, OrganizationView, RealmView};
+use realmlog_protocol::{Action, OrganizationId, Predecessor, require};
+use serde_json::json;
+
+use super::Session;
+use super::circle::check_name;
+use crate::output::{format_fields, format_name, format_table, format_time, shorten_id};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a realm with you as its owner
+    Create(CreateArguments),
+    /// List your realms
+    List,
+    /// Show a realm's head and settings
+    Show(RealmReference),
+    /// Stop a realm permanently; its history stays readable
+    Close(RealmReference),
+    /// Move a realm to newer rules
+    Upgrade {
+        #[command(flatten)]
+        realm: RealmReference,
+        /// The new rules version
+        rules_version: u32,
+    },
+    /// Remove every member of one organization
+    RemoveOrganization {
+        #[command(flatten)]
+        realm: RealmReference,
+        /// The organization's name or id
+        organization: String,
+    },
+}
+
+#[derive(Args)]
+pub struct RealmReference {
+    /// The realm's name, id or id prefix
+    realm: String,
+}
+
+#[derive(Args)]
+pub struct CreateArguments {
+    /// A name that none of your realms has
+    name: String,
+    /// The organization that orders the realm [default: yours]
+    #[arg(long, value_name = "ORGANIZATION")]
+    station: Option<String>,
+    /// Record that the new realm continues this one from its current head
+    #[arg(long, value_name = "REALM")]
+    predecessor: Option<String>,
+}
+
+pub async fn run(command: Command, session: &Session) -> Result<()> {
+    let client = session.create_client()?;
+    let (reference, action) = match command {
+        Command::Create(arguments) => return create_realm(arguments, &client, session).await,
+        Command::List => return list_realms(&client, session).await,
+        Command::Show(reference) => return show_realm(&reference.realm, &client, session).await,
+        Command::Close(reference) => (reference, Action::RealmClose),
+        Command::Upgrade { realm, rules_version } => {
+            (realm, Action::RealmUpgrade { rules_version })
+        }
+        Command::RemoveOrganization { realm, organization } => {
+            let organization = client.resolve_organization(&organization).await?;
+            (realm, Action::OrganizationRemove { organization })
+        }
+    };
+    let realm = client.resolve_realm(&reference.realm).await?;
+    session.output.print_commit(&client.send(realm, realm.get_root_circle(), action, "").await?)
+}
+
+async fn create_realm(
+    arguments: CreateArguments,
+    client: &Client,
+    session: &Session,
+) -> Result<()> {
+    let name = &arguments.name;
+    check_name(name)?;
+    let is_taken = client.list_realms().await?.iter().any(|view| view.name.as_ref() == Some(name));
+    require!(!is_taken, InvalidRequest, "you are already in a realm named {name:?}");
+    let station = match &arguments.station {
+        Some(reference) => client.resolve_organization(reference).await?,
+        None => client.credential().organization_id(),
+    };
+    let realm = match &arguments.predecessor {
+        None => client.create_realm(name, station).await?,
+        Some(reference) => {
+            let realm = client.resolve_realm(reference).await?;
+            let head = client.get_head(realm).await?;
+            let predecessor = Predecessor {
+                realm,
+                commit_number: head.commit_number,
+                state_digest: head.state_digest,
+            };
+            client.create_successor_realm(name, station, predecessor).await?
+        }
+    };
+    session.output.print(&json!({ "realm": realm }), format!("created realm {realm}"))
+}
+
+async fn list_realms(client: &Client, session: &Session) -> Result<()> {
+    let (realms, directory) = tokio::try_join!(client.list_realms(), client.list_organizations())?;
+    let rows = realms.iter().map(|RealmView { id, name, role, head, settings }| {
+        let state = if settings.closed { "closed" } else { "open" };
+        let station = format_organization(&directory, head.station);
+        [
+            name.clone().unwrap_or_default(),
+            shorten_id(id),
+            role.to_string(),
+            station,
+            state.to_owned(),
+            head.event_count.to_string(),
+        ]
+    });
+    let table = format_table(["NAME", "ID", "ROLE", "STATION", "STATE", "EVENTS"], rows);
+    session.output.print(&json!({ "realms": realms }), table)
+}
+
+async fn show_realm(reference: &str, client: &Client, session: &Session) -> Result<()> {
+    let realm = client.resolve_realm(reference).await?;
+    let (view, directory) = tokio::try_join!(client.get_realm(realm), client.list_organizations())?;
+    let RealmView { head, settings, .. } = view;
+    let fields = [
+        ("name", view.name.clone().unwrap_or_default()),
+        ("id", realm.to_string()),
+        ("your role", view.role.to_string()),
+        ("station", format_organization(&directory, head.station)),
+        ("rules version", settings.rules_version.to_string()),
+        ("closed", settings.closed.to_string()),
+        ("events", head.event_count.to_string()),
+        ("commit", format!("{} at {}", head.commit_number, format_time(head.timestamp))),
+        ("state digest", head.state_digest.to_string()),
+    ];
+    let predecessor = settings.predecessor.map(|Predecessor { realm, commit_number, .. }| {
+        ("continues", format!("{realm} at commit {commit_number}"))
+    });
+    session.output.print(&view, format_fields(fields.into_iter().chain(predecessor)))
+}
+
+pub fn format_organization(directory: &[OrganizationView], id: OrganizationId) -> String {
+    format_name(&directory.iter().find(|view| view.id == id).map(|view| view.name.clone()), id)
+}
