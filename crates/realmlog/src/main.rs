@@ -42,6 +42,9 @@ enum Command {
     Dev(dev::Command),
     /// Run the main job on a temporary federation of nine processes
     Demo(demo::Arguments),
+    /// Measure a temporary federation under load, checking every answer
+    #[command(subcommand)]
+    Bench(realmlog_bench::Command),
     /// Create an organization and its first node, offline
     Init(setup::init::Arguments),
     /// Create or join a consortium, and admit organizations to it
@@ -69,6 +72,11 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
         Command::User(command) => run_until_interrupted(user::run(*command, json)),
         Command::Completions(arguments) => user::completions::print_script(arguments),
         Command::Dev(command) => run_until_interrupted(dev::run(command, json)),
+        Command::Bench(command) => runtime::run_on_runtime(
+            tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(realmlog_bench::OBSERVER_THREADS),
+            realmlog_bench::run_command(command, json),
+        ),
         Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
         Command::Init(arguments) => setup::init::run(arguments, json),
         Command::Consortium(command) => {

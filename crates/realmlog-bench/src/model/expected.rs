@@ -82,6 +82,22 @@ pub fn compute_organization_fractions(model: &Model) -> Vec<f64> {
     fractions
 }
 
+/// Estimates the relative CPU time of each organization's nodes, for placing them on hosts.
+pub fn estimate_server_loads(model: &Model) -> Vec<f64> {
+    // Admitting or ordering an event costs about this many times as much as applying one.
+    const SUBMISSION_WEIGHT: f64 = 2.0;
+    let mut loads: Vec<f64> = compute_organization_fractions(model)
+        .iter()
+        .map(|fraction| fraction * SUBMISSION_WEIGHT)
+        .collect();
+    for (realm, fraction) in list_realm_fractions(model) {
+        let plan = &model.topology.realms[realm];
+        plan.list_organizations().for_each(|organization| loads[organization] += fraction);
+        loads[plan.station] += fraction * SUBMISSION_WEIGHT;
+    }
+    loads
+}
+
 /// Ranks are random, so on average the realms of a class share its traffic equally.
 fn list_realm_fractions(model: &Model) -> impl Iterator<Item = (usize, f64)> + '_ {
     let classes = model.workload.scale.realm_classes.iter().zip(&model.topology.class_ranges);

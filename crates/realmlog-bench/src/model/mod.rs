@@ -10,7 +10,7 @@ pub mod operations;
 pub mod schedule;
 pub mod topology;
 
-use crate::workload::Workload;
+use crate::workload::{FaultKind, Workload};
 
 /// Microseconds since the start of the warmup, or a duration in microseconds.
 pub type Micros = u64;
@@ -35,6 +35,19 @@ impl Model {
         let schedule = schedule::Schedule::new(&workload, &topology);
         let operations = operations::OperationMix::new(&workload);
         Self { workload, topology, schedule, operations }
+    }
+
+    /// Returns whether `join_commit_p99_ratio` applies, which compares with a run without joins.
+    pub fn needs_control_run(&self) -> bool {
+        self.workload.scale.limits.join_commit_p99_ratio > 0.0
+            && self.schedule.list_faults(FaultKind::ServerJoin).next().is_some()
+    }
+
+    /// Returns the model of the control run: no organization joins, and no replay source crashes.
+    pub fn remove_joins(mut self) -> Self {
+        self.schedule.faults.retain(|fault| fault.kind != FaultKind::ReplaySourceCrash);
+        self.schedule.faults.iter_mut().for_each(|fault| fault.joining_organizations = 0..0);
+        self
     }
 }
 

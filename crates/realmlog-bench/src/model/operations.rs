@@ -1,9 +1,9 @@
 //! Draws for one arrival: what it does, its body, its record key and the age of its basis.
 
 use bytes::Bytes;
+use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
-use rand::Rng;
 
 use super::Micros;
 use super::distribution::{QuantileDistribution, SeededRng, Zipf};

@@ -18,6 +18,8 @@ pub struct Schedule {
     pub drain_end: Micros,
     pub bursts: Vec<ScheduledBurst>,
     pub faults: Vec<ScheduledFault>,
+    /// The workload's organizations and those that join.
+    pub final_organization_count: usize,
     /// For each organization, the intervals in which paths through it do not count toward latency limits.
     exclusions: Vec<Vec<Range<Micros>>>,
 }
@@ -53,6 +55,8 @@ pub struct ScheduledFault {
     pub node_counts: Vec<usize>,
     /// The target realm: the largest of the target class, or the largest at the target's station.
     pub realm: usize,
+    /// The organizations that a `server_join` adds.
+    pub joining_organizations: Range<usize>,
 }
 
 impl Schedule {
@@ -72,8 +76,17 @@ impl Schedule {
             measurement,
             bursts: scale.bursts.iter().map(|burst| resolver.resolve_burst(burst)).collect(),
             faults: scale.faults.iter().map(|fault| resolver.resolve_fault(fault)).collect(),
+            final_organization_count: scale.organization_count,
             exclusions: vec![Vec::new(); scale.organization_count],
         };
+        for fault in &mut schedule.faults {
+            fault.interval.end = fault.interval.end.min(schedule.drain_end);
+            if fault.kind == FaultKind::ServerJoin {
+                let first_index = schedule.final_organization_count;
+                schedule.final_organization_count += fault.count;
+                fault.joining_organizations = first_index..schedule.final_organization_count;
+            }
+        }
         for fault in schedule.faults.clone().iter().filter(|fault| fault.is_outage()) {
             let end = match fault.kind {
                 FaultKind::LeaderCrash => {
@@ -90,7 +103,7 @@ impl Schedule {
     }
 
     /// Excludes paths through `organizations` during `interval`.
-    pub fn exclude_organizations(&mut self, organizations: &[usize], interval: Range<Micros>) {
+    fn exclude_organizations(&mut self, organizations: &[usize], interval: Range<Micros>) {
         organizations
             .iter()
             .for_each(|organization| self.exclusions[*organization].push(interval.clone()));
@@ -100,6 +113,11 @@ impl Schedule {
     pub fn is_excluded(&self, organization: usize, start: Micros, end: Micros) -> bool {
         let overlaps = |interval: &Range<Micros>| start < interval.end && end >= interval.start;
         self.exclusions.get(organization).is_some_and(|intervals| intervals.iter().any(overlaps))
+    }
+
+    /// Lists the faults of `kind`.
+    pub fn list_faults(&self, kind: FaultKind) -> impl Iterator<Item = &ScheduledFault> + Clone {
+        self.faults.iter().filter(move |fault| fault.kind == kind)
     }
 
     /// Returns whether a burst is in progress at `time`.
@@ -195,6 +213,7 @@ impl Resolver<'_> {
             node_counts: (0..organizations.len()).map(count_nodes).collect(),
             organizations,
             realm,
+            joining_organizations: 0..0,
         }
     }
 

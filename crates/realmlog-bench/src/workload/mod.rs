@@ -72,14 +72,19 @@ impl Workload {
         let mut scale = scale.with_context(|| format!("the file has no [{size_name}] table"))?;
         skipped_keys.retain(|key| !key.starts_with(other_prefix));
         for (index, fault) in scale.faults.iter().enumerate() {
-            if fault.kind == FaultKind::Unknown {
+            if !fault.kind.is_supported() {
                 skipped_keys.push(format!("{size_name}.faults.{index}.kind"));
             }
         }
-        scale.faults.retain(|fault| fault.kind != FaultKind::Unknown);
+        scale.faults.retain(|fault| fault.kind.is_supported());
         let workload = Self { common, scale, size, skipped_keys };
         workload.validate()?;
         Ok(workload)
+    }
+
+    /// Returns a hash of every value, by which the parts of a run recognize each other.
+    pub fn compute_fingerprint(&self) -> String {
+        realmlog_crypto::sha256(format!("{self:?}").as_bytes()).to_string()
     }
 
     /// Checks every value's range. Call it again after changing a field.

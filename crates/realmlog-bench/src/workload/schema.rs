@@ -313,6 +313,13 @@ pub enum FaultKind {
     Unknown,
 }
 
+impl FaultKind {
+    /// Returns whether the runner can apply this kind.
+    pub fn is_supported(self) -> bool {
+        !matches!(self, Self::InvalidRelay | Self::InvalidStation | Self::Unknown)
+    }
+}
+
 /// The `limits` table of a size.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Limits {

@@ -1,0 +1,367 @@
+//! Turns the observer's records into latencies, rates and recovery times.
+
+use super::LoadResult;
+use crate::clock::get_time;
+use crate::driver::{Driver, RevocationSample, Tally};
+use crate::model::schedule::{Schedule, ScheduledFault};
+use crate::model::{Micros, Model};
+use crate::observer::{EventClass, RealmLog, RealmMembership, ReceiptRecord, ViolationKind};
+use crate::workload::FaultKind;
+
+/// A leader crash is assumed to have taken effect this long after its scheduled time.
+const CRASH_MARGIN: Micros = 100_000;
+/// The loss of several nodes is assumed to have taken effect this long after its scheduled time.
+const MAJORITY_LOSS_MARGIN: Micros = 1_000_000;
+
+impl LoadResult {
+    /// Accounts for the driver's organizations in the run that began at `start_time`.
+    /// Call [`Observer::check_logs`](crate::observer::Observer::check_logs) first.
+    pub fn compute(driver: &Driver, tally: Tally, start_time: Micros) -> Self {
+        let (model, schedule) = (&*driver.model, &driver.model.schedule);
+        let result = Self {
+            organization_count: driver.local_organizations.len(),
+            violations: driver.observer.get_violations(),
+            ..Self::default()
+        };
+        let mut accounting =
+            Accounting { model, schedule, start_time, end_time: get_time() - start_time, result };
+        let join_realms: Vec<_> = schedule
+            .list_faults(FaultKind::ServerJoin)
+            .map(|fault| driver.get_realm(fault.realm).id)
+            .collect();
+        for (realm, log) in driver.observer.list_realm_logs() {
+            let log = log.lock();
+            let Some(RealmMembership { station, organizations }) = &log.membership else {
+                continue;
+            };
+            accounting.add_commits(&log, *station, join_realms.contains(&realm));
+            accounting.add_station_faults(&log, *station);
+            for &receiver in organizations
+                .iter()
+                .filter(|receiver| *receiver != station && driver.is_local(**receiver))
+            {
+                match schedule
+                    .faults
+                    .iter()
+                    .find(|fault| fault.joining_organizations.contains(&receiver))
+                {
+                    Some(fault) => accounting.add_join(&log, fault, receiver),
+                    None => accounting.add_deliveries(&log, *station, receiver),
+                }
+            }
+        }
+        accounting.add_tally(tally);
+        accounting.result
+    }
+}
+
+/// All times except `start_time` are relative to `start_time`.
+struct Accounting<'a> {
+    model: &'a Model,
+    schedule: &'a Schedule,
+    start_time: Micros,
+    /// What has not arrived by now counts as arriving at this time.
+    end_time: Micros,
+    result: LoadResult,
+}
+
+impl Accounting<'_> {
+    /// Lists the receipts of events that were scheduled during the run, each with its scheduled time.
+    fn list_receipts<'a>(
+        &self,
+        log: &'a RealmLog,
+    ) -> impl Iterator<Item = (&'a ReceiptRecord, Micros)> + use<'a> {
+        let start_time = self.start_time;
+        log.receipts.iter().filter_map(move |receipt| {
+            Some((receipt, receipt.scheduled_time.checked_sub(start_time)?))
+        })
+    }
+
+    /// Like [`Self::list_receipts`], but only those that this part received, also with that time.
+    fn list_own_receipts<'a>(
+        &self,
+        log: &'a RealmLog,
+    ) -> impl Iterator<Item = (&'a ReceiptRecord, Micros, Micros)> + use<'a> {
+        let start_time = self.start_time;
+        self.list_receipts(log).filter_map(move |(receipt, time)| {
+            Some((receipt, time, receipt.answer_time?.get().saturating_sub(start_time)))
+        })
+    }
+
+    /// Returns whether a latency on `path` counts toward a limit.
+    fn is_measured(&self, path: &[usize], scheduled_time: Micros, completion_time: Micros) -> bool {
+        self.schedule.measurement.contains(&scheduled_time)
+            && !path.iter().any(|organization| {
+                self.schedule.is_excluded(*organization, scheduled_time, completion_time)
+            })
+    }
+
+    fn add_commits(&mut self, log: &RealmLog, station: usize, is_join_target: bool) {
+        for (receipt, scheduled_time, answer_time) in
+            self.list_own_receipts(log).filter(|(receipt, ..)| has_latency_limit(receipt))
+        {
+            let path = [receipt.organization.into(), station];
+            self.result.valid_commit_count += 1;
+            self.result.event_count += u64::from(
+                receipt.class == EventClass::Content
+                    && self.schedule.measurement.contains(&answer_time),
+            );
+            self.add_commit_latency(path, scheduled_time, answer_time);
+            if is_join_target && self.is_measured(&path, scheduled_time, answer_time) {
+                self.result
+                    .join_commit_series
+                    .record(scheduled_time, answer_time.saturating_sub(scheduled_time));
+            }
+        }
+    }
+
+    fn add_commit_latency(
+        &mut self,
+        path: [usize; 2],
+        scheduled_time: Micros,
+        answer_time: Micros,
+    ) {
+        let latency = answer_time.saturating_sub(scheduled_time);
+        self.result.commit_series.record(scheduled_time, latency);
+        if self.is_measured(&path, scheduled_time, answer_time)
+            && !self.schedule.is_in_burst(scheduled_time)
+        {
+            self.result.commit_latencies.record(latency);
+        }
+    }
+
+    fn add_deliveries(&mut self, log: &RealmLog, station: usize, receiver: usize) {
+        let apply_times =
+            log.replicas.get(&receiver).map_or(&[][..], |replicas| &replicas.apply_times);
+        let mut latencies =
+            self.result.delivery_latencies_by_receiver.remove(&receiver).unwrap_or_default();
+        for (receipt, scheduled_time) in self.list_receipts(log) {
+            let (number, path) =
+                (receipt.commit_number as usize, [receipt.organization.into(), station, receiver]);
+            let apply_time = apply_times
+                .get(number)
+                .map_or(self.end_time, |time| time.saturating_sub(self.start_time));
+            self.result.delivery_count +=
+                u64::from(self.schedule.measurement.contains(&apply_time));
+            self.add_catch_up(&path, scheduled_time, apply_time);
+            if !has_latency_limit(receipt) {
+                continue;
+            }
+            let latency = apply_time.saturating_sub(scheduled_time);
+            self.result.delivery_series.record(scheduled_time, latency);
+            match (
+                self.is_measured(&path, scheduled_time, apply_time),
+                self.schedule.is_in_burst(scheduled_time),
+            ) {
+                (true, true) => self.result.burst_delivery_latencies.record(latency),
+                (true, false) => latencies.record(latency),
+                (false, _) => {}
+            }
+        }
+        self.result.delivery_latencies_by_receiver.insert(receiver, latencies);
+    }
+
+    /// Catch-up lasts until every event that was scheduled before a fault ended has been delivered on the paths through it.
+    fn add_catch_up(&mut self, path: &[usize], scheduled_time: Micros, apply_time: Micros) {
+        for fault in self
+            .schedule
+            .faults
+            .iter()
+            .filter(|fault| (scheduled_time..apply_time).contains(&fault.interval.end))
+        {
+            if fault.is_outage()
+                && path.iter().any(|organization| fault.organizations.contains(organization))
+            {
+                self.result.catch_up_duration =
+                    self.result.catch_up_duration.max(apply_time - fault.interval.end);
+            }
+        }
+    }
+
+    /// Times the failovers of `station`, and checks that it committed nothing while it had no majority.
+    fn add_station_faults(&mut self, log: &RealmLog, station: usize) {
+        use FaultKind::*;
+        for (index, fault) in self.schedule.faults.iter().enumerate() {
+            let Some(position) =
+                fault.organizations.iter().position(|organization| *organization == station)
+            else {
+                continue;
+            };
+            let times = self
+                .list_own_receipts(log)
+                .map(|(_, scheduled_time, answer_time)| (scheduled_time, answer_time));
+            let is_majority = fault.node_counts[position] * 2
+                >= self.model.workload.common.topology.nodes_per_organization;
+            match fault.kind {
+                LeaderCrash => {
+                    let times =
+                        times.filter(|times| times.0 >= fault.interval.start + CRASH_MARGIN);
+                    if let Some(earliest) =
+                        times.reduce(|left, right| (left.0.min(right.0), left.1.min(right.1)))
+                    {
+                        self.result.record_event_after_crash(
+                            &format!("{index}.{station}"),
+                            (earliest.0 - CRASH_MARGIN, earliest.1),
+                        );
+                    }
+                }
+                OrganizationRestart | StationMajorityLoss | PowerLoss if is_majority => {
+                    let count = times
+                        .filter(|times| {
+                            times.0 >= fault.interval.start + MAJORITY_LOSS_MARGIN
+                                && times.1 < fault.interval.end
+                        })
+                        .count();
+                    let describe = || {
+                        format!(
+                            "organization {station} committed {count} events while most of its nodes were down"
+                        )
+                    };
+                    self.result.violations.record(
+                        ViolationKind::CommitsWithoutMajority,
+                        count as u64,
+                        describe,
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// A joiner is current once it has applied the commit that added it and is less than `delivery_p99_ms` behind.
+    fn add_join(&mut self, log: &RealmLog, fault: &ScheduledFault, joiner: usize) {
+        let (join_time, max_lag) = (
+            self.start_time + fault.interval.start,
+            (self.model.workload.scale.limits.delivery_p99_ms * 1000.0) as Micros,
+        );
+        let is_current = |&(number, apply_time): &(usize, &Micros)| {
+            log.commits[number].time >= join_time
+                && log
+                    .commits
+                    .get(number + 1)
+                    .is_none_or(|next| next.time.saturating_add(max_lag) >= *apply_time)
+        };
+        let current = log
+            .replicas
+            .get(&joiner)
+            .and_then(|replicas| replicas.apply_times.iter().enumerate().find(is_current));
+        self.result
+            .join_durations
+            .push(current.map(|(_, apply_time)| apply_time.saturating_sub(join_time)));
+    }
+
+    fn add_tally(&mut self, tally: Tally) {
+        for failure in &tally.failed_events {
+            *self.result.failure_counts.entry(failure.code.to_string()).or_default() += 1;
+            let scheduled_time = failure.scheduled_time.saturating_sub(self.start_time);
+            self.add_commit_latency(
+                [failure.organization, failure.station],
+                scheduled_time,
+                self.schedule.drain_end,
+            );
+        }
+        let latencies: Vec<_> =
+            tally.revocations.iter().filter_map(|sample| self.measure_revocation(sample)).collect();
+        latencies
+            .into_iter()
+            .for_each(|latency| self.result.revocation_commit_latencies.record(latency));
+        self.result.revocation_enforcement = tally
+            .revoked_key_commits
+            .iter()
+            .filter_map(|sample| self.measure_revocation(sample))
+            .max()
+            .unwrap_or(0);
+        self.result.operation_counts = tally.operation_counts;
+        self.result.retry_count = tally.retry_count;
+        self.result.unanswered_backlog_count = tally.unanswered_backlog_count;
+        self.result.unresolved_event_count = tally.unresolved_count;
+        self.result.max_dispatch_delay = tally.max_dispatch_delay;
+    }
+
+    fn measure_revocation(&self, sample: &RevocationSample) -> Option<Micros> {
+        let (submit_time, commit_time) = (
+            sample.submit_time.checked_sub(self.start_time)?,
+            sample.commit_time.checked_sub(self.start_time)?,
+        );
+        self.is_measured(&[sample.organization, sample.station], submit_time, commit_time)
+            .then_some(commit_time - submit_time)
+    }
+}
+
+fn has_latency_limit(receipt: &ReceiptRecord) -> bool {
+    matches!(receipt.class, EventClass::Content | EventClass::Administration)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU64;
+
+    use super::*;
+    use crate::model::create_test_model;
+
+    /// In the test model the measurement is from 3 to 23 s, a burst from 8 to 11 s, and the leader of
+    /// organization 0 is down from 15 to 19 s. Each event is (scheduled, answered, applied) in milliseconds.
+    fn account_for_events(
+        station: usize,
+        events: &[(Micros, Micros, Option<Micros>)],
+    ) -> LoadResult {
+        let (model, mut log) = (create_test_model(|_| ()), RealmLog::default());
+        for (commit_number, &(scheduled_ms, answer_ms, apply_ms)) in (0..).zip(events) {
+            log.receipts.push(ReceiptRecord {
+                commit_number,
+                entry_index: 0,
+                organization: 1,
+                event_id_prefix: 0,
+                class: EventClass::Content,
+                scheduled_time: scheduled_ms * 1000,
+                answer_time: NonZeroU64::new(answer_ms * 1000),
+            });
+            apply_ms.inspect(|apply_ms| {
+                log.record_progress(2, 0, u64::from(commit_number) + 1, apply_ms * 1000)
+            });
+        }
+        let mut accounting = Accounting {
+            model: &model,
+            schedule: &model.schedule,
+            start_time: 0,
+            end_time: 30_000_000,
+            result: LoadResult::default(),
+        };
+        accounting.add_commits(&log, station, false);
+        accounting.add_station_faults(&log, station);
+        accounting.add_deliveries(&log, station, 2);
+        accounting.result
+    }
+
+    #[test]
+    fn warmup_and_bursts_are_kept_out_of_the_steady_latencies() {
+        let result = account_for_events(
+            3,
+            &[(1000, 1900, Some(1900)), (4000, 4050, Some(4100)), (9000, 9300, Some(9400))],
+        );
+        assert_eq!(
+            (result.event_count, result.delivery_count, result.commit_latencies.get_count()),
+            (2, 2, 1)
+        );
+        assert_eq!(result.commit_latencies.get_quantile_ms(1.0).round(), 50.0);
+        assert_eq!(result.delivery_latencies_by_receiver[&2].get_quantile_ms(1.0).round(), 100.0);
+        assert_eq!(result.burst_delivery_latencies.get_count(), 1);
+    }
+
+    #[test]
+    fn missing_delivery_counts_with_the_time_until_the_end() {
+        let result = account_for_events(3, &[(20_000, 20_050, None)]);
+        assert_eq!(result.delivery_count, 0);
+        assert!(result.delivery_latencies_by_receiver[&2].get_quantile_ms(1.0) >= 10_000.0);
+    }
+
+    #[test]
+    fn crash_excludes_only_its_own_paths_and_is_timed() {
+        let events = [(15_100, 16_200, Some(21_000))];
+        assert_eq!(account_for_events(3, &events).commit_latencies.get_count(), 1);
+        let result = account_for_events(0, &events);
+        assert_eq!(result.commit_latencies.get_count(), 0);
+        assert_eq!(result.first_events_after_crash["0.0"], (15_000_000, 16_200_000));
+        assert_eq!(result.catch_up_duration, 2_000_000);
+    }
+}
