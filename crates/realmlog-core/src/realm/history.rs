@@ -39,6 +39,22 @@ pub trait History {
 }
 
 impl RealmState {
+    /// Returns the reason why an event with `basis` and `not_after` fails rule V6 in every commit
+    /// from `timestamp` on, if it does.
+    pub fn find_expiry(
+        &self,
+        basis: &Basis,
+        not_after: Option<Timestamp>,
+        timestamp: Timestamp,
+        history: &impl History,
+    ) -> Option<Rejection> {
+        let get_summary = |number| history.get_commit_summary(number).map_err(CheckError::from);
+        match check_basis(basis, self.get_head(), 0, timestamp, get_summary) {
+            Err(CheckError::Invalid(rejection)) if rejection.code.is_expiry() => Some(rejection),
+            _ => check_not_after(not_after, timestamp).err(),
+        }
+    }
+
     /// Rules V6 and V7. `uncommitted_ids` holds the earlier entries of the candidate's commit.
     pub(super) fn check_position(
         &self,
@@ -53,13 +69,7 @@ impl RealmState {
                 history.get_commit_summary(number).map_err(CheckError::from)
             })?;
         }
-        if let Some(not_after) = event.not_after {
-            require!(
-                timestamp <= not_after,
-                EventExpired,
-                "commit time {timestamp} is past not_after {not_after}"
-            );
-        }
+        check_not_after(event.not_after, timestamp)?;
         let basis_number = event.basis.commit_number;
         let is_committed = match is_genesis {
             true => cursor.commit_number > 0,
@@ -76,6 +86,17 @@ impl RealmState {
         );
         Ok(())
     }
+}
+
+fn check_not_after(not_after: Option<Timestamp>, timestamp: Timestamp) -> Result<(), Rejection> {
+    if let Some(not_after) = not_after {
+        require!(
+            timestamp <= not_after,
+            EventExpired,
+            "commit time {timestamp} is past not_after {not_after}"
+        );
+    }
+    Ok(())
 }
 
 /// Checks `basis` for the entry at `entry_index` of the commit after `head`.

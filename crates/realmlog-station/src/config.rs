@@ -1,0 +1,30 @@
+//! The settings of one station node.
+
+use std::time::Duration;
+
+use realmlog_protocol::RULES_VERSION;
+
+/// The settings of one station node. None of them affects a verdict.
+#[derive(Clone, Debug)]
+pub struct StationConfig {
+    /// The time after which a submission that has reached no station is answered `unknown`.
+    pub request_timeout: Duration,
+    /// The longest interval between two cycles while events cross organizations.
+    pub max_cycle_interval: Duration,
+    /// The memory for submissions that are not yet answered. Each event counts as its body plus
+    /// 1 KiB, and one signer or organization can hold at most half.
+    pub max_queued_bytes: usize,
+    /// The highest `rules_version` that this node offers to enable.
+    pub max_rules_version: u32,
+}
+
+impl Default for StationConfig {
+    fn default() -> Self {
+        Self {
+            request_timeout: Duration::from_secs(4),
+            max_cycle_interval: Duration::from_millis(10),
+            max_queued_bytes: 64 << 20,
+            max_rules_version: RULES_VERSION,
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Commits grants, revocations and annotations on the leader. They bypass the queue of content.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use realmlog_consensus::Priority;
+use realmlog_core::{SignaturePolicy, verify_control_events};
+use realmlog_protocol::{
+    ControlAction, EventId, EvidenceId, GrantId, Hash, Rejection, SignedControlEvent, reject,
+    require,
+};
+
+use crate::machine::{Command, RecordKey};
+use crate::node::{Node, run_computation};
+use crate::scheduling::{Budget, MAX_REQUEST_BYTES};
+
+/// The most control events, or annotations, in one call.
+pub const MAX_CONTROL_EVENTS: usize = 4096;
+const MAX_ANNOTATION_BYTES: usize = 1024;
+/// Events in one control commit. It bounds the time for which an enrolment delays a revocation.
+const MAX_EVENTS_PER_COMMIT: usize = 256;
+/// More events than this take over 2 ms to verify, and leave the async threads.
+const MAX_INLINE_EVENTS: usize = 64;
+const CONTROL_BUDGET_BYTES: usize = 16 << 20;
+
+/// The confirmation of a control event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ControlReceipt {
+    /// The id of the submitted event.
+    pub event_id: EventId,
+    /// The control commit in which the action first took effect.
+    pub commit_number: u64,
+    /// A length of the revocation log that includes the action.
+    pub revocation_count: u64,
+    /// For a grant, the id of its bundle, which the station's replicas then store.
+    pub evidence_id: Option<EvidenceId>,
+}
+
+/// Bounds the control requests in progress, fairly per signer. `None` is the root.
+pub(crate) struct ControlLimits {
+    grants: Arc<Budget<Option<GrantId>>>,
+    revocations: Arc<Budget<Option<GrantId>>>,
+}
+
+impl Default for ControlLimits {
+    fn default() -> Self {
+        Self {
+            grants: Budget::new(CONTROL_BUDGET_BYTES),
+            revocations: Budget::new(CONTROL_BUDGET_BYTES),
+        }
+    }
+}
+
+impl Node {
+    /// Returns one result per event. After an error, the same call can be repeated.
+    pub async fn commit_control_events(
+        &self,
+        events: Vec<SignedControlEvent>,
+    ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
+        let (budget, priority) =
+            match events.iter().all(|event| matches!(event.action, ControlAction::Revoke(_))) {
+                true => (&self.control_limits.revocations, Priority::High),
+                false => (&self.control_limits.grants, Priority::Normal),
+            };
+        let signer = events.first().and_then(|event| event.signer);
+        let _reservation =
+            budget.try_reserve(signer, measure_control_request(&events)?).ok_or_else(|| {
+                reject!(Overloaded, "too many control events of this signer are in progress")
+            })?;
+        // A refusal or an original's receipt needs no proposal, so the state must be current.
+        self.wait_for_authority().await?;
+        let mut results = Vec::with_capacity(events.len());
+        for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
+            let verdicts = self.decide_control_events(events, priority).await?;
+            results.extend(self.build_control_receipts(events, verdicts).await?);
+        }
+        Ok(results)
+    }
+
+    /// Returns the number of the commit in which each event's action took effect.
+    async fn decide_control_events(
+        &self,
+        events: &[SignedControlEvent],
+        priority: Priority,
+    ) -> Result<Vec<Result<u64, Rejection>>, Rejection> {
+        let mut verdicts = Vec::with_capacity(events.len());
+        let mut unverified_events = Vec::new();
+        {
+            let control = &self.read_state().control;
+            for (event, key) in events.iter().zip(control.resolve_signer_keys(events)) {
+                match (control.find_original(&event.action), key) {
+                    (Some(commit_number), _) => verdicts.push(Some(Ok(commit_number))),
+                    (None, Err(rejection)) => verdicts.push(Some(Err(rejection))),
+                    (None, Ok(key)) => {
+                        verdicts.push(None);
+                        unverified_events.push((event.clone(), key));
+                    }
+                }
+            }
+        }
+        let is_long = unverified_events.len() > MAX_INLINE_EVENTS;
+        let results = run_computation(is_long, || {
+            verify_control_events(unverified_events, SignaturePolicy::Verify)
+        })
+        .await;
+        let mut verified_events = Vec::with_capacity(results.len());
+        for (verdict, result) in
+            verdicts.iter_mut().filter(|verdict| verdict.is_none()).zip(results)
+        {
+            match result {
+                Ok(event) => {
+                    verified_events.push((event.get_event().clone(), event.get_signer_key()))
+                }
+                Err(rejection) => *verdict = Some(Err(rejection)),
+            }
+        }
+        let mut applied_verdicts = match verified_events.is_empty() {
+            true => Vec::new().into_iter(),
+            false => self
+                .replicate_command(Command::Control(verified_events), priority)
+                .await?
+                .control_verdicts
+                .into_iter(),
+        };
+        Ok(verdicts
+            .into_iter()
+            .filter_map(|verdict| verdict.or_else(|| applied_verdicts.next()))
+            .collect())
+    }
+
+    async fn build_control_receipts(
+        &self,
+        events: &[SignedControlEvent],
+        verdicts: Vec<Result<u64, Rejection>>,
+    ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
+        let find_grant_id =
+            |(event, verdict): (&SignedControlEvent, &Result<_, _>)| match &event.action {
+                ControlAction::Grant(grant) if verdict.is_ok() => Some(grant.compute_id()),
+                _ => None,
+            };
+        let grant_ids: Vec<_> = events.iter().zip(&verdicts).map(find_grant_id).collect();
+        self.store_credentials(grant_ids.iter().flatten().copied().collect()).await?;
+        let revocation_count = self.read_state().control.get_checkpoint().revocation_count;
+        let find_evidence_id = |grant_id: GrantId| {
+            self.find_credential_id(&grant_id)?.ok_or_else(|| {
+                reject!(
+                    GrantRevoked,
+                    "grant {grant_id} was revoked or expired as soon as it committed"
+                )
+            })
+        };
+        let build_receipt = |((event, verdict), grant_id): (
+            (&SignedControlEvent, Result<u64, Rejection>),
+            Option<GrantId>,
+        )| {
+            let (commit_number, evidence_id) =
+                (verdict?, grant_id.map(find_evidence_id).transpose()?);
+            Ok(ControlReceipt {
+                event_id: event.compute_id(),
+                commit_number,
+                revocation_count,
+                evidence_id,
+            })
+        };
+        Ok(events.iter().zip(verdicts).zip(grant_ids).map(build_receipt).collect())
+    }
+
+    pub async fn commit_annotations(
+        &self,
+        annotations: Vec<(Hash, Bytes)>,
+    ) -> Result<(), Rejection> {
+        let records =
+            annotations.into_iter().map(|(key, value)| (RecordKey::Annotation(key), value));
+        self.replicate_command(Command::PutRecords(records.collect()), Priority::Normal)
+            .await
+            .map(drop)
+    }
+}
+
+/// Returns the size of `events`, or an error if they exceed the limits of one call.
+pub(crate) fn measure_control_request(events: &[SignedControlEvent]) -> Result<usize, Rejection> {
+    let (event_count, byte_count) =
+        (events.len(), borsh::object_length(events).unwrap_or(usize::MAX));
+    require!(
+        event_count <= MAX_CONTROL_EVENTS && byte_count <= MAX_REQUEST_BYTES,
+        RequestTooLarge,
+        "the request has {event_count} control events of {byte_count} bytes; the limits are {MAX_CONTROL_EVENTS} and {MAX_REQUEST_BYTES}"
+    );
+    Ok(byte_count)
+}
+
+pub(crate) fn check_annotation_limits(annotations: &[(Hash, Bytes)]) -> Result<(), Rejection> {
+    let max_length = annotations.iter().map(|(_, value)| value.len()).max().unwrap_or(0);
+    require!(
+        annotations.len() <= MAX_CONTROL_EVENTS && max_length <= MAX_ANNOTATION_BYTES,
+        RequestTooLarge,
+        "the request has {} annotations of up to {max_length} bytes; the limits are {MAX_CONTROL_EVENTS} and {MAX_ANNOTATION_BYTES}",
+        annotations.len()
+    );
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! The control realm as clients and peers use it: reads, grants, revocations and their push.
+
+mod authority;
+mod credentials;
+mod events;
+mod notices;
+
+pub use authority::AuthorityView;
+pub(crate) use events::{ControlLimits, check_annotation_limits, measure_control_request};
+pub use events::{ControlReceipt, MAX_CONTROL_EVENTS};
+pub use notices::RevocationReport;
+pub(crate) use notices::{Notices, register_notice_handler, run_notice_sender};

@@ -1,0 +1,279 @@
+//! Pushes revocations and key rotations to the stations of partner organizations, and takes theirs.
+//!
+//! A notice is one signed checkpoint. It only shortens the time for which events that were
+//! admitted before a revocation can still commit: promise P5 does not depend on its delivery.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use realmlog_core::VerifiedCheckpoint;
+use realmlog_protocol::{
+    AuthorityCheckpoint, KeyEpoch, OrganizationId, Rejection, decode, encode,
+};
+use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::errors::convert_check_error;
+use crate::machine::{Proposal, SignedCheckpoint, compute_rank};
+use crate::node::Node;
+use crate::replication::EvidenceCollector;
+use crate::scheduling::Budget;
+
+/// A notice that is sent as a request is answered once it is durable at the receiver.
+const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
+/// Notices that may wait for their evidence or their proposal, shared fairly by organizations.
+const MAX_NOTICES_IN_PROGRESS: usize = 4096;
+/// A notice with more new revocations gets its own proposal, so that it delays no cycle.
+const MAX_DEFERRED_REVOCATIONS: u64 = 256;
+const MAX_NOTICE_BYTES: usize = 512;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Which partner organizations have stored this organization's revocation log.
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
+)]
+pub struct RevocationReport {
+    /// Their stations hold the log on a majority, and refuse events under its grants.
+    pub stored: Vec<OrganizationId>,
+    /// They did not confirm in time. They get the log when they reconnect.
+    pub unreachable: Vec<OrganizationId>,
+}
+
+pub(crate) struct Notices {
+    /// Received checkpoints that go into the next proposal of entries, ahead of the entries.
+    pending_checkpoints: Mutex<HashMap<OrganizationId, (VerifiedCheckpoint, SignedCheckpoint)>>,
+    budget: Arc<Budget<OrganizationId>>,
+    session_opened: Notify,
+}
+
+impl Default for Notices {
+    fn default() -> Self {
+        Self {
+            pending_checkpoints: Mutex::default(),
+            budget: Budget::new(MAX_NOTICES_IN_PROGRESS),
+            session_opened: Notify::new(),
+        }
+    }
+}
+
+/// Sends the current checkpoint to each partner when it changes, and again on each new session.
+pub(crate) async fn run_notice_sender(node: Arc<Node>) {
+    let mut revocation_count = node.shared_state.revocation_count.subscribe();
+    let mut mode = node.shared_state.mode.subscribe();
+    let mut last_notices = HashMap::<OrganizationId, (SessionId, AuthorityCheckpoint)>::default();
+    loop {
+        tokio::select! {
+            _ = revocation_count.changed() => {}
+            _ = mode.changed() => {}
+            () = node.notices.session_opened.notified() => {}
+        }
+        let Some(peers) = node.peers.get().filter(|_| node.is_leader()) else { continue };
+        if *revocation_count.borrow() == 0 && mode.borrow().key_epoch == Some(KeyEpoch::default()) {
+            continue;
+        }
+        let Ok(notice) = node.sign_checkpoint() else { continue };
+        let (checkpoint, payload, evidence_ids) =
+            (*notice.get_checkpoint(), encode(&notice), notice.list_evidence_ids());
+        let mut partners = peers.list_partner_organizations();
+        if let Some(recovery) = &node.read_state().recovery {
+            // A notice would replace the checkpoint that recovery still has to fetch.
+            partners.retain(|partner| recovery.reported_organizations.contains(partner));
+        }
+        for partner in partners {
+            let Some(session) = node.transport.get_session(Link::Organization(partner)) else {
+                continue;
+            };
+            if last_notices.insert(partner, (session.id(), checkpoint))
+                != Some((session.id(), checkpoint))
+            {
+                peers.push_evidence(partner, &evidence_ids);
+                node.counters
+                    .notices_sent
+                    .add(session.send(NOTICE_CHANNEL, &payload).is_ok().into());
+            }
+        }
+    }
+}
+
+pub(crate) fn register_notice_handler(node: &Arc<Node>) {
+    node.transport.register(NOTICE_CHANNEL, Arc::new(NoticeHandler(Arc::downgrade(node))));
+}
+
+struct NoticeHandler(Weak<Node>);
+
+impl Handler for NoticeHandler {
+    fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
+        let Some(node) = self.0.upgrade() else { return };
+        let peer = session.peer().organization;
+        for Frame { payload, responder } in frames {
+            let notice = decode::<SignedCheckpoint>(&payload)
+                .ok()
+                .filter(|_| payload.len() <= MAX_NOTICE_BYTES);
+            // The session authenticates the notice. Only its issuer ever checks the signature.
+            let Some(notice) = notice.filter(|notice| notice.get_checkpoint().organization == peer)
+            else {
+                continue;
+            };
+            let Some(reservation) = node.notices.budget.try_reserve(peer, 1) else { continue };
+            let node = node.clone();
+            tokio::spawn(async move {
+                if let Err(rejection) = node.accept_notice(notice, responder).await {
+                    tracing::debug!(%peer, %rejection, "a revocation notice was not accepted");
+                }
+                drop(reservation);
+            });
+        }
+    }
+
+    fn handle_session_up(&self, session: &Session) {
+        if let (Link::Organization(_), Some(node)) = (session.link(), self.0.upgrade()) {
+            node.notices.session_opened.notify_one();
+        }
+    }
+}
+
+impl Node {
+    fn sign_checkpoint(&self) -> Result<SignedCheckpoint, Rejection> {
+        let state = self.read_state();
+        self.counters.signatures_made.add(1);
+        Ok(SignedCheckpoint::sign(&self.get_signer(&state)?.key, state.control.get_checkpoint()))
+    }
+
+    /// Returns the applied and the pending checkpoint of `organization`.
+    pub fn list_foreign_checkpoints(&self, organization: &OrganizationId) -> Vec<SignedCheckpoint> {
+        let pending = self
+            .notices
+            .pending_checkpoints
+            .lock()
+            .get(organization)
+            .map(|(_, notice)| notice.clone());
+        self.read_state()
+            .get_foreign_checkpoint(organization)
+            .cloned()
+            .into_iter()
+            .chain(pending)
+            .collect()
+    }
+
+    async fn accept_notice(
+        &self,
+        notice: SignedCheckpoint,
+        responder: Option<Responder>,
+    ) -> Result<(), Rejection> {
+        let checkpoint = *notice.get_checkpoint();
+        let (organization, evidence_ids) = (checkpoint.organization, notice.list_evidence_ids());
+        if !evidence_ids.iter().all(|id| self.is_evidence_available(id)) {
+            self.fetch_evidence(organization, evidence_ids.clone()).await;
+        }
+        let verified =
+            self.evidence.resolve_checkpoint(&checkpoint).map_err(convert_check_error)?;
+        self.counters.notices_received.add(1);
+        {
+            let mut pending_checkpoints = self.notices.pending_checkpoints.lock();
+            if pending_checkpoints
+                .get(&organization)
+                .is_none_or(|(pending, _)| compute_rank(pending) < compute_rank(&verified))
+            {
+                pending_checkpoints.insert(organization, (verified, notice.clone()));
+            }
+        }
+        let is_long =
+            self.read_state().count_new_revocations(&checkpoint) > MAX_DEFERRED_REVOCATIONS;
+        if responder.is_some() || is_long {
+            let mut evidence = EvidenceCollector::default();
+            evidence.add_closures(&self.ledgers, evidence_ids)?;
+            // Only a short log may use the disk space that is reserved for revocations.
+            let priority = match is_long {
+                true => realmlog_consensus::Priority::Normal,
+                false => realmlog_consensus::Priority::High,
+            };
+            let proposal =
+                Proposal { evidence: evidence.objects, checkpoints: vec![notice], command: None };
+            self.replicate(proposal, Vec::new(), priority).await?;
+        }
+        if let Some(responder) = responder {
+            responder.respond(&[]);
+        }
+        Ok(())
+    }
+
+    /// Returns the received checkpoints that are not yet applied, and adds their evidence.
+    pub fn collect_pending_checkpoints(
+        &self,
+        evidence: &mut EvidenceCollector,
+    ) -> Vec<SignedCheckpoint> {
+        let mut pending_checkpoints = self.notices.pending_checkpoints.lock();
+        if pending_checkpoints.is_empty() {
+            return Vec::new();
+        }
+        let state = self.read_state();
+        pending_checkpoints.retain(|_, (pending, _)| !state.covers_checkpoint(pending));
+        let mut notices: Vec<_> =
+            pending_checkpoints.values().map(|(_, notice)| notice.clone()).collect();
+        notices.retain(|notice| {
+            state.count_new_revocations(notice.get_checkpoint()) <= MAX_DEFERRED_REVOCATIONS
+        });
+        drop((state, pending_checkpoints));
+        notices.retain(|notice| {
+            evidence.add_closures(&self.ledgers, notice.list_evidence_ids()).is_ok()
+        });
+        notices
+    }
+
+    /// Asks every partner's station to store the current checkpoint, for at most `max_duration`.
+    pub async fn push_checkpoint_durably(
+        &self,
+        max_duration: Duration,
+    ) -> Result<RevocationReport, Rejection> {
+        self.wait_for_authority().await?;
+        let notice = self.sign_checkpoint()?;
+        let partners =
+            self.peers.get().map(|peers| peers.list_partner_organizations()).unwrap_or_default();
+        let pushes = partners
+            .iter()
+            .map(|partner| timeout(max_duration, self.push_until_stored(*partner, &notice)));
+        let mut report = RevocationReport::default();
+        for (result, partner) in join_all(pushes).await.into_iter().zip(&partners) {
+            match result {
+                Ok(result) => result.map(|()| report.stored.push(*partner))?,
+                Err(_) => report.unreachable.push(*partner),
+            }
+        }
+        Ok(report)
+    }
+
+    async fn push_until_stored(
+        &self,
+        partner: OrganizationId,
+        notice: &SignedCheckpoint,
+    ) -> Result<(), Rejection> {
+        let attempt_timeout = self.config.request_timeout;
+        loop {
+            self.require_leadership()?;
+            let session =
+                self.transport.connect(Link::Organization(partner), attempt_timeout).await;
+            if let (Ok(session), Some(peers)) = (session, self.peers.get()) {
+                peers.push_evidence(partner, &notice.list_evidence_ids());
+                self.counters.notices_sent.add(1);
+                if session.call(NOTICE_CHANNEL, &encode(notice), attempt_timeout).await.is_ok() {
+                    return Ok(());
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}

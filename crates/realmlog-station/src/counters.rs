@@ -1,0 +1,76 @@
+//! Monotonic counters for metrics and benchmarks.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, count: usize) {
+        self.0.fetch_add(count as u64, Ordering::Relaxed);
+    }
+}
+
+macro_rules! define_counters {
+    ($(#[doc = $help:literal] $name:ident,)*) => {
+        /// What one node has done since it started.
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct StationCounters {
+            $(#[doc = $help] pub $name: u64,)*
+        }
+
+        #[derive(Default)]
+        pub(crate) struct Counters {
+            $(pub $name: Counter,)*
+        }
+
+        impl Counters {
+            pub fn take_snapshot(&self) -> StationCounters {
+                StationCounters { $($name: self.$name.0.load(Ordering::Relaxed),)* }
+            }
+        }
+    };
+}
+
+define_counters! {
+    /// Submissions that this node answered `committed`.
+    submissions_committed,
+    /// Submissions that this node answered `refused`.
+    submissions_refused,
+    /// Submissions that this node answered `expired`.
+    submissions_expired,
+    /// Submissions that this node answered `unknown`.
+    submissions_unknown,
+    /// Events from clients, siblings and peers that the queue accepted.
+    events_queued,
+    /// Events that were answered `overloaded` because the queue was full.
+    events_shed,
+    /// Events with signatures to verify that the queue accepted.
+    signed_events_queued,
+    /// Events whose signatures were checked. It exceeds `signed_events_queued` only by repetition.
+    signed_events_verified,
+    /// Events that were verified apart from others because their sender sent bad signatures.
+    events_isolated,
+    /// Admissions made.
+    events_admitted,
+    /// Events sent to another organization.
+    events_forwarded,
+    /// Events queued again because their station was unreachable or had changed.
+    events_retried,
+    /// Receipts returned for an earlier copy of an event.
+    originals_found,
+    /// Events that this replica applied in its own realms.
+    events_committed,
+    /// Commits that this replica built in its own realms.
+    commits_built,
+    /// Cycles run: each has at most one read barrier and one proposal of events.
+    cycles,
+    /// Signatures made with the station key.
+    signatures_made,
+    /// Revocation and key notices sent to other organizations.
+    notices_sent,
+    /// Revocation and key notices accepted from other organizations.
+    notices_received,
+}

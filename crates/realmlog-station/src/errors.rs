@@ -1,0 +1,58 @@
+//! Converts the failures of lower layers into rejections with stable codes.
+
+use realmlog_consensus::ConsensusError;
+use realmlog_core::{CheckError, Pending};
+use realmlog_ledger::LedgerError;
+use realmlog_protocol::{Outcome, Rejection, reject};
+
+pub(crate) fn convert_consensus_error(error: ConsensusError) -> Rejection {
+    match error {
+        ConsensusError::Overloaded => reject!(Overloaded, "{error}"),
+        ConsensusError::DiskFull | ConsensusError::Storage(_) => {
+            reject!(StorageUnavailable, "{error}")
+        }
+        ConsensusError::ProposalTooLarge { .. } => reject!(RequestTooLarge, "{error}"),
+        ConsensusError::InvalidOperation(_) => reject!(InvalidRequest, "{error}"),
+        _ => reject!(StationUnavailable, "{error}"),
+    }
+}
+
+pub(crate) fn convert_ledger_error(error: LedgerError) -> Rejection {
+    match error {
+        LedgerError::MissingEvidence(_) => reject!(UnknownEvidence, "{error}"),
+        _ => reject!(StorageUnavailable, "{error}"),
+    }
+}
+
+pub(crate) fn convert_check_error(error: CheckError) -> Rejection {
+    match error {
+        CheckError::Invalid(rejection) => rejection,
+        CheckError::Pending(Pending::MissingEvidence(id)) => {
+            reject!(UnknownEvidence, "this organization does not hold evidence {id}")
+        }
+        CheckError::Pending(pending @ Pending::UnsupportedRulesVersion(_)) => {
+            reject!(UpgradeRequired, "{pending}")
+        }
+        CheckError::Pending(pending) => reject!(StorageUnavailable, "{pending}"),
+    }
+}
+
+/// A transient failure is `unknown`, which tells the client to submit the same bytes again.
+pub(crate) fn convert_to_outcome(rejection: Rejection) -> Outcome {
+    match rejection.code.is_retryable() {
+        true => Outcome::Unknown(rejection),
+        false => Outcome::Refused(rejection),
+    }
+}
+
+/// Returns the outcome of a submission of which an earlier attempt went unanswered. That attempt
+/// may still commit, so a refusal of the later one proves nothing.
+pub(crate) fn weaken_refusal(outcome: Outcome) -> Outcome {
+    match outcome {
+        Outcome::Refused(rejection) => Outcome::Unknown(reject!(
+            Timeout,
+            "one attempt went unanswered, and the next was refused with {rejection}"
+        )),
+        certain => certain,
+    }
+}

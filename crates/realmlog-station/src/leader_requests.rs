@@ -1,0 +1,159 @@
+//! Runs the idempotent operations that only the leader can perform, from any node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use realmlog_consensus::Health;
+use realmlog_protocol::{
+    ErrorCode, Hash, KeyEpoch, RealmId, Rejection, SignedControlEvent, decode, encode, reject,
+    require,
+};
+use realmlog_transport::{Channel, Frame, Link, NodeIndex, Priority, Session, TransportError};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::machine::RecoveryProgress;
+use crate::node::Node;
+
+const LEADER_CHANNEL: Channel = Channel::new(18, Priority::High);
+/// How long a request waits for this organization to elect a leader.
+pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Lets the leader's own answer to a timeout, which names the cause, reach the follower.
+const RESPONSE_MARGIN: Duration = Duration::from_millis(500);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum LeaderRequest {
+    SubmitControl(Vec<SignedControlEvent>),
+    WriteAnnotations(Vec<(Hash, Bytes)>),
+    PushRevocations { timeout_ms: u32 },
+    Halt { max_key_epoch: Option<KeyEpoch> },
+    SkipUnreachableOrganizations,
+    AcceptTransfer(RealmId),
+}
+
+pub(crate) fn register_leader_handler(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
+        for Frame { payload, responder } in frames {
+            if let (Some(node), Ok(request), Some(responder)) =
+                (weak_node.upgrade(), decode(&payload), responder)
+            {
+                tokio::spawn(async move {
+                    responder.respond(&encode(&node.execute_request(request).await))
+                });
+            }
+        }
+    };
+    node.transport.register_internal(LEADER_CHANNEL, Arc::new(handle_frames));
+}
+
+impl Node {
+    /// Executes `request` on the leader, and again on the next one if the leader changes.
+    pub async fn call_leader<Response: BorshDeserialize>(
+        &self,
+        request: LeaderRequest,
+    ) -> Result<Response, Rejection> {
+        let mut deadline = Instant::now() + self.config.request_timeout;
+        if let LeaderRequest::PushRevocations { timeout_ms } = request {
+            deadline += Duration::from_millis(timeout_ms.into());
+        }
+        loop {
+            let response: Result<Vec<u8>, Rejection> = match self.wait_for_leader(deadline).await? {
+                None => self.execute_request(request.clone()).await,
+                Some(leader) => match self
+                    .call_leader_node(leader, LEADER_CHANNEL, &encode(&request), deadline)
+                    .await
+                {
+                    Ok(response) => decode(&response)?,
+                    Err(_) => continue,
+                },
+            };
+            match response {
+                Err(rejection) if rejection.code == ErrorCode::StationUnavailable => {
+                    sleep(RETRY_DELAY).await
+                }
+                response => return decode(&response?),
+            }
+        }
+    }
+
+    /// Like [`Self::call_leader`], and waits until this node has applied the request's effects.
+    pub async fn call_leader_and_apply<Response: BorshDeserialize>(
+        &self,
+        request: LeaderRequest,
+    ) -> Result<Response, Rejection> {
+        let health = self.consensus.get_health();
+        let response = self.call_leader(request).await?;
+        if !health.is_leader() || health != self.consensus.get_health() {
+            self.wait_for_barrier().await?;
+        }
+        Ok(response)
+    }
+
+    async fn execute_request(&self, request: LeaderRequest) -> Result<Vec<u8>, Rejection> {
+        self.require_leadership()?;
+        Ok(match request {
+            LeaderRequest::SubmitControl(events) => {
+                encode(&self.commit_control_events(events).await?)
+            }
+            LeaderRequest::WriteAnnotations(annotations) => {
+                encode(&self.commit_annotations(annotations).await?)
+            }
+            LeaderRequest::PushRevocations { timeout_ms } => encode(
+                &self.push_checkpoint_durably(Duration::from_millis(timeout_ms.into())).await?,
+            ),
+            LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
+            LeaderRequest::SkipUnreachableOrganizations => encode(
+                &self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
+            ),
+            LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
+        })
+    }
+
+    /// Returns the leader's node index, or `None` if this node leads.
+    pub async fn wait_for_leader(&self, deadline: Instant) -> Result<Option<NodeIndex>, Rejection> {
+        let (now, own_index) = (Instant::now(), self.transport.local_node().index);
+        require!(
+            now < deadline,
+            AuthorityUnavailable,
+            "this organization's leader did not answer in time"
+        );
+        let mut health = self.consensus.watch_health();
+        let has_leader = |health: &Health| {
+            health.is_leader() || health.leader.is_some_and(|leader| leader != own_index)
+        };
+        match timeout_at(deadline.min(now + LEADER_TIMEOUT), health.wait_for(has_leader)).await {
+            Ok(Ok(health)) => Ok(health.leader.filter(|_| !health.is_leader())),
+            _ => Err(reject!(
+                AuthorityUnavailable,
+                "this node is not in contact with a majority of its station"
+            )),
+        }
+    }
+
+    /// Fails as soon as `leader` no longer leads. After any other failure it pauses, so that the
+    /// caller can retry at once. Only `NotConnected` means that the request was not sent.
+    pub async fn call_leader_node(
+        &self,
+        leader: NodeIndex,
+        channel: Channel,
+        payload: &[u8],
+        deadline: Instant,
+    ) -> Result<Bytes, TransportError> {
+        let mut health = self.consensus.watch_health();
+        let result = match self.transport.get_session(Link::Sibling(leader)) {
+            None => Err(TransportError::NotConnected),
+            Some(session) => tokio::select! {
+                biased;
+                result = session.call(channel, payload, deadline + RESPONSE_MARGIN - Instant::now()) => result,
+                _ = health.wait_for(|health| health.leader != Some(leader)) => return Err(TransportError::NoResponse),
+            },
+        };
+        if result.is_err() {
+            sleep(RETRY_DELAY).await;
+        }
+        result
+    }
+}

@@ -1,0 +1,36 @@
+//! The station of one organization: it admits its signers' events and orders its own realms.
+//!
+//! A submission passes through these modules in order:
+//!
+//! 1. `submission` takes it on any node and hands it to the Raft leader.
+//! 2. `scheduling` queues it fairly and groups requests into cycles.
+//! 3. `pipeline` runs each cycle: read barrier, signature checks and admission, then forwarding to
+//!    the realm's station or one Raft proposal, and last the receipts.
+//! 4. `machine` applies the proposal on every replica.
+//!
+//! `control` handles grants and revocations, and `maintenance` keys, transfers and recovery.
+
+mod config;
+mod control;
+mod counters;
+mod errors;
+mod keys;
+mod leader_requests;
+mod machine;
+mod maintenance;
+mod node;
+mod peers;
+mod pipeline;
+mod replication;
+mod scheduling;
+mod station;
+mod status;
+mod submission;
+
+pub use config::StationConfig;
+pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationReport};
+pub use counters::StationCounters;
+pub use keys::StationKeys;
+pub use peers::PeerServices;
+pub use station::{Station, StationParts};
+pub use status::{Leadership, RecoveryStatus, StationStatus};

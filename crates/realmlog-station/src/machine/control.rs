@@ -1,0 +1,112 @@
+//! Applies changes of the control realm: grants, revocations and key epochs.
+
+use borsh::BorshSerialize;
+use realmlog_core::{ControlCommit, SignaturePolicy, verify_control_events};
+use realmlog_ledger::{LedgerBatch, LedgerError};
+use realmlog_protocol::{
+    AuthorityCheckpoint, ControlAction, EvidenceObject, GrantId, PublicKey, Rejection,
+    RevocationEntry, SignedControlEvent, StationIdentity, Timestamp, encode,
+};
+
+use super::{Failure, Machine, RecordKey, Recovery, StationState};
+
+/// What a control commit holds, as the control log keeps it after the commit's header.
+#[derive(BorshSerialize)]
+enum ControlContent<'a> {
+    Events(Vec<&'a SignedControlEvent>),
+    Identity(&'a StationIdentity),
+    RecoveredRevocations(&'a [RevocationEntry]),
+}
+
+impl Machine {
+    pub(super) fn apply_control_events(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
+        events: Vec<(SignedControlEvent, PublicKey)>,
+    ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
+        let events = verify_control_events(events, SignaturePolicy::Trusted)
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut state = self.shared.state.write();
+        state.check_operational()?;
+        let outcome = state.control.build_commit(time, &events);
+        if let Some(commit) = &outcome.commit {
+            let committed = events
+                .iter()
+                .zip(&outcome.verdicts)
+                .filter(|(_, verdict)| **verdict == Ok(commit.header.number));
+            let content =
+                ControlContent::Events(committed.map(|(event, _)| event.get_event()).collect());
+            self.store_control_commit(batch, &state, commit, content)?;
+        }
+        Ok(outcome.verdicts)
+    }
+
+    pub(super) fn commit_identity(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
+        identity: &StationIdentity,
+    ) -> Result<(), Failure> {
+        let mut state = self.shared.state.write();
+        let cache = self.ledger.get_evidence_cache();
+        let Some(commit) = state.control.commit_identity(time, identity, cache)? else {
+            return Ok(());
+        };
+        if std::mem::take(&mut state.is_halted) {
+            state.recovery = Some(Recovery {
+                reported_organizations: [self.organization].into(),
+                is_authority_restored: false,
+            });
+        }
+        Ok(self.store_control_commit(batch, &state, &commit, ControlContent::Identity(identity))?)
+    }
+
+    pub(super) fn recover_revocations(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
+        grants: &[GrantId],
+    ) -> Result<(), LedgerError> {
+        let mut state = self.shared.state.write();
+        let AuthorityCheckpoint {
+            organization,
+            revocation_count: mut count,
+            revocation_hash: mut previous,
+            ..
+        } = state.control.get_checkpoint();
+        let mut entries = Vec::new();
+        for &grant in grants {
+            if state.control.find_original(&ControlAction::Revoke(grant)).is_none() {
+                count += 1;
+                let entry = RevocationEntry { organization, count, previous, grant };
+                previous = EvidenceObject::Revocation(entry).compute_id();
+                entries.push(entry);
+            }
+        }
+        match state.control.commit_recovered_revocations(time, &entries) {
+            Some(commit) => self.store_control_commit(
+                batch,
+                &state,
+                &commit,
+                ControlContent::RecoveredRevocations(&entries),
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// The caller still holds the state's lock, so no reader sees a checkpoint before its evidence.
+    fn store_control_commit(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        state: &StationState,
+        commit: &ControlCommit,
+        content: ControlContent<'_>,
+    ) -> Result<(), LedgerError> {
+        RecordKey::ControlCommit(commit.header.number)
+            .write_value(batch, &encode(&(commit.header, content)))?;
+        batch.put_evidence(&commit.evidence)?;
+        self.load_checkpoint_evidence(&state.control.get_checkpoint())
+    }
+}

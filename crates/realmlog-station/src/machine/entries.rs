@@ -1,0 +1,225 @@
+//! Turns the entries of one proposal into at most one commit per realm and final action.
+
+use foldhash::HashMap;
+use realmlog_core::{
+    CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, VerifiedEntry, Verifier,
+};
+use realmlog_ledger::{LedgerBatch, LedgerError};
+use realmlog_protocol::{
+    Action, AuthorityCheckpoint, Body, Entry, OrganizationId, RealmId, Rejection, reject, require,
+};
+
+use super::{
+    Applied, EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
+};
+
+/// The entries of one future commit.
+struct Group {
+    realm: RealmId,
+    /// The index of each entry in its proposal.
+    indexes: Vec<usize>,
+    entries: Vec<EntryWithBody>,
+}
+
+impl Machine {
+    pub(super) fn observe_pushed_checkpoint(
+        &self,
+        signed: &SignedCheckpoint,
+    ) -> Result<(), Failure> {
+        self.require_evidence(signed.list_evidence_ids().into_iter())?;
+        let checkpoint = self.resolve_checkpoint(signed.get_checkpoint())?;
+        self.shared.state.write().observe_checkpoint(&checkpoint, || signed.clone());
+        Ok(())
+    }
+
+    fn resolve_checkpoint(
+        &self,
+        checkpoint: &AuthorityCheckpoint,
+    ) -> Result<VerifiedCheckpoint, Failure> {
+        self.load_checkpoint_evidence(checkpoint)?;
+        Ok(self.ledger.get_evidence_cache().resolve_checkpoint(checkpoint)?)
+    }
+
+    /// Returns the proposer's own verified entries, or decodes them without checking signatures.
+    pub(super) fn restore_entries(
+        &self,
+        context: Option<Vec<EntryWithBody>>,
+        encoded_entries: &[u8],
+    ) -> Result<Vec<EntryWithBody>, Failure> {
+        if let Some(entries) = context {
+            self.require_evidence(
+                entries.iter().flat_map(|(entry, _)| entry.get_entry().list_evidence_ids()),
+            )?;
+            return Ok(entries);
+        }
+        let decoded: Vec<(Entry, Option<Body>)> =
+            borsh::from_slice(encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
+        let (entries, bodies): (Vec<_>, Vec<_>) = decoded.into_iter().unzip();
+        self.require_evidence(entries.iter().flat_map(Entry::list_evidence_ids))?;
+        let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
+        let conclude_entry = |(mut result, body): (Result<_, Box<Unverified<Entry>>>, _)| loop {
+            match result.map_err(|unverified| *unverified) {
+                Ok(entry) => return Ok((entry, body)),
+                // The cache has evicted a bundle since it was loaded.
+                Err(Unverified {
+                    input,
+                    error: CheckError::Pending(Pending::MissingEvidence(id)),
+                }) => {
+                    self.load_evidence(&id)?;
+                    result = verifier.verify_entries(vec![input]).swap_remove(0);
+                }
+                Err(Unverified { error, .. }) => return Err(error.into()),
+            }
+        };
+        verifier.verify_entries(entries).into_iter().zip(bodies).map(conclude_entry).collect()
+    }
+
+    pub(super) fn apply_entries(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        entries: Vec<EntryWithBody>,
+        applied: &mut Applied,
+    ) -> Result<(), Failure> {
+        applied.entry_verdicts = self.screen_entries(&entries)?;
+        let mut groups = Vec::<Group>::new();
+        let mut open_groups = HashMap::<RealmId, usize>::default();
+        for (index, entry) in entries.into_iter().enumerate() {
+            if applied.entry_verdicts[index].is_err() {
+                continue;
+            }
+            let event = entry.0.get_event();
+            let realm = event.get_target_realm(entry.0.get_event_id());
+            let group_index = *open_groups.entry(realm).or_insert_with(|| {
+                groups.push(Group {
+                    realm,
+                    indexes: Vec::with_capacity(1),
+                    entries: Vec::with_capacity(1),
+                });
+                groups.len() - 1
+            });
+            if event.action.is_final() {
+                open_groups.remove(&realm);
+            }
+            groups[group_index].indexes.push(index);
+            groups[group_index].entries.push(entry);
+        }
+        groups.into_iter().try_for_each(|group| self.commit_group(batch, group, applied))
+    }
+
+    /// Applies the station's own rules, which are stricter than the realm's. The positions in the
+    /// result are placeholders.
+    fn screen_entries(
+        &self,
+        entries: &[EntryWithBody],
+    ) -> Result<Vec<Result<EntryPosition, Rejection>>, Failure> {
+        let mut state = self.shared.state.write();
+        state
+            .check_operational()
+            .map_err(|rejection| reject!(StationUnavailable, "{}", rejection.message))?;
+        let screen_entry = |(entry, _): &EntryWithBody| {
+            state
+                .observe_checkpoint(entry.get_checkpoint(), || SignedCheckpoint::from_entry(entry));
+            let admitted_at = entry.get_checkpoint().get_checkpoint();
+            let verdict = match state.get_checkpoint(&admitted_at.organization) {
+                Some((_, known)) if known != *admitted_at => {
+                    check_against_checkpoint(entry, &self.resolve_checkpoint(&known)?)
+                }
+                _ => Ok(()),
+            };
+            Ok(verdict
+                .and_then(|()| self.check_availability(&state, entry))
+                .map(|()| EntryPosition::default()))
+        };
+        entries.iter().map(screen_entry).collect()
+    }
+
+    /// Checks that this station may order `entry` now.
+    fn check_availability(
+        &self,
+        state: &StationState,
+        entry: &VerifiedEntry,
+    ) -> Result<(), Rejection> {
+        let event = entry.get_event();
+        state.check_realm_complete(&self.ledger, &event.get_target_realm(entry.get_event_id()))?;
+        let rules_version = match &event.action {
+            Action::RealmCreate(genesis) => genesis.rules_version,
+            Action::RealmUpgrade { rules_version } => *rules_version,
+            _ => return Ok(()),
+        };
+        require!(
+            rules_version <= state.rules_version,
+            UpgradeRequired,
+            "rules_version {rules_version} is above {}, the highest that all replicas of the station support",
+            state.rules_version
+        );
+        Ok(())
+    }
+
+    fn commit_group(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        group: Group,
+        applied: &mut Applied,
+    ) -> Result<(), Failure> {
+        let Group { realm, indexes, entries } = group;
+        self.load_frontier_logs(
+            &realm,
+            entries.iter().map(|(entry, _)| entry.get_bundle().get_organization()),
+        )?;
+        let handoff = self.shared.state.read().handoffs.get(&realm).cloned();
+        let outcome = batch.build_commit(
+            &realm,
+            &self.organization,
+            applied.time,
+            handoff.as_ref(),
+            entries,
+        )?;
+        let commit_index = applied.commits.len();
+        for (index, verdict) in indexes.into_iter().zip(outcome.verdicts) {
+            applied.entry_verdicts[index] =
+                verdict.map(|entry_index| EntryPosition { commit_index, entry_index });
+        }
+        if let Some(commit) = outcome.commit {
+            self.counters.commits_built.add(1);
+            self.counters.events_committed.add(commit.bodies.len());
+            applied.commits.push(commit);
+            if handoff.is_some() {
+                self.shared.state.write().handoffs.remove(&realm);
+            }
+        }
+        Ok(())
+    }
+
+    /// Caches the revocation logs of the realm's frontiers, which a restart has dropped.
+    pub(super) fn load_frontier_logs(
+        &self,
+        realm: &RealmId,
+        organizations: impl Iterator<Item = OrganizationId>,
+    ) -> Result<(), LedgerError> {
+        let cache = self.ledger.get_evidence_cache();
+        let missing_ids = self.ledger.read_state(realm, |state| {
+            let frontiers =
+                organizations.filter_map(|organization| state.get_frontier(&organization));
+            frontiers
+                .map(|frontier| frontier.checkpoint.revocation_hash)
+                .filter(|id| !cache.contains(id))
+                .collect::<Vec<_>>()
+        });
+        missing_ids.iter().flatten().try_for_each(|id| self.load_evidence(id))
+    }
+}
+
+/// Refuses an entry that was in flight when its organization revoked a grant or rotated its key.
+fn check_against_checkpoint(
+    entry: &VerifiedEntry,
+    known: &VerifiedCheckpoint,
+) -> Result<(), Rejection> {
+    let (key_epoch, known_key_epoch) =
+        (entry.get_checkpoint().get_station().key_epoch, known.get_station().key_epoch);
+    require!(
+        key_epoch >= known_key_epoch,
+        RetiredKeyEpoch,
+        "the admission's key_epoch {key_epoch} is below {known_key_epoch}"
+    );
+    known.check_bundle(entry.get_bundle(), entry.get_entry().admission.time)
+}

@@ -1,0 +1,80 @@
+//! Appends commits that were certified elsewhere: before a transfer, or before a loss of data.
+
+use realmlog_core::{CommitError, RunError, SignaturePolicy, Unverified, VerifiedRun, Verifier};
+use realmlog_ledger::{LedgerBatch, LedgerError};
+use realmlog_protocol::{Body, CertifiedRun, Commit, RealmId, reject};
+
+use super::{Failure, Machine};
+
+impl Machine {
+    pub(super) fn import_run(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        run: CertifiedRun,
+        bodies: Vec<Option<Body>>,
+        is_last: bool,
+    ) -> Result<(), Failure> {
+        let realm = run.run.realm;
+        let ids = run.run.commits.iter().flat_map(Commit::list_evidence_ids);
+        self.require_evidence(ids.chain([run.certificate.station_certificate]))?;
+        let VerifiedRun { commits, certificate, .. } = self.restore_run(run)?;
+        let entries = commits.iter().flat_map(|commit| commit.get_entries());
+        self.load_frontier_logs(
+            &realm,
+            entries.map(|entry| entry.get_bundle().get_organization()),
+        )?;
+        let outcome = batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()))?;
+        if outcome.applied_count > 0 {
+            let needs_handoff =
+                self.ledger.read_state_with_history(&realm, |state, _| state.needs_handoff())?;
+            let mut state = self.shared.state.write();
+            match needs_handoff {
+                true => state.handoffs.insert(realm, certificate),
+                false => state.handoffs.remove(&realm),
+            };
+            state.incomplete_realms.insert(realm);
+        }
+        match outcome.failure {
+            Some(CommitError::Pending(pending)) => return Err(LedgerError::from(pending).into()),
+            Some(error) => {
+                return Err(reject!(
+                    Diverged,
+                    "a commit of realm {realm} cannot be imported: {error}"
+                )
+                .into());
+            }
+            None if is_last => drop(self.shared.state.write().incomplete_realms.remove(&realm)),
+            None => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_realm(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+    ) -> Result<(), LedgerError> {
+        if self.ledger.get_head(&realm).is_some_and(|head| head.station != self.organization) {
+            self.shared.state.write().incomplete_realms.insert(realm);
+            batch.drop_realm(&realm)?;
+        }
+        Ok(())
+    }
+
+    fn restore_run(&self, mut run: CertifiedRun) -> Result<VerifiedRun, Failure> {
+        let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
+        loop {
+            match verifier.verify_runs(vec![run]).swap_remove(0).map_err(|unverified| *unverified) {
+                Ok(run) => return Ok(run),
+                Err(Unverified { error: RunError::Uncertified(rejection), .. }) => {
+                    return Err(rejection.into());
+                }
+                // The cache has evicted bundles since they were loaded.
+                Err(Unverified { input, error: RunError::MissingEvidence { ids, .. } }) => {
+                    ids.iter().try_for_each(|id| self.load_evidence(id))?;
+                    run = input;
+                }
+            }
+        }
+    }
+}

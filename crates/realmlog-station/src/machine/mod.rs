@@ -1,0 +1,265 @@
+//! The replicated state machine. Its state is a pure function of the Raft log: it reads no clock,
+//! mirror or configuration, and never waits.
+
+mod control;
+mod entries;
+mod import;
+mod proposal;
+mod records;
+mod signed_checkpoint;
+mod state;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub(crate) use proposal::{Applied, Command, EntryPosition, EntryWithBody, Proposal};
+use realmlog_consensus::{
+    CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
+};
+use realmlog_core::CheckError;
+use realmlog_ledger::{ExportedFile, Ledger, LedgerBatch, LedgerError, StoreError};
+use realmlog_protocol::{
+    AuthorityCheckpoint, EvidenceId, OrganizationId, Rejection, decode, encode, reject,
+};
+pub(crate) use records::RecordKey;
+pub(crate) use signed_checkpoint::SignedCheckpoint;
+pub(crate) use state::{
+    Recovery, RecoveryProgress, SharedState, StationState, compute_rank, publish_if_changed,
+};
+
+use crate::counters::Counters;
+
+/// Why a proposal did not take its full effect.
+enum Failure {
+    /// Every replica reaches this verdict.
+    Rejected(Rejection),
+    /// This replica cannot continue.
+    Fatal(StateMachineError),
+}
+
+impl From<Rejection> for Failure {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+impl From<LedgerError> for Failure {
+    fn from(error: LedgerError) -> Self {
+        Self::Fatal(convert_storage_error(error))
+    }
+}
+
+impl From<CheckError> for Failure {
+    fn from(error: CheckError) -> Self {
+        match error {
+            CheckError::Invalid(rejection) => rejection.into(),
+            CheckError::Pending(pending) => LedgerError::from(pending).into(),
+        }
+    }
+}
+
+fn convert_storage_error(error: LedgerError) -> StateMachineError {
+    match error {
+        LedgerError::Store(StoreError::Io(error)) => error.into(),
+        LedgerError::MissingEvidence(_) => StateMachineError::Corrupt(error.to_string()),
+        _ if error.is_corruption() => StateMachineError::Corrupt(error.to_string()),
+        _ => io::Error::other(error).into(),
+    }
+}
+
+fn describe_missing_evidence(id: &EvidenceId) -> Failure {
+    reject!(StationUnavailable, "evidence {id} is not in the station's replicated state").into()
+}
+
+pub(crate) struct Machine {
+    organization: OrganizationId,
+    ledger: Arc<Ledger>,
+    shared: Arc<SharedState>,
+    counters: Arc<Counters>,
+    /// Set while the ledger is an empty replacement for a corrupt one.
+    corruption: Option<String>,
+}
+
+impl Machine {
+    /// Loads the state of the ledger's last checkpoint into `shared`.
+    pub fn open(
+        ledger: Arc<Ledger>,
+        shared: Arc<SharedState>,
+        counters: Arc<Counters>,
+        corruption: Option<String>,
+    ) -> io::Result<Self> {
+        let organization = shared.state.read().control.get_organization();
+        let mut machine = Self { organization, ledger, shared, counters, corruption };
+        match machine.load_state() {
+            Ok(()) => {}
+            Err(StateMachineError::Corrupt(description)) => machine.corruption = Some(description),
+            Err(StateMachineError::Io(error)) => return Err(error),
+        }
+        Ok(machine)
+    }
+
+    fn load_state(&self) -> Result<(), StateMachineError> {
+        let state = match self.ledger.get_checkpoint_blob().map_err(convert_storage_error)? {
+            Some(blob) => {
+                decode::<(Bytes, StationState)>(&blob)
+                    .map_err(|rejection| StateMachineError::Corrupt(rejection.message))?
+                    .1
+            }
+            None => StationState::new(self.organization),
+        };
+        self.load_checkpoint_evidence(&state.control.get_checkpoint())
+            .map_err(convert_storage_error)?;
+        *self.shared.state.write() = state;
+        self.shared.publish_changes();
+        Ok(())
+    }
+
+    fn load_checkpoint_evidence(
+        &self,
+        checkpoint: &AuthorityCheckpoint,
+    ) -> Result<(), LedgerError> {
+        self.load_evidence(&checkpoint.station_certificate)?;
+        self.load_evidence(&checkpoint.revocation_hash)
+    }
+
+    /// Brings an object that the governed ledger must hold into the cache.
+    fn load_evidence(&self, id: &EvidenceId) -> Result<(), LedgerError> {
+        match self.ledger.get_evidence_cache().contains(id) || self.ledger.load_evidence(id)? {
+            true => Ok(()),
+            false => Err(LedgerError::MissingEvidence(*id)),
+        }
+    }
+
+    /// Rejects the proposal unless the replicated state holds all `ids`, and caches them.
+    fn require_evidence(&self, ids: impl Iterator<Item = EvidenceId>) -> Result<(), Failure> {
+        let mut seen_ids = foldhash::HashSet::default();
+        for id in ids.filter(|id| *id != EvidenceId::ZERO && seen_ids.insert(*id)) {
+            if !self.ledger.has_evidence(&id)? {
+                return Err(describe_missing_evidence(&id));
+            }
+            self.load_evidence(&id)?;
+        }
+        Ok(())
+    }
+
+    fn apply_proposal(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        committed: CommittedProposal<Vec<EntryWithBody>>,
+    ) -> Result<Applied, Failure> {
+        let (proposal, encoded_entries) =
+            Proposal::decode(&committed.payload).map_err(|error| Failure::Fatal(error.into()))?;
+        match batch.put_evidence(&proposal.evidence) {
+            Err(LedgerError::MissingEvidence(id)) => return Err(describe_missing_evidence(&id)),
+            result => result?,
+        }
+        for checkpoint in &proposal.checkpoints {
+            self.observe_pushed_checkpoint(checkpoint)?;
+        }
+        let mut applied = Applied { time: committed.time_ms, ..Applied::default() };
+        match proposal.command {
+            Some(command) => self.apply_command(batch, command, &mut applied)?,
+            None => {
+                let entries = self.restore_entries(committed.context, encoded_entries)?;
+                self.apply_entries(batch, entries, &mut applied)?;
+            }
+        }
+        Ok(applied)
+    }
+
+    fn apply_command(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        command: Command,
+        applied: &mut Applied,
+    ) -> Result<(), Failure> {
+        let time = applied.time;
+        match command {
+            Command::Control(events) => {
+                applied.control_verdicts = self.apply_control_events(batch, time, events)?
+            }
+            Command::PutRecords(records) => self.put_records(batch, &records)?,
+            Command::CommitIdentity(identity) => self.commit_identity(batch, time, &identity)?,
+            Command::RecoverRevocations(grants) => {
+                self.recover_revocations(batch, time, &grants)?
+            }
+            Command::ImportRun { run, bodies, is_last } => {
+                self.import_run(batch, *run, bodies, is_last)?
+            }
+            Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
+            Command::EnableRulesVersion(version) => {
+                self.shared.state.write().enable_rules_version(version)
+            }
+            Command::Halt { max_key_epoch } => self.shared.state.write().halt(max_key_epoch),
+            Command::AdvanceRecovery(progress) => {
+                self.shared.state.write().advance_recovery(progress)
+            }
+        }
+        Ok(())
+    }
+}
+
+impl StateMachine for Machine {
+    type Context = Vec<EntryWithBody>;
+    type Output = Result<Applied, Rejection>;
+
+    fn get_checkpoint_metadata(&mut self) -> Result<Option<Bytes>, StateMachineError> {
+        if let Some(description) = &self.corruption {
+            return Err(StateMachineError::Corrupt(description.clone()));
+        }
+        let blob = self.ledger.get_checkpoint_blob().map_err(convert_storage_error)?;
+        let metadata = blob.map(|blob| borsh::BorshDeserialize::deserialize(&mut &blob[..]));
+        metadata.transpose().map_err(|error| StateMachineError::Corrupt(error.to_string()))
+    }
+
+    async fn apply(
+        &mut self,
+        proposals: Vec<CommittedProposal<Self::Context>>,
+    ) -> Result<Vec<Self::Output>, StateMachineError> {
+        let mut batch = self.ledger.begin_batch();
+        let mut outputs = Vec::with_capacity(proposals.len());
+        for proposal in proposals {
+            outputs.push(match self.apply_proposal(&mut batch, proposal) {
+                Ok(applied) => Ok(applied),
+                Err(Failure::Rejected(rejection)) => Err(rejection),
+                Err(Failure::Fatal(error)) => return Err(error),
+            });
+        }
+        batch.finish().map_err(convert_storage_error)?;
+        self.shared.publish_changes();
+        Ok(outputs)
+    }
+
+    fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError> {
+        let blob = encode(&(metadata, &*self.shared.state.read()));
+        let checkpoint = self.ledger.begin_checkpoint(blob.into());
+        Ok(Box::new(|| checkpoint.write().map_err(convert_storage_error)))
+    }
+
+    fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError> {
+        let metadata = self
+            .get_checkpoint_metadata()?
+            .ok_or_else(|| io::Error::other("the ledger has no checkpoint"))?;
+        let files = self.ledger.export_checkpoint().map_err(convert_storage_error)?;
+        let convert_file = |ExportedFile { name, file, length }| SnapshotFile {
+            relative_path: name,
+            file,
+            byte_count: length,
+        };
+        Ok(Snapshot { metadata, files: files.into_iter().map(convert_file).collect() })
+    }
+
+    fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError> {
+        self.ledger.install_checkpoint(directory).map_err(convert_storage_error)?;
+        self.corruption = None;
+        self.load_state()
+    }
+
+    fn reset(&mut self) -> Result<(), StateMachineError> {
+        self.ledger.reset().map_err(convert_storage_error)?;
+        self.corruption = None;
+        self.load_state()
+    }
+}

@@ -1,0 +1,114 @@
+//! What the station writes to its Raft log, and what applying it returns.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use realmlog_core::VerifiedEntry;
+use realmlog_ledger::AppliedCommit;
+use realmlog_protocol::{
+    Body, CertifiedRun, EvidenceObject, GrantId, KeyEpoch, PublicKey, RealmId, Rejection,
+    SignedControlEvent, StationIdentity, Timestamp,
+};
+
+use super::state::RecoveryProgress;
+use super::{RecordKey, SignedCheckpoint};
+
+/// The first byte of every proposal.
+const PROPOSAL_FORMAT_VERSION: u8 = 1;
+/// The encoded size of a typical entry, rounded up.
+const ENCODED_ENTRY_BYTES: usize = 640;
+
+pub(crate) type EntryWithBody = (VerifiedEntry, Option<Body>);
+
+/// One Raft entry. The list of realm entries follows it in the payload, so that the leader, which
+/// still has them in verified form, does not decode them.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proposal {
+    /// Valid objects to store first, dependencies first.
+    pub evidence: Vec<EvidenceObject>,
+    /// What other organizations have pushed. It takes effect before the entries.
+    pub checkpoints: Vec<SignedCheckpoint>,
+    /// `None` in a proposal of realm entries.
+    pub command: Option<Command>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Command {
+    /// Control events, each with the key under which its signatures hold.
+    Control(Vec<(SignedControlEvent, PublicKey)>),
+    /// Stores each value unless its key has one.
+    PutRecords(Vec<(RecordKey, Bytes)>),
+    /// Starts a key epoch. In a halted station it also starts recovery.
+    CommitIdentity(Box<StationIdentity>),
+    /// Allows realms to be created with, or upgraded to, this `rules_version`.
+    EnableRulesVersion(u32),
+    /// Appends verified commits that another station, or this one before it lost data, certified.
+    ImportRun {
+        run: Box<CertifiedRun>,
+        bodies: Vec<Option<Body>>,
+        is_last: bool,
+    },
+    /// Deletes this station's copy of a realm in which the next station has made a commit.
+    ReleaseRealm(RealmId),
+    /// Stops all signing because data may be lost, unless the key epoch is already higher.
+    Halt {
+        max_key_epoch: Option<KeyEpoch>,
+    },
+    /// Revokes again the grants of a revocation log that a peer has returned.
+    RecoverRevocations(Vec<GrantId>),
+    AdvanceRecovery(RecoveryProgress),
+}
+
+impl From<Command> for Proposal {
+    fn from(command: Command) -> Self {
+        Self { command: Some(command), ..Self::default() }
+    }
+}
+
+impl Proposal {
+    pub fn encode_with_entries(&self, entries: &[EntryWithBody]) -> Bytes {
+        let body_bytes: usize =
+            entries.iter().flat_map(|(_, body)| body).map(|body| body.content.len()).sum();
+        let header_bytes = borsh::object_length(self).unwrap_or(0) + 8;
+        let mut payload =
+            Vec::with_capacity(header_bytes + entries.len() * ENCODED_ENTRY_BYTES + body_bytes);
+        let entries: Vec<_> =
+            entries.iter().map(|(entry, body)| (entry.get_entry(), body)).collect();
+        (PROPOSAL_FORMAT_VERSION, self, entries)
+            .serialize(&mut payload)
+            .expect("a Vec accepts every write");
+        payload.into()
+    }
+
+    /// Returns the proposal and the encoded list of entries after it.
+    pub(super) fn decode(mut payload: &[u8]) -> io::Result<(Self, &[u8])> {
+        let version = u8::deserialize(&mut payload)?;
+        if version != PROPOSAL_FORMAT_VERSION {
+            return Err(io::Error::other(format!(
+                "a Raft entry has format version {version}, but this build reads version {PROPOSAL_FORMAT_VERSION}"
+            )));
+        }
+        Ok((Self::deserialize(&mut payload)?, payload))
+    }
+}
+
+/// The result of one proposal.
+#[derive(Default)]
+pub(crate) struct Applied {
+    /// Station time.
+    pub time: Timestamp,
+    pub commits: Vec<Arc<AppliedCommit>>,
+    /// One for each realm entry.
+    pub entry_verdicts: Vec<Result<EntryPosition, Rejection>>,
+    /// For each control event, the number of the control commit in which it took effect.
+    pub control_verdicts: Vec<Result<u64, Rejection>>,
+}
+
+/// An entry within a list of commits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EntryPosition {
+    pub commit_index: usize,
+    pub entry_index: u32,
+}

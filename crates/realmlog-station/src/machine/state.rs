@@ -1,0 +1,230 @@
+//! The replicated state that lives outside the ledger's realms. A checkpoint holds it whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use realmlog_core::{ControlState, RealmState, VerifiedCheckpoint};
+use realmlog_ledger::Ledger;
+use realmlog_protocol::{
+    AuthorityCheckpoint, CommitCertificate, KeyEpoch, OrganizationId, RealmId, Rejection,
+    StationIdentity, reject, require,
+};
+use tokio::sync::watch;
+
+use super::SignedCheckpoint;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StationState {
+    pub control: ControlState,
+    /// The highest checkpoint that each other organization has pushed or admitted an event at.
+    foreign_checkpoints: HashMap<OrganizationId, (KeyEpoch, SignedCheckpoint)>,
+    /// Realms that are partly imported or were released. An entry could fork them.
+    pub incomplete_realms: BTreeSet<RealmId>,
+    /// For each realm transferred here, the former station's certificate, until the next commit.
+    pub handoffs: BTreeMap<RealmId, CommitCertificate>,
+    /// The highest `rules_version` that every replica supports.
+    pub rules_version: u32,
+    /// Data may be lost. Nothing is signed or ordered until a new key epoch starts recovery.
+    pub is_halted: bool,
+    pub recovery: Option<Recovery>,
+}
+
+/// The progress of a station that is fetching lost commits and revocations from its peers.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Recovery {
+    /// This organization, and those whose copies have been imported.
+    pub reported_organizations: BTreeSet<OrganizationId>,
+    /// The operator has accepted that revocations known only to the others are lost.
+    pub is_authority_restored: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum RecoveryProgress {
+    OrganizationReported(OrganizationId),
+    UnreachableOrganizationsSkipped,
+    Completed,
+}
+
+impl StationState {
+    pub fn new(organization: OrganizationId) -> Self {
+        Self {
+            control: ControlState::new(organization),
+            foreign_checkpoints: HashMap::default(),
+            incomplete_realms: BTreeSet::new(),
+            handoffs: BTreeMap::new(),
+            rules_version: 1,
+            is_halted: false,
+            recovery: None,
+        }
+    }
+
+    /// Returns the current identity, or the reason why the station must neither sign nor order.
+    pub fn check_operational(&self) -> Result<&StationIdentity, Rejection> {
+        require!(
+            !self.is_halted,
+            AuthorityUnavailable,
+            "the station may have lost data and waits for `realmlog station recover`"
+        );
+        require!(
+            self.recovery.as_ref().is_none_or(|recovery| recovery.is_authority_restored),
+            AuthorityUnavailable,
+            "the station is recovering commits and revocations from its peers"
+        );
+        self.control.get_identity().ok_or_else(|| {
+            reject!(AuthorityUnavailable, "the station has not committed its first key")
+        })
+    }
+
+    /// Fails while the station's copy of `realm` may lack commits, so that it must not be extended.
+    pub fn check_realm_complete(&self, ledger: &Ledger, realm: &RealmId) -> Result<(), Rejection> {
+        require!(
+            !self.incomplete_realms.contains(realm),
+            StationUnavailable,
+            "this station does not hold the whole log of realm {realm}"
+        );
+        let Some(recovery) = &self.recovery else { return Ok(()) };
+        let find_unreported = |state: &RealmState| {
+            state
+                .list_organizations()
+                .filter(|member| !recovery.reported_organizations.contains(member))
+                .min()
+                .copied()
+        };
+        match ledger.read_state(realm, find_unreported).flatten() {
+            Some(member) => Err(reject!(
+                StationUnavailable,
+                "the station is recovering, and organization {member} has not reported its head of realm {realm}"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub fn get_key_epoch(&self) -> Option<KeyEpoch> {
+        self.control.get_identity().map(|identity| identity.certificate.key_epoch)
+    }
+
+    /// Returns the highest checkpoint of `organization` in this state.
+    pub fn get_checkpoint(
+        &self,
+        organization: &OrganizationId,
+    ) -> Option<(KeyEpoch, AuthorityCheckpoint)> {
+        match *organization == self.control.get_organization() {
+            true => Some((self.get_key_epoch()?, self.control.get_checkpoint())),
+            false => self
+                .foreign_checkpoints
+                .get(organization)
+                .map(|(key_epoch, signed)| (*key_epoch, *signed.get_checkpoint())),
+        }
+    }
+
+    pub fn get_foreign_checkpoint(
+        &self,
+        organization: &OrganizationId,
+    ) -> Option<&SignedCheckpoint> {
+        self.foreign_checkpoints.get(organization).map(|(_, signed)| signed)
+    }
+
+    /// Returns by how many entries the log of `checkpoint` is longer than the one in this state.
+    pub fn count_new_revocations(&self, checkpoint: &AuthorityCheckpoint) -> u64 {
+        let known = self.get_checkpoint(&checkpoint.organization);
+        checkpoint
+            .revocation_count
+            .saturating_sub(known.map_or(0, |(_, known)| known.revocation_count))
+    }
+
+    /// Returns whether this state holds `checkpoint` or one that is at least as high.
+    pub fn covers_checkpoint(&self, checkpoint: &VerifiedCheckpoint) -> bool {
+        let known = self.get_checkpoint(&checkpoint.get_checkpoint().organization);
+        known.is_some_and(|(key_epoch, known)| {
+            (key_epoch, known.revocation_count) >= compute_rank(checkpoint)
+        })
+    }
+
+    /// Keeps another organization's `checkpoint` if it is the highest so far.
+    pub fn observe_checkpoint(
+        &mut self,
+        checkpoint: &VerifiedCheckpoint,
+        get_signed: impl FnOnce() -> SignedCheckpoint,
+    ) {
+        let organization = checkpoint.get_checkpoint().organization;
+        if organization != self.control.get_organization() && !self.covers_checkpoint(checkpoint) {
+            self.foreign_checkpoints
+                .insert(organization, (checkpoint.get_station().key_epoch, get_signed()));
+        }
+    }
+
+    pub fn enable_rules_version(&mut self, version: u32) {
+        self.rules_version = self.rules_version.max(version);
+    }
+
+    pub fn halt(&mut self, max_key_epoch: Option<KeyEpoch>) {
+        if max_key_epoch.is_none() || self.get_key_epoch() <= max_key_epoch {
+            self.is_halted = true;
+            self.recovery = None;
+        }
+    }
+
+    pub fn advance_recovery(&mut self, progress: RecoveryProgress) {
+        let Some(recovery) = &mut self.recovery else { return };
+        match progress {
+            RecoveryProgress::OrganizationReported(organization) => {
+                drop(recovery.reported_organizations.insert(organization))
+            }
+            RecoveryProgress::UnreachableOrganizationsSkipped => {
+                recovery.is_authority_restored = true
+            }
+            RecoveryProgress::Completed => self.recovery = None,
+        }
+    }
+}
+
+/// Returns the value by which the checkpoints of one organization are ordered.
+pub(crate) fn compute_rank(checkpoint: &VerifiedCheckpoint) -> (KeyEpoch, u64) {
+    (checkpoint.get_station().key_epoch, checkpoint.get_checkpoint().revocation_count)
+}
+
+/// The applied state, which only the state machine changes, and notifications of its changes.
+pub(crate) struct SharedState {
+    pub state: RwLock<StationState>,
+    pub revocation_count: watch::Sender<u64>,
+    pub mode: watch::Sender<Mode>,
+}
+
+/// The rarely changing part of [`StationState`] to which background tasks react.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Mode {
+    pub key_epoch: Option<KeyEpoch>,
+    pub is_halted: bool,
+    pub is_recovering: bool,
+    pub is_operational: bool,
+}
+
+impl SharedState {
+    pub fn new(organization: OrganizationId) -> Self {
+        Self {
+            state: RwLock::new(StationState::new(organization)),
+            revocation_count: watch::Sender::default(),
+            mode: watch::Sender::default(),
+        }
+    }
+
+    pub(super) fn publish_changes(&self) {
+        let state = self.state.read();
+        let revocation_count = state.control.get_checkpoint().revocation_count;
+        let mode = Mode {
+            key_epoch: state.get_key_epoch(),
+            is_halted: state.is_halted,
+            is_recovering: state.recovery.is_some(),
+            is_operational: state.check_operational().is_ok(),
+        };
+        drop(state);
+        publish_if_changed(&self.revocation_count, revocation_count);
+        publish_if_changed(&self.mode, mode);
+    }
+}
+
+pub(crate) fn publish_if_changed<T: Copy + PartialEq>(sender: &watch::Sender<T>, value: T) {
+    sender.send_if_modified(|current| std::mem::replace(current, value) != value);
+}

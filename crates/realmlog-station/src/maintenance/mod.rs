@@ -1,0 +1,87 @@
+//! Rare work that runs in the background: key epochs, rules versions, transfers and recovery.
+
+mod key_epochs;
+mod recovery;
+mod rules_versions;
+mod transfers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use realmlog_protocol::Rejection;
+use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::task::JoinSet;
+
+use crate::node::Node;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Maintenance {
+    /// Changes whenever something outside the replicated state may have created work.
+    work_requested: watch::Sender<()>,
+    /// Held while commits move between the mirror and the governed ledger.
+    import_lock: Mutex<()>,
+    head_checks: Arc<Semaphore>,
+}
+
+impl Default for Maintenance {
+    fn default() -> Self {
+        Self {
+            work_requested: watch::Sender::default(),
+            import_lock: Mutex::default(),
+            head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
+        }
+    }
+}
+
+impl Maintenance {
+    pub fn request_work(&self) {
+        self.work_requested.send_replace(());
+    }
+}
+
+pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
+    recovery::register_checkpoint_handler(node);
+    rules_versions::register_version_handler(node);
+    transfers::register_mirror_listener(node);
+    tasks.spawn(repeat_on_change(node.clone(), "key epoch", key_epochs::reconcile_keys));
+    tasks.spawn(repeat_on_change(
+        node.clone(),
+        "rules version",
+        rules_versions::enable_common_version,
+    ));
+    tasks.spawn(repeat_on_change(node.clone(), "realm transfer", transfers::complete_transfers));
+    tasks.spawn(repeat_on_change(node.clone(), "recovery", recovery::recover_from_peers));
+}
+
+/// Runs the idempotent `step` after each change of leader, mode or requested work, until it succeeds.
+async fn repeat_on_change<Step: Future<Output = Result<(), Rejection>>>(
+    node: Arc<Node>,
+    task_name: &'static str,
+    step: fn(Arc<Node>) -> Step,
+) {
+    let mut health = node.consensus.watch_health();
+    let mut mode = node.shared_state.mode.subscribe();
+    let mut work_requested = node.maintenance.work_requested.subscribe();
+    let (mut last_failure, mut retry_delay) = (None, MIN_RETRY_DELAY);
+    loop {
+        let failure = step(node.clone()).await.err();
+        match &failure {
+            Some(_) if failure == last_failure => {
+                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2)
+            }
+            Some(rejection) => {
+                tracing::warn!(task_name, %rejection, "a station task failed and will be retried")
+            }
+            None => retry_delay = MIN_RETRY_DELAY,
+        }
+        last_failure = failure;
+        tokio::select! {
+            _ = health.changed() => {}
+            _ = mode.changed() => {}
+            _ = work_requested.changed() => {}
+            () = tokio::time::sleep(retry_delay), if last_failure.is_some() => {}
+        }
+    }
+}

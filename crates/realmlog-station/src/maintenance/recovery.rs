@@ -1,0 +1,205 @@
+//! Detects that the whole station has lost data, and fetches it back from its peers.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use realmlog_consensus::{NodeIndex, Priority};
+use realmlog_core::VerifiedCheckpoint;
+use realmlog_protocol::{
+    EvidenceId, EvidenceObject, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode,
+    reject, require,
+};
+use realmlog_transport::{Channel, Frame, Link, Session};
+
+use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
+use crate::leader_requests::LeaderRequest;
+use crate::machine::{Command, Proposal, RecoveryProgress, SignedCheckpoint};
+use crate::node::Node;
+
+/// An empty request to a peer, which answers with the caller's own checkpoints that it holds.
+const CHECKPOINT_CHANNEL: Channel = Channel::new(21, realmlog_transport::Priority::Normal);
+/// Reports of a peer being ahead that may wait for a barrier. Peers repeat the dropped ones.
+pub(super) const MAX_HEAD_CHECKS: usize = 64;
+const MAX_CONCURRENT_PEERS: usize = 32;
+const MAX_REVOCATIONS_PER_PROPOSAL: usize = 4096;
+
+pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    let handle_frames = move |session: &Session, frames: Vec<Frame>| {
+        let Some(node) = weak_node.upgrade().filter(|node| node.is_leader()) else { return };
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            responder
+                .respond(&encode(&node.list_foreign_checkpoints(&session.peer().organization)));
+        }
+    };
+    node.transport.register(CHECKPOINT_CHANNEL, Arc::new(handle_frames));
+}
+
+/// Asks every organization in the directory, because the lost data may have added partners.
+pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection> {
+    let Some(organizations) = node.list_unreported_organizations().filter(|_| node.is_leader())
+    else {
+        return Ok(());
+    };
+    let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
+    let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
+    results.into_iter().collect::<Result<(), _>>()?;
+    node.advance_recovery(RecoveryProgress::Completed).await?;
+    tracing::info!("the station has recovered from all its peers");
+    Ok(())
+}
+
+impl Node {
+    /// Returns `None` unless the station is recovering.
+    pub fn list_unreported_organizations(&self) -> Option<Vec<OrganizationId>> {
+        let reported = self.read_state().recovery.as_ref()?.reported_organizations.clone();
+        let mut organizations: Vec<_> = self
+            .transport
+            .directory()
+            .list_organizations()
+            .iter()
+            .map(|record| record.id)
+            .collect();
+        organizations.extend(self.peers.get()?.list_partner_organizations());
+        organizations.retain(|organization| !reported.contains(organization));
+        organizations.sort_unstable();
+        organizations.dedup();
+        Some(organizations)
+    }
+
+    pub async fn halt(&self, max_key_epoch: Option<KeyEpoch>) -> Result<(), Rejection> {
+        self.replicate_command(Command::Halt { max_key_epoch }, Priority::High).await.map(drop)
+    }
+
+    pub async fn advance_recovery(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
+        self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await?;
+        if self.shared_state.mode.borrow().is_operational {
+            self.announce_heads();
+        }
+        Ok(())
+    }
+
+    async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
+        let response = self
+            .transport
+            .call(Link::Organization(peer), CHECKPOINT_CHANNEL, &[], self.config.request_timeout)
+            .await;
+        let response = response.map_err(|error| {
+            reject!(StationUnavailable, "organization {peer} is unreachable: {error}")
+        })?;
+        for signed in decode::<Vec<SignedCheckpoint>>(&response)?.iter().take(2) {
+            let checkpoint = self.verify_own_checkpoint(peer, signed).await?;
+            self.recover_revocations(checkpoint.get_checkpoint().revocation_hash).await?;
+        }
+        let peers = self.peers.get().expect("recovery starts once peer services are set");
+        require!(
+            peers.recover_from_peer(peer).await,
+            StationUnavailable,
+            "organization {peer} has not returned this station's commits"
+        );
+        for head in self.list_mirrors_ahead() {
+            // Admissions in the lost commits prove revocations too.
+            let frontier = self
+                .ledgers
+                .mirror
+                .read_state(&head.realm, |state| state.get_frontier(&self.organization).copied());
+            if let Some(frontier) = frontier.flatten() {
+                self.recover_revocations(frontier.checkpoint.revocation_hash).await?;
+            }
+            // Bodies that only this station held are lost for good, so the result does not matter.
+            peers.complete_bodies(head.realm).await;
+            self.import_realm(head).await?;
+        }
+        self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
+    }
+
+    async fn verify_own_checkpoint(
+        &self,
+        peer: OrganizationId,
+        signed: &SignedCheckpoint,
+    ) -> Result<VerifiedCheckpoint, Rejection> {
+        self.fetch_evidence(peer, signed.list_evidence_ids()).await;
+        let checkpoint = self
+            .evidence
+            .resolve_checkpoint(signed.get_checkpoint())
+            .map_err(convert_check_error)?;
+        require!(
+            signed.get_checkpoint().organization == self.organization
+                && signed.has_valid_signature(&checkpoint),
+            InvalidAdmission,
+            "organization {peer} returned a revocation log that this station did not sign"
+        );
+        Ok(checkpoint)
+    }
+
+    /// Revokes the grants of the log that ends at `revocation_hash`, back to the common prefix.
+    async fn recover_revocations(&self, mut revocation_hash: EvidenceId) -> Result<(), Rejection> {
+        let current = self.read_state().control.get_checkpoint();
+        let mut grants = Vec::new();
+        while revocation_hash != EvidenceId::ZERO {
+            let Some(EvidenceObject::Revocation(entry)) =
+                self.ledgers.get_evidence(&revocation_hash).map_err(convert_ledger_error)?
+            else {
+                return Err(reject!(
+                    UnknownEvidence,
+                    "revocation entry {revocation_hash} is not stored"
+                ));
+            };
+            if self.evidence.has_revocation_prefix(&current, entry.count, &revocation_hash)
+                == Ok(true)
+            {
+                break;
+            }
+            grants.push(entry.grant);
+            revocation_hash = entry.previous;
+        }
+        grants.reverse();
+        for grants in grants.chunks(MAX_REVOCATIONS_PER_PROPOSAL) {
+            self.replicate_command(Command::RecoverRevocations(grants.to_vec()), Priority::High)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Halts the station if, after a barrier, it lacks a commit that its current key certified.
+    pub fn report_peer_ahead(
+        self: &Arc<Self>,
+        realm: RealmId,
+        commit_number: u64,
+        key_epoch: KeyEpoch,
+    ) {
+        let Ok(permit) = self.maintenance.head_checks.clone().try_acquire_owned() else { return };
+        let node = self.clone();
+        tokio::spawn(async move {
+            if node.wait_for_barrier().await.is_ok()
+                && node.lacks_commit(&realm, commit_number, key_epoch)
+            {
+                tracing::error!(%realm, commit_number, %key_epoch, "a peer holds a commit that this station lacks; halting");
+                let halt = LeaderRequest::Halt { max_key_epoch: Some(key_epoch) };
+                if let Err(rejection) = node.call_leader::<()>(halt).await {
+                    tracing::error!(%rejection, "the station could not be halted");
+                }
+            }
+            drop(permit);
+        });
+    }
+
+    fn lacks_commit(&self, realm: &RealmId, commit_number: u64, key_epoch: KeyEpoch) -> bool {
+        let state = self.read_state();
+        let is_exempt = state.is_halted
+            || state.incomplete_realms.contains(realm)
+            || state.get_key_epoch() > Some(key_epoch);
+        !is_exempt
+            && self.ledgers.governed.get_head(realm).is_none_or(|head| head.number < commit_number)
+    }
+
+    /// Halts the station, after forming its Raft group again from `voters` if it has none.
+    pub async fn declare_data_loss(&self, voters: &[NodeIndex]) -> Result<(), Rejection> {
+        if self.consensus.get_health().leader.is_some() {
+            return self.call_leader(LeaderRequest::Halt { max_key_epoch: None }).await;
+        }
+        let payload =
+            Proposal::from(Command::Halt { max_key_epoch: None }).encode_with_entries(&[]);
+        self.consensus.force_recovery(voters, Some(payload)).await.map_err(convert_consensus_error)
+    }
+}

@@ -1,0 +1,153 @@
+//! Moves a transferred realm into the new station's replicated state, and out of the former one's.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use realmlog_consensus::Priority;
+use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead};
+use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
+
+use crate::errors::convert_ledger_error;
+use crate::machine::{Command, Proposal};
+use crate::node::Node;
+use crate::replication::EvidenceCollector;
+
+/// The size of one imported run. Live proposals pass between two runs.
+const IMPORT_PAGE_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_TRANSFERS: usize = 16;
+
+pub(super) fn register_mirror_listener(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    node.ledgers.mirror.add_listener(Arc::new(move |batch: &Arc<AppliedBatch>| {
+        let Some(node) = weak_node.upgrade() else { return };
+        let has_transfer = batch.runs.iter().any(|run| {
+            run.head.station == node.organization
+                || run.commits.iter().any(|applied| applied.commit.get_handoff().is_some())
+        });
+        if has_transfer {
+            node.maintenance.request_work();
+        }
+    }));
+}
+
+pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection> {
+    if !node.is_leader() || !node.shared_state.mode.borrow().is_operational {
+        return Ok(());
+    }
+    let transfers =
+        stream::iter(node.list_mirrors_ahead()).map(|head| complete_transfer(&node, head));
+    transfers
+        .buffer_unordered(MAX_CONCURRENT_TRANSFERS)
+        .collect::<Vec<_>>()
+        .await
+        .into_iter()
+        .collect()
+}
+
+async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Rejection> {
+    let realm = mirror_head.realm;
+    if mirror_head.station != node.organization {
+        // The next station has certified a commit, so it holds the log and the bodies.
+        let _import_guard = node.maintenance.import_lock.lock().await;
+        return node
+            .replicate_command(Command::ReleaseRealm(realm), Priority::Normal)
+            .await
+            .map(drop);
+    }
+    let Some(peers) = node.peers.get() else { return Ok(()) };
+    // Without a handoff these are the station's own lost commits, which recovery imports.
+    if node.ledgers.mirror.read_state(&realm, |state| state.needs_handoff()) != Some(true) {
+        return Ok(());
+    }
+    if !peers.complete_bodies(realm).await {
+        return Err(reject!(
+            StationUnavailable,
+            "the former station has not sent all bodies of realm {realm}"
+        ));
+    }
+    node.import_realm(mirror_head).await?;
+    tracing::info!(%realm, commit_number = mirror_head.number, "this station has taken over a realm");
+    Ok(())
+}
+
+impl Node {
+    /// Lists the mirror's heads of realms that this station governs or governed, where they are
+    /// ahead of the governed ledger.
+    pub(super) fn list_mirrors_ahead(&self) -> Vec<RealmHead> {
+        let mut heads = self.ledgers.mirror.list_heads();
+        heads.retain(|head| match self.ledgers.governed.get_head(&head.realm) {
+            Some(governed_head) => governed_head.number < head.number,
+            None => head.station == self.organization,
+        });
+        heads
+    }
+
+    /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies.
+    pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
+        let RealmHead { realm, number: last_number, .. } = mirror_head;
+        loop {
+            let _import_guard = self.maintenance.import_lock.lock().await;
+            let first_number =
+                self.ledgers.governed.get_head(&realm).map_or(0, |head| head.number + 1);
+            if first_number > last_number {
+                return Ok(());
+            }
+            let request = HistoryRequest {
+                first_number,
+                last_number,
+                max_bytes: IMPORT_PAGE_BYTES,
+                include_bodies: true,
+            };
+            let page = self
+                .ledgers
+                .mirror
+                .read_history_page(&realm, &request)
+                .map_err(convert_ledger_error)?;
+            let Some(HistoryPage {
+                run, certificate: Some(certificate), bodies, last_header, ..
+            }) = page
+            else {
+                return Err(reject!(
+                    ReplicaBehind,
+                    "the mirror has no certified run of realm {realm} from commit {first_number}"
+                ));
+            };
+            let mut evidence = EvidenceCollector::default();
+            let evidence_ids = run.commits.iter().flat_map(Commit::list_evidence_ids);
+            evidence.add_closures(
+                &self.ledgers,
+                evidence_ids.chain([certificate.station_certificate]),
+            )?;
+            let run = Box::new(CertifiedRun { run, certificate });
+            let command =
+                Command::ImportRun { run, bodies, is_last: last_header.number == last_number };
+            self.replicate(
+                Proposal { evidence: evidence.objects, ..command.into() },
+                Vec::new(),
+                Priority::Normal,
+            )
+            .await?;
+        }
+    }
+
+    /// Signs this station's consent to be the next station of `realm`.
+    pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
+        self.wait_for_authority().await?;
+        let settings = self
+            .ledgers
+            .select_ledger(&realm)
+            .and_then(|ledger| ledger.read_state(&realm, |state| state.get_settings().copied())?);
+        let tenure = settings.map(|settings| settings.tenure + 1);
+        let tenure = tenure.ok_or_else(|| {
+            reject!(UnknownRealm, "this organization has no member in realm {realm}")
+        })?;
+        let acceptance = self
+            .sign_leaves(&[Transfer::hash_acceptance(realm, self.organization, tenure)])?
+            .swap_remove(0);
+        // The owner's organization needs the certificate to admit the transfer.
+        if let Some(peers) = self.peers.get() {
+            peers.push_evidence_for_realms(&[(realm, [acceptance.station_certificate; 3])]);
+        }
+        Ok(Transfer { station: self.organization, tenure, acceptance })
+    }
+}

@@ -1,0 +1,89 @@
+//! The parts of one station node that all its tasks share.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLockReadGuard;
+use realmlog_consensus::{Consensus, Proposer};
+use realmlog_core::EvidenceCache;
+use realmlog_ledger::Ledgers;
+use realmlog_protocol::{EvidenceId, OrganizationId, Rejection, require};
+use realmlog_transport::Transport;
+
+use crate::control::{ControlLimits, Notices};
+use crate::counters::Counters;
+use crate::keys::KeyRing;
+use crate::machine::{Machine, SharedState, StationState};
+use crate::maintenance::Maintenance;
+use crate::scheduling::{Budget, WorkQueue};
+use crate::{PeerServices, StationConfig};
+
+pub(crate) struct Node {
+    pub config: StationConfig,
+    pub organization: OrganizationId,
+    pub shared_state: Arc<SharedState>,
+    pub consensus: Consensus,
+    pub proposer: Proposer<Machine>,
+    pub transport: Transport,
+    pub ledgers: Ledgers,
+    pub evidence: Arc<EvidenceCache>,
+    pub keys: KeyRing,
+    pub peers: OnceLock<Arc<dyn PeerServices>>,
+    pub queue: WorkQueue,
+    /// Bounds the events that wait for each other station, so that a dead one delays no other.
+    pub forwarding_budget: Arc<Budget<OrganizationId>>,
+    pub control_limits: ControlLimits,
+    pub notices: Notices,
+    pub maintenance: Maintenance,
+    pub counters: Arc<Counters>,
+}
+
+impl Node {
+    /// Locks the applied state. Never hold the guard across an `await` or a second call.
+    pub fn read_state(&self) -> RwLockReadGuard<'_, StationState> {
+        self.shared_state.state.read()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.consensus.get_health().is_leader()
+    }
+
+    pub fn require_leadership(&self) -> Result<(), Rejection> {
+        require!(self.is_leader(), StationUnavailable, "this node is no longer the leader");
+        Ok(())
+    }
+
+    /// Returns whether the cache has a verdict on `id`, after loading it from disk if needed.
+    pub fn load_evidence(&self, id: &EvidenceId) -> bool {
+        self.evidence.contains(id) || self.ledgers.load_evidence(id).unwrap_or(false)
+    }
+
+    /// Like [`Self::load_evidence`], but a valid object must also be on disk, for a proposal.
+    pub fn is_evidence_available(&self, id: &EvidenceId) -> bool {
+        self.load_evidence(id)
+            && (self.ledgers.has_evidence(id).unwrap_or(false) || !self.evidence.contains_valid(id))
+    }
+
+    /// Returns whether `ids` could be obtained from `peer`.
+    pub async fn fetch_evidence(&self, peer: OrganizationId, ids: Vec<EvidenceId>) -> bool {
+        match self.peers.get() {
+            Some(peers) => peers.fetch_evidence(peer, ids).await,
+            None => false,
+        }
+    }
+}
+
+/// Runs `work` on a blocking thread if `is_long`, so that it delays no other task, or else inline.
+pub(crate) async fn run_computation<T: Send + 'static>(
+    is_long: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if !is_long {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

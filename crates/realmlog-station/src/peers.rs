@@ -1,0 +1,37 @@
+//! What the station needs from the federation layer.
+
+use futures::future::BoxFuture;
+use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, Rejection};
+
+/// Exchanges with other organizations. Only the leader calls these methods.
+pub trait PeerServices: Send + Sync + 'static {
+    /// Queues the evidence that `peer` may lack, ahead of the station's next message to it.
+    fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]);
+
+    /// Queues the bundle, station certificate and revocation log of each admitted event for the
+    /// station and members of its realm. An empty revocation log has the zero id.
+    fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]);
+
+    /// Returns true once `ids` and their dependencies are verified, cached and in a ledger.
+    fn fetch_evidence(
+        &self,
+        peer: OrganizationId,
+        ids: Vec<EvidenceId>,
+    ) -> BoxFuture<'static, bool>;
+
+    /// Lists the other organizations that share a realm with this one.
+    fn list_partner_organizations(&self) -> Vec<OrganizationId>;
+
+    /// Fails if this organization has stopped following `realm` because its station misbehaved.
+    fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
+
+    /// Certifies every governed head again. Called after a new key epoch has committed.
+    fn announce_key_rotation(&self);
+
+    /// Returns true once the mirror ledger holds every body of a realm transferred to this station.
+    fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool>;
+
+    /// Copies the commits of this station's realms that `peer` holds and the governed ledger lacks
+    /// into the mirror ledger, with their evidence and bodies. Returns true once all are there.
+    fn recover_from_peer(&self, peer: OrganizationId) -> BoxFuture<'static, bool>;
+}

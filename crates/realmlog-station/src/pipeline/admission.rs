@@ -1,0 +1,184 @@
+//! Finds each event's station, checks its grants against the control realm, and countersigns.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedEvent};
+use realmlog_protocol::{
+    Action, OrganizationId, Rejection, SigningKey, Timestamp, reject, require,
+};
+use tokio::time::Instant;
+
+use super::forwarding::{Class, Message, Outbound, Route, retry_later};
+use super::{Cycle, Lookup};
+use crate::errors::convert_check_error;
+use crate::keys::MAX_SIGNATURE_LEAVES;
+use crate::node::Node;
+use crate::scheduling::{Job, Sender, reject_jobs};
+
+/// How long an event waits for its realm to reach this organization's mirror.
+const UNKNOWN_REALM_TIMEOUT: Duration = Duration::from_millis(1500);
+
+type Routed<Stage> = (Route, Job<Stage>);
+
+/// Admits the cycle's verified events at `time`, which comes from a barrier begun after they
+/// arrived. Those of this station's realms stay in `cycle`; the others are returned.
+pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp) -> Vec<Message> {
+    let routed_jobs = route_events(node, std::mem::take(&mut cycle.verified_events));
+    // One lock covers the checkpoint and the liveness of every grant, so that they agree.
+    let state = node.read_state();
+    let authority = node.get_signer(&state).and_then(|signer| {
+        let checkpoint = node.evidence.resolve_checkpoint(&state.control.get_checkpoint());
+        Ok((signer.key, checkpoint.map_err(convert_check_error)?))
+    });
+    let check_grants = |(route, job): &Routed<VerifiedEvent>| {
+        (route.class != Class::Relay)
+            .then(|| state.control.check_bundle(job.item.get_bundle(), time))
+    };
+    let verdicts: Vec<_> = routed_jobs.iter().map(check_grants).collect();
+    drop(state);
+    let (key, checkpoint) = match authority {
+        Ok(authority) => authority,
+        Err(rejection) => {
+            reject_jobs(routed_jobs.into_iter().map(|(_, job)| job), &rejection);
+            return Vec::new();
+        }
+    };
+
+    let mut messages = Vec::new();
+    let mut live_jobs = Vec::with_capacity(routed_jobs.len());
+    for ((route, job), verdict) in routed_jobs.into_iter().zip(verdicts) {
+        match verdict {
+            None => add_to_message(&mut messages, route, job.map_item(Outbound::Bare)),
+            Some(Ok(())) => live_jobs.push((route, job)),
+            Some(Err(rejection)) => {
+                let lookup = Lookup::new(job.item.get_event(), job.item.get_event_id(), rejection);
+                match route.organization == node.organization {
+                    true => cycle.lookups.push(job.map_item(|_| lookup)),
+                    false => add_to_message(
+                        &mut messages,
+                        route,
+                        job.map_item(|event| Outbound::Lookup(event, lookup)),
+                    ),
+                }
+            }
+        }
+    }
+    push_evidence(node, &live_jobs, &checkpoint);
+    cycle.verified_entries.reserve(live_jobs.len());
+    sign_admissions(node, live_jobs, (&key, &checkpoint, time), |route, job| {
+        match route.organization == node.organization {
+            true => cycle.verified_entries.push(job),
+            false => add_to_message(&mut messages, route, job.map_item(Outbound::Admitted)),
+        }
+    });
+    messages
+}
+
+/// Returns the jobs sorted by route, so that a station's events share signatures. The sort is
+/// stable, and the events of one request for one realm have one route.
+fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<VerifiedEvent>> {
+    let (mut routed_jobs, mut waiting_jobs) = (Vec::with_capacity(jobs.len()), Vec::new());
+    let (mut stations, now) = (foldhash::HashMap::default(), Instant::now());
+    for job in jobs {
+        let (event, organization) =
+            (job.item.get_event(), job.item.get_bundle().get_organization());
+        if organization != node.organization {
+            match job.slot.get_sender() {
+                Sender::Signer(_) => {
+                    routed_jobs.push((Route { organization, class: Class::Relay }, job))
+                }
+                Sender::Peer(_) => job.slot.send_rejection(reject!(
+                    InvalidAdmission,
+                    "only organization {organization} can admit this event"
+                )),
+            }
+            continue;
+        }
+        let realm = event.get_target_realm(job.item.get_event_id());
+        let class = if job.slot.is_urgent() { Class::Urgent } else { Class::Content };
+        match stations.entry(realm).or_insert_with(|| find_station(node, &job.item)) {
+            Ok(Some(organization)) => {
+                routed_jobs.push((Route { organization: *organization, class }, job))
+            }
+            Ok(None) if job.slot.get_age(now) < UNKNOWN_REALM_TIMEOUT => waiting_jobs.push(job),
+            Ok(None) => job.slot.send_rejection(reject!(
+                UnknownRealm,
+                "this organization does not take part in realm {realm}"
+            )),
+            Err(rejection) => job.slot.send_rejection(rejection.clone()),
+        }
+    }
+    retry_later(node, node.organization, waiting_jobs, || {
+        reject!(ReplicaBehind, "the realm has not reached this node")
+    });
+    routed_jobs.sort_by_cached_key(|(route, _)| *route);
+    routed_jobs
+}
+
+/// Returns the organization that orders the event's realm, or `None` if the realm is unknown here.
+fn find_station(node: &Node, event: &VerifiedEvent) -> Result<Option<OrganizationId>, Rejection> {
+    let realm = event.get_event().get_target_realm(event.get_event_id());
+    let station = node.ledgers.get_head(&realm).map(|head| head.station);
+    if let (None, Action::RealmCreate(genesis)) = (station, &event.get_event().action) {
+        let is_listed = node.transport.directory().get_organization(&genesis.station).is_some();
+        require!(
+            is_listed || genesis.station == node.organization,
+            NotFound,
+            "station organization {} is not in the directory",
+            genesis.station
+        );
+        return Ok(Some(genesis.station));
+    }
+    if let Some(peers) = node.peers.get().filter(|_| station != Some(node.organization)) {
+        peers.check_realm(&realm)?;
+    }
+    Ok(station)
+}
+
+fn push_evidence(node: &Node, jobs: &[Routed<VerifiedEvent>], checkpoint: &VerifiedCheckpoint) {
+    let Some(peers) = node.peers.get().filter(|_| !jobs.is_empty()) else { return };
+    let checkpoint = checkpoint.get_checkpoint();
+    let mut uses = Vec::with_capacity(jobs.len());
+    for (route, job) in jobs {
+        let event = job.item.get_event();
+        let ids = [event.evidence_id, checkpoint.station_certificate, checkpoint.revocation_hash];
+        match event.action {
+            Action::RealmCreate(_) if route.organization != node.organization => {
+                peers.push_evidence(route.organization, &ids)
+            }
+            Action::RealmCreate(_) => {}
+            _ => uses.push((event.realm, ids)),
+        }
+    }
+    uses.dedup();
+    peers.push_evidence_for_realms(&uses);
+}
+
+fn sign_admissions(
+    node: &Node,
+    jobs: Vec<Routed<VerifiedEvent>>,
+    (key, checkpoint, time): (&SigningKey, &VerifiedCheckpoint, Timestamp),
+    mut deliver: impl FnMut(Route, Job<VerifiedEntry>),
+) {
+    node.counters.events_admitted.add(jobs.len());
+    node.counters.signatures_made.add(jobs.len().div_ceil(MAX_SIGNATURE_LEAVES));
+    let mut jobs = jobs.into_iter();
+    while jobs.len() > 0 {
+        let batch = jobs.by_ref().take(MAX_SIGNATURE_LEAVES);
+        let (events, remainders): (Vec<_>, Vec<_>) =
+            batch.map(|(route, job)| (job.item, (route, job.body, job.slot))).unzip();
+        for (item, (route, body, slot)) in
+            VerifiedEntry::admit_events(events, checkpoint, time, key).into_iter().zip(remainders)
+        {
+            deliver(route, Job { item, body, slot });
+        }
+    }
+}
+
+fn add_to_message(messages: &mut Vec<Message>, route: Route, job: Job<Outbound>) {
+    match messages.iter_mut().rfind(|message| message.route == route) {
+        Some(message) => message.jobs.push(job),
+        None => messages.push(Message { route, jobs: vec![job] }),
+    }
+}

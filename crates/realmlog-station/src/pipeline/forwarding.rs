@@ -1,0 +1,177 @@
+//! Sends events to another organization's leader, and queues them again if that fails.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use realmlog_core::{VerifiedEntry, VerifiedEvent};
+use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Rejection, decode, encode, reject};
+use realmlog_transport::{Link, Priority, TransportError};
+use tokio::time::Instant;
+
+use super::Lookup;
+use super::wire::{EVENT_CHANNEL, WireItem};
+use crate::node::Node;
+use crate::scheduling::{Job, Request, Sender, Work, estimate_event_bytes, reject_jobs};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Events of different classes travel in separate messages, because a message is answered whole.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    Urgent,
+    Content,
+    /// Bare events on their way to their signer's organization.
+    Relay,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Route {
+    pub organization: OrganizationId,
+    pub class: Class,
+}
+
+/// An event that is leaving. Each variant keeps the verified event for a retry.
+pub(super) enum Outbound {
+    Admitted(VerifiedEntry),
+    Lookup(VerifiedEvent, Lookup),
+    Bare(VerifiedEvent),
+}
+
+impl Outbound {
+    fn into_event(self) -> VerifiedEvent {
+        match self {
+            Self::Admitted(entry) => entry.into_verified_event(),
+            Self::Lookup(event, _) | Self::Bare(event) => event,
+        }
+    }
+}
+
+pub(super) struct Message {
+    pub route: Route,
+    pub jobs: Vec<Job<Outbound>>,
+}
+
+pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
+    let organization = route.organization;
+    let Some(session) = node.transport.get_session(Link::Organization(organization)) else {
+        let jobs = jobs.into_iter().map(|job| job.map_item(Outbound::into_event)).collect();
+        return retry_later(node, organization, jobs, || {
+            describe_failure(organization, &TransportError::NotConnected)
+        });
+    };
+    let reservation = node.forwarding_budget.try_reserve(organization, estimate_job_bytes(&jobs));
+    if reservation.is_none() && route.class != Class::Urgent {
+        node.counters.events_shed.add(jobs.len());
+        return reject_jobs(
+            jobs,
+            &reject!(Overloaded, "too many events are waiting for organization {organization}"),
+        );
+    }
+    let channel = match route.class {
+        Class::Urgent => EVENT_CHANNEL.with_priority(Priority::High),
+        Class::Content | Class::Relay => EVENT_CHANNEL,
+    };
+    let payload = encode(&jobs.iter().map(convert_to_wire_item).collect::<Vec<_>>());
+    let response = session.call(channel, &payload, node.config.request_timeout);
+    node.counters.events_forwarded.add(jobs.len());
+    let node = node.clone();
+    tokio::spawn(async move {
+        let response = response.await;
+        drop(reservation);
+        deliver_response(&node, organization, jobs, response);
+    });
+}
+
+fn convert_to_wire_item(job: &Job<Outbound>) -> WireItem<'_> {
+    let body = Cow::Borrowed(&job.body);
+    match &job.item {
+        Outbound::Admitted(entry) => WireItem::Admitted(Cow::Borrowed(entry.get_entry()), body),
+        Outbound::Lookup(_, lookup) => WireItem::Lookup(Cow::Borrowed(lookup)),
+        Outbound::Bare(event) => WireItem::Bare(Cow::Borrowed(event.get_event()), body),
+    }
+}
+
+fn deliver_response(
+    node: &Arc<Node>,
+    organization: OrganizationId,
+    jobs: Vec<Job<Outbound>>,
+    response: Result<Bytes, TransportError>,
+) {
+    let decode_outcomes = |payload: Bytes| {
+        let outcomes =
+            decode::<Vec<Outcome>>(&payload).ok().filter(|outcomes| outcomes.len() == jobs.len());
+        outcomes.ok_or(TransportError::NoResponse)
+    };
+    let outcomes = response.and_then(decode_outcomes).unwrap_or_else(|error| {
+        vec![Outcome::Unknown(describe_failure(organization, &error)); jobs.len()]
+    });
+    let (mut failed_jobs, mut failure) = (Vec::new(), None);
+    for (mut job, outcome) in jobs.into_iter().zip(outcomes) {
+        match outcome {
+            // A station gives this code to all the remaining events of a realm, so a retry keeps
+            // their order.
+            Outcome::Unknown(rejection) if rejection.code == ErrorCode::StationUnavailable => {
+                job.slot.is_in_doubt = true;
+                failed_jobs.push(job.map_item(Outbound::into_event));
+                failure = Some(rejection);
+            }
+            outcome => job.slot.send_outcome(outcome),
+        }
+    }
+    if let Some(failure) = failure {
+        retry_later(node, organization, failed_jobs, || failure);
+    }
+}
+
+/// Queues `jobs` for a new admission once `organization` is reachable. Those that time out first,
+/// or do not fit in its share of memory, are answered with the result of `build_failure`.
+pub(super) fn retry_later(
+    node: &Arc<Node>,
+    organization: OrganizationId,
+    jobs: Vec<Job<VerifiedEvent>>,
+    build_failure: impl FnOnce() -> Rejection,
+) {
+    let now = Instant::now();
+    let Some(age) = jobs.iter().map(|job| job.slot.get_age(now)).min() else { return };
+    let failure = build_failure();
+    let reservation = node.forwarding_budget.try_reserve(organization, estimate_job_bytes(&jobs));
+    if reservation.is_none() {
+        return reject_jobs(jobs, &failure);
+    }
+    let node = node.clone();
+    tokio::spawn(async move {
+        wait_before_retry(&node, organization, age).await;
+        drop(reservation);
+        let (now, is_leader) = (Instant::now(), node.is_leader());
+        let (jobs, failed_jobs): (Vec<_>, Vec<_>) = jobs
+            .into_iter()
+            .partition(|job| is_leader && job.slot.get_age(now) < node.config.request_timeout);
+        reject_jobs(failed_jobs, &failure);
+        node.counters.events_retried.add(jobs.len());
+        let jobs = jobs.into_iter().map(|job| job.map_item(Work::Verified)).collect();
+        node.queue.push_request(Request { sender: Sender::Peer(organization), jobs });
+    });
+}
+
+async fn wait_before_retry(node: &Node, organization: OrganizationId, age: Duration) {
+    let link = Link::Organization(organization);
+    if organization != node.organization && node.transport.get_session(link).is_none() {
+        let mut health = node.consensus.watch_health();
+        tokio::select! {
+            result = node.transport.connect(link, node.config.request_timeout.saturating_sub(age)) => if result.is_ok() { return },
+            _ = health.wait_for(|health| !health.is_leader()) => return,
+        }
+    }
+    tokio::time::sleep((age / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
+}
+
+fn estimate_job_bytes<Stage>(jobs: &[Job<Stage>]) -> usize {
+    jobs.iter().map(|job| estimate_event_bytes(&job.body)).sum()
+}
+
+fn describe_failure(organization: OrganizationId, error: &TransportError) -> Rejection {
+    reject!(StationUnavailable, "organization {organization} did not answer: {error}")
+}

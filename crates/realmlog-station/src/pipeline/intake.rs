@@ -1,0 +1,97 @@
+//! Receives events from other organizations, and fetches the evidence that they lack.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use realmlog_protocol::{EvidenceId, OrganizationId, decode, reject};
+use realmlog_transport::{Frame, Session};
+use tokio::time::Instant;
+
+use super::wire::{EVENT_CHANNEL, WireItem};
+use crate::node::Node;
+use crate::scheduling::{
+    MAX_REQUEST_BYTES, Reply, Request, Sender, Work, estimate_event_bytes, reject_jobs,
+};
+
+pub(crate) fn register_intake(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    let handle_frames = move |session: &Session, frames: Vec<Frame>| {
+        if let Some(node) = weak_node.upgrade() {
+            frames.into_iter().for_each(|frame| accept_frame(&node, session, frame));
+        }
+    };
+    node.transport.register(EVENT_CHANNEL, Arc::new(handle_frames));
+}
+
+/// Dropping a malformed frame's responder tells the peer that there is no response.
+fn accept_frame(node: &Node, session: &Session, Frame { payload, responder }: Frame) {
+    let Some(responder) = responder.filter(|_| payload.len() <= 2 * MAX_REQUEST_BYTES) else {
+        return;
+    };
+    let Ok(items) = decode::<Vec<WireItem>>(&payload) else { return };
+    let items: Vec<_> = items.into_iter().map(WireItem::into_work).collect();
+    // Every bound counts estimated bytes, which padded paths and messages must not defeat.
+    let estimated_bytes: usize = items.iter().map(|(_, body)| estimate_event_bytes(body)).sum();
+    if payload.len() <= estimated_bytes + estimated_bytes / 2 {
+        node.queue.accept_request(
+            Sender::Peer(session.peer().organization),
+            items,
+            Reply::Remote(responder),
+        );
+    }
+}
+
+/// Returns the requests that can be verified now. The others are queued again once their evidence
+/// has arrived, so that only they wait and no signature is checked twice.
+pub(super) fn defer_requests_without_evidence(
+    node: &Arc<Node>,
+    requests: Vec<Request>,
+) -> Vec<Request> {
+    let mut availability = HashMap::<EvidenceId, bool>::default();
+    let keep_if_ready = |request: Request| {
+        let Sender::Peer(peer) = request.sender else { return Some(request) };
+        let mut missing_ids: Vec<_> = list_evidence_ids(&request)
+            .filter(|id| {
+                !*availability.entry(*id).or_insert_with(|| node.is_evidence_available(id))
+            })
+            .collect();
+        if missing_ids.is_empty() {
+            return Some(request);
+        }
+        missing_ids.sort_unstable();
+        missing_ids.dedup();
+        tokio::spawn(fetch_and_requeue(node.clone(), peer, missing_ids, request));
+        None
+    };
+    requests.into_iter().filter_map(keep_if_ready).collect()
+}
+
+fn list_evidence_ids(request: &Request) -> impl Iterator<Item = EvidenceId> {
+    let entries = request.jobs.iter().filter_map(|job| match &job.item {
+        Work::Admitted(entry) => Some(entry),
+        _ => None,
+    });
+    entries.flat_map(|entry| entry.list_evidence_ids())
+}
+
+async fn fetch_and_requeue(
+    node: Arc<Node>,
+    peer: OrganizationId,
+    ids: Vec<EvidenceId>,
+    request: Request,
+) {
+    let age = request.jobs.first().map_or(Duration::ZERO, |job| job.slot.get_age(Instant::now()));
+    let fetch = node.fetch_evidence(peer, ids.clone());
+    let _ = tokio::time::timeout(node.config.request_timeout.saturating_sub(age), fetch).await;
+    match ids.iter().find(|id| !node.is_evidence_available(id)) {
+        None => node.queue.push_request(request),
+        Some(id) => reject_jobs(
+            request.jobs,
+            &reject!(
+                StationUnavailable,
+                "the station could not fetch evidence {id} from organization {peer}"
+            ),
+        ),
+    }
+}

@@ -1,0 +1,187 @@
+//! Turns the verdicts of an applied proposal into outcomes. Only applied commits are signed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use realmlog_ledger::LedgerError;
+use realmlog_protocol::{
+    Basis, Cursor, ErrorCode, Event, EventId, Hash, Outcome, RealmId, ReceiptBuilder, Rejection,
+    Timestamp, reject,
+};
+
+use crate::errors::{convert_ledger_error, convert_to_outcome};
+use crate::machine::{Applied, EntryPosition};
+use crate::node::Node;
+use crate::scheduling::{Job, Slot};
+
+/// What is needed to find an event in the log and to tell whether it has expired.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct EventKey {
+    realm: RealmId,
+    event_id: EventId,
+    basis: Basis,
+    not_after: Option<Timestamp>,
+}
+
+impl EventKey {
+    pub fn new(event: &Event, event_id: EventId) -> Self {
+        Self {
+            realm: event.get_target_realm(event_id),
+            event_id,
+            basis: event.basis,
+            not_after: event.not_after,
+        }
+    }
+}
+
+/// An event whose present copy cannot commit. An earlier copy's receipt takes precedence.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Lookup {
+    key: EventKey,
+    rejection: Rejection,
+}
+
+impl Lookup {
+    pub fn new(event: &Event, event_id: EventId, rejection: Rejection) -> Self {
+        Self { key: EventKey::new(event, event_id), rejection }
+    }
+}
+
+/// The receipts of one cycle, which share signatures.
+#[derive(Default)]
+struct ReceiptBatch {
+    commit_hashes: Vec<Hash>,
+    builders: Vec<ReceiptBuilder>,
+    /// The index in `builders` of each commit that was read from disk.
+    earlier_commits: HashMap<(RealmId, u64), usize>,
+    slots: Vec<(EntryPosition, Slot)>,
+}
+
+/// `slots` has one item for each entry of the applied proposal.
+pub(super) fn answer_events(
+    node: &Node,
+    applied: Applied,
+    slots: Vec<(EventKey, Slot)>,
+    mut lookups: Vec<Job<Lookup>>,
+) {
+    let mut receipts = ReceiptBatch::default();
+    for applied_commit in &applied.commits {
+        receipts.commit_hashes.push(applied_commit.commit.get_hash());
+        receipts.builders.push(applied_commit.commit.to_receipt_builder());
+    }
+    for ((key, slot), verdict) in slots.into_iter().zip(applied.entry_verdicts) {
+        match verdict {
+            Ok(position) => receipts.slots.push((position, slot)),
+            Err(rejection) => {
+                lookups.push(Job { item: Lookup { key, rejection }, body: None, slot })
+            }
+        }
+    }
+    for Job { item: Lookup { key, rejection }, slot, .. } in lookups {
+        // Expiry is judged before the search, so that no copy can commit between the two.
+        let outcome_if_absent = judge_absent_event(node, &key, rejection, applied.time);
+        match receipts.find_original(node, &key) {
+            Ok(Some(position)) => receipts.slots.push((position, slot)),
+            Ok(None) => slot.send_outcome(outcome_if_absent),
+            Err(rejection) => slot.send_rejection(rejection),
+        }
+    }
+    receipts.send_receipts(node);
+}
+
+/// Returns the outcome of an event that is not in the governed ledger at station time `time`.
+fn judge_absent_event(
+    node: &Node,
+    key: &EventKey,
+    rejection: Rejection,
+    time: Timestamp,
+) -> Outcome {
+    let (realm, ledger) = (key.realm, &node.ledgers.governed);
+    let build_retry = |reason: &str| Outcome::Unknown(reject!(StationUnavailable, "{reason}"));
+    if let Err(incomplete) = node.read_state().check_realm_complete(ledger, &realm) {
+        return Outcome::Unknown(incomplete);
+    }
+    let station_and_expiry = ledger.read_state_with_history(&realm, |state, history| {
+        (
+            state.get_settings().map(|settings| settings.station),
+            state.find_expiry(&key.basis, key.not_after, time, history),
+        )
+    });
+    match (station_and_expiry, rejection.code) {
+        (Ok((Some(station), _)), _) if station != node.organization => {
+            build_retry(&format!("realm {realm} has moved to organization {station}"))
+        }
+        (Ok((_, Some(expiry))), _) => Outcome::Expired(expiry),
+        // A transfer has ended since the verdict, or a new admission lets the same bytes pass.
+        (Ok(_), ErrorCode::WrongStation | ErrorCode::UnknownRealm)
+        | (_, ErrorCode::RetiredKeyEpoch) => build_retry(&rejection.message),
+        (Err(_), _) if node.ledgers.mirror.get_head(&realm).is_some() => {
+            build_retry(&format!("this organization is not yet the station of realm {realm}"))
+        }
+        (Err(LedgerError::UnknownRealm(_)), ErrorCode::EventExpired) => Outcome::Expired(rejection),
+        _ => convert_to_outcome(rejection),
+    }
+}
+
+impl ReceiptBatch {
+    fn find_original(
+        &mut self,
+        node: &Node,
+        key: &EventKey,
+    ) -> Result<Option<EntryPosition>, Rejection> {
+        let ledger = &node.ledgers.governed;
+        if ledger.get_head(&key.realm).is_none() {
+            return Ok(None);
+        }
+        let cursor = match key.event_id.0 == key.realm.0 {
+            true => Some(Cursor::default()),
+            false => ledger
+                .find_event_after(&key.realm, &key.event_id, key.basis.commit_number)
+                .map_err(convert_ledger_error)?,
+        };
+        let Some(Cursor { commit_number, entry_index }) = cursor else { return Ok(None) };
+        let commit_index = match self.earlier_commits.get(&(key.realm, commit_number)) {
+            Some(commit_index) => *commit_index,
+            None => self.load_commit(node, key.realm, commit_number)?,
+        };
+        node.counters.originals_found.add(1);
+        Ok(Some(EntryPosition { commit_index, entry_index }))
+    }
+
+    fn load_commit(
+        &mut self,
+        node: &Node,
+        realm: RealmId,
+        commit_number: u64,
+    ) -> Result<usize, Rejection> {
+        let stored = node
+            .ledgers
+            .governed
+            .read_commit(&realm, commit_number)
+            .map_err(convert_ledger_error)?;
+        let stored = stored.ok_or_else(|| {
+            reject!(StorageUnavailable, "commit {commit_number} of realm {realm} is not readable")
+        })?;
+        let commit_index = self.builders.len();
+        self.builders.push(stored.to_receipt_builder());
+        self.commit_hashes.push(stored.header.compute_hash());
+        self.earlier_commits.insert((realm, commit_number), commit_index);
+        Ok(commit_index)
+    }
+
+    fn send_receipts(self, node: &Node) {
+        let certificates = node.sign_leaves(&self.commit_hashes);
+        for (EntryPosition { commit_index, entry_index }, slot) in self.slots {
+            slot.send_outcome(match &certificates {
+                Ok(certificates) => {
+                    let certificate = certificates[commit_index].clone();
+                    Outcome::Committed(Box::new(
+                        self.builders[commit_index].build_receipt(entry_index, certificate),
+                    ))
+                }
+                Err(rejection) => {
+                    Outcome::Unknown(reject!(StationUnavailable, "{}", rejection.message))
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The checks that need no realm state: signatures in pooled batches, then bodies.
+
+use realmlog_core::{SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent, Verifier};
+use realmlog_protocol::{ErrorCode, SignedEvent};
+
+use super::Cycle;
+use crate::errors::convert_check_error;
+use crate::node::Node;
+use crate::scheduling::Job;
+
+/// Moves the cycle's bare events and peer entries to their verified stages, or refuses them.
+pub(super) fn verify_cycle(node: &Node, mut cycle: Cycle) -> Cycle {
+    for id in cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()) {
+        node.load_evidence(&id);
+    }
+    let verifier = Verifier::new(&node.evidence, SignaturePolicy::Verify);
+    let (events, entries) =
+        (std::mem::take(&mut cycle.bare_events), std::mem::take(&mut cycle.peer_entries));
+    verify_jobs(
+        node,
+        events,
+        |events| verifier.verify_events(events),
+        VerifiedEvent::get_event,
+        &mut cycle.verified_events,
+    );
+    verify_jobs(
+        node,
+        entries,
+        |entries| verifier.verify_entries(entries),
+        VerifiedEntry::get_event,
+        &mut cycle.verified_entries,
+    );
+    cycle
+}
+
+fn verify_jobs<Input, Output>(
+    node: &Node,
+    jobs: Vec<Job<Input>>,
+    verify_batch: impl FnOnce(Vec<Input>) -> Vec<Result<Output, Box<Unverified<Input>>>>,
+    get_event: impl Fn(&Output) -> &SignedEvent,
+    verified_jobs: &mut Vec<Job<Output>>,
+) {
+    if jobs.is_empty() {
+        return;
+    }
+    verified_jobs.reserve(jobs.len());
+    let (inputs, remainders): (Vec<_>, Vec<_>) =
+        jobs.into_iter().map(|job| (job.item, (job.body, job.slot))).unzip();
+    for (result, (body, slot)) in verify_batch(inputs).into_iter().zip(remainders) {
+        let result = result.map_err(|unverified| convert_check_error(unverified.error));
+        match result.and_then(|item| get_event(&item).check_body(body.as_ref()).map(|()| item)) {
+            Ok(item) => verified_jobs.push(Job { item, body, slot }),
+            Err(rejection) => {
+                if matches!(
+                    rejection.code,
+                    ErrorCode::InvalidSignature | ErrorCode::InvalidAdmission
+                ) {
+                    node.queue.record_bad_signature(slot.get_sender());
+                }
+                slot.send_rejection(rejection);
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Proposes commands together with the evidence that the replicated state still lacks.
+
+use foldhash::HashSet;
+use realmlog_consensus::Priority;
+use realmlog_ledger::Ledgers;
+use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection};
+
+use crate::errors::{convert_consensus_error, convert_ledger_error};
+use crate::machine::{Applied, Command, EntryWithBody, Proposal};
+use crate::node::Node;
+
+/// Evidence beyond this size is replicated in proposals of its own.
+const MAX_EVIDENCE_BYTES_PER_PROPOSAL: usize = 1 << 20;
+
+/// Gathers evidence that is not yet in the governed ledger, dependencies first and each object once.
+#[derive(Default)]
+pub(crate) struct EvidenceCollector {
+    covered_ids: HashSet<EvidenceId>,
+    pub objects: Vec<EvidenceObject>,
+}
+
+impl EvidenceCollector {
+    /// Adds `ids` and their dependencies. Fails if neither ledger holds one of them.
+    pub fn add_closures(
+        &mut self,
+        ledgers: &Ledgers,
+        ids: impl IntoIterator<Item = EvidenceId>,
+    ) -> Result<(), Rejection> {
+        let is_replicated = |id: &EvidenceId| ledgers.governed.has_evidence(id).unwrap_or(false);
+        for id in ids {
+            if id == EvidenceId::ZERO || self.covered_ids.contains(&id) {
+                continue;
+            }
+            if !is_replicated(&id) {
+                let is_known = |id: &EvidenceId| self.covered_ids.contains(id) || is_replicated(id);
+                let closure = ledgers.collect_evidence_closure(&[id], is_known);
+                for (id, object) in closure.map_err(convert_ledger_error)? {
+                    self.covered_ids.insert(id);
+                    self.objects.push(object);
+                }
+            }
+            self.covered_ids.insert(id);
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    /// Commits `proposal` and `entries` on a majority and returns the result of applying them.
+    pub async fn replicate(
+        &self,
+        mut proposal: Proposal,
+        entries: Vec<EntryWithBody>,
+        priority: Priority,
+    ) -> Result<Applied, Rejection> {
+        let mut evidence_bytes = 0;
+        for object in std::mem::take(&mut proposal.evidence) {
+            if evidence_bytes > MAX_EVIDENCE_BYTES_PER_PROPOSAL {
+                let evidence = std::mem::take(&mut proposal.evidence);
+                self.propose(&Proposal { evidence, ..Proposal::default() }, Vec::new(), priority)
+                    .await?;
+                evidence_bytes = 0;
+            }
+            evidence_bytes += borsh::object_length(&object).unwrap_or(0);
+            proposal.evidence.push(object);
+        }
+        self.propose(&proposal, entries, priority).await
+    }
+
+    /// Commits a command that names no new evidence.
+    pub async fn replicate_command(
+        &self,
+        command: Command,
+        priority: Priority,
+    ) -> Result<Applied, Rejection> {
+        self.propose(&Proposal::from(command), Vec::new(), priority).await
+    }
+
+    async fn propose(
+        &self,
+        proposal: &Proposal,
+        entries: Vec<EntryWithBody>,
+        priority: Priority,
+    ) -> Result<Applied, Rejection> {
+        let payload = proposal.encode_with_entries(&entries);
+        self.proposer.propose(payload, priority, entries).await.map_err(convert_consensus_error)?
+    }
+}

@@ -1,0 +1,15 @@
+//! The leader's bounded, fair queue, and the pacing that turns it into cycles.
+
+mod budget;
+mod dispatcher;
+mod fair_queue;
+mod request;
+mod suspects;
+mod work_queue;
+
+pub(crate) use budget::Budget;
+pub(crate) use dispatcher::{CyclePermit, run_dispatcher};
+pub(crate) use request::{
+    Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, reject_jobs,
+};
+pub(crate) use work_queue::{MAX_REQUEST_BYTES, WorkQueue};

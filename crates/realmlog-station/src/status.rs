@@ -1,0 +1,87 @@
+//! What a station node reports about itself.
+
+use realmlog_consensus::NodeIndex;
+use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+
+/// Which node is the organization's leader and gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leadership {
+    /// Whether this node leads.
+    pub is_leader: bool,
+    /// The leader, while this node is in contact with one.
+    pub leader_node: Option<NodeIndex>,
+    /// The Raft term.
+    pub term: u64,
+}
+
+/// One node's applied state, read without a barrier.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StationStatus {
+    /// Whether this node leads.
+    pub is_leader: bool,
+    /// The leader, while this node is in contact with one.
+    pub leader_node: Option<NodeIndex>,
+    /// Why this node does not sign, if it does not.
+    pub signing_blocked_reason: Option<String>,
+    /// The committed key epoch. `None` until a new station has had a leader.
+    pub key_epoch: Option<KeyEpoch>,
+    /// The key epoch of the newest station key on this node.
+    pub installed_key_epoch: KeyEpoch,
+    /// The checkpoint of new admissions.
+    pub checkpoint: AuthorityCheckpoint,
+    /// The number of the control realm's last commit.
+    pub control_commit: Option<u64>,
+    /// The highest `rules_version` that this station's realms may use.
+    pub rules_version: u32,
+    /// Station time at the last applied Raft entry.
+    pub station_time: Timestamp,
+    /// The estimated size of the submissions that this node has not answered.
+    pub queued_bytes: usize,
+    /// Whether the station may have lost data and waits for a new key epoch.
+    pub is_halted: bool,
+    /// Present while the station fetches lost data from its peers.
+    pub recovery: Option<RecoveryStatus>,
+}
+
+/// The progress of a recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryStatus {
+    /// The organizations whose copies are not yet imported. Their realms take no commits.
+    pub unreported_organizations: Vec<OrganizationId>,
+}
+
+impl Node {
+    pub fn get_leadership(&self) -> Leadership {
+        let health = self.consensus.get_health();
+        Leadership { is_leader: health.is_leader(), leader_node: health.leader, term: health.term }
+    }
+
+    pub fn get_status(&self) -> StationStatus {
+        let Leadership { is_leader, leader_node, .. } = self.get_leadership();
+        let recovery = self
+            .list_unreported_organizations()
+            .map(|unreported_organizations| RecoveryStatus { unreported_organizations });
+        let station_time = self.consensus.get_status().time_ms;
+        let state = self.read_state();
+        StationStatus {
+            is_leader,
+            leader_node,
+            signing_blocked_reason: self
+                .get_signer(&state)
+                .err()
+                .map(|rejection| rejection.message),
+            key_epoch: state.get_key_epoch(),
+            installed_key_epoch: self.keys.get_newest_identity().certificate.key_epoch,
+            checkpoint: state.control.get_checkpoint(),
+            control_commit: state.control.get_head().map(|head| head.header.number),
+            rules_version: state.rules_version,
+            station_time,
+            queued_bytes: self.queue.get_unanswered_bytes(),
+            is_halted: state.is_halted,
+            recovery,
+        }
+    }
+}
