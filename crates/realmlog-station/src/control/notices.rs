@@ -11,9 +11,7 @@ use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use realmlog_core::VerifiedCheckpoint;
-use realmlog_protocol::{
-    AuthorityCheckpoint, KeyEpoch, OrganizationId, Rejection, decode, encode,
-};
+use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, Rejection, decode, encode};
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;

@@ -170,7 +170,7 @@ impl StationState {
         let Some(recovery) = &mut self.recovery else { return };
         match progress {
             RecoveryProgress::OrganizationReported(organization) => {
-                drop(recovery.reported_organizations.insert(organization))
+                recovery.reported_organizations.insert(organization);
             }
             RecoveryProgress::UnreachableOrganizationsSkipped => {
                 recovery.is_authority_restored = true
