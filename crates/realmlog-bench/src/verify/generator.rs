@@ -1,0 +1,239 @@
+//! Generates a realm's history with the least favorable batching: one commit and one admission
+//! signature per event, and one certificate per four commits.
+
+use anyhow::Result;
+use rand::RngExt;
+use realmlog_core::SignaturePolicy;
+use realmlog_core::testing::{START_TIME, TestOrganization, TestRealm, TestSigner};
+use realmlog_protocol::{
+    Action, Body, CircleId, Entry, Event, EventId, ExpectedVersion, GrantKind, GrantTerms, Permission, RecordKey, Role,
+    Selection, Signable, encode,
+};
+
+use super::history::{Batch, EncodedHistory, Shape};
+use crate::model::distribution::{SeededRng, Zipf, create_rng};
+
+const COMMITS_PER_CERTIFICATE: usize = 4;
+const BODY_LENGTH: usize = 256;
+const RECORD_WRITE_FRACTION: f64 = 0.25;
+const RECORD_KEYS_PER_CIRCLE: usize = 1000;
+const CHILDREN_PER_CIRCLE: usize = 4;
+const SUB_AGENT_FRACTION: f64 = 0.1;
+const GRANT_LIFETIME_MILLISECONDS: u64 = 86_400_000;
+/// The content events of one round share a basis, so they can be signed in parallel.
+const EVENTS_PER_ROUND: u64 = 2000;
+const MEMBER_REJOINS_PER_ROUND: usize = 4;
+const AGENT_REPLACEMENTS_PER_ROUND: usize = 2;
+
+pub fn generate_history(shape: Shape) -> Result<EncodedHistory> {
+    let mut generator = Generator::create(shape)?;
+    generator.populate_realm()?;
+    while generator.count_remaining_events() > 0 {
+        if generator.count_remaining_events() > EVENTS_PER_ROUND {
+            generator.apply_churn()?;
+        }
+        generator.commit_content(generator.count_remaining_events().min(EVENTS_PER_ROUND))?;
+    }
+    generator.finish_history()
+}
+
+/// Organization 0 is the station, and member 0 owns every circle. Member `i` belongs to
+/// organization `i % organization_count`, and to circle `i % circle_count` and its ancestors.
+struct Generator {
+    shape: Shape,
+    rng: SeededRng,
+    zipf: Zipf,
+    organizations: Vec<TestOrganization>,
+    persons: Vec<TestSigner>,
+    /// The agent or sub-agent that signs each member's content.
+    agents: Vec<TestSigner>,
+    circles: Vec<CircleId>,
+    realm: TestRealm,
+    open_batch: Batch,
+    batches: Vec<Vec<u8>>,
+}
+
+/// An unsigned content event of `member`.
+struct Draft {
+    member: usize,
+    event: Event,
+    body: Body,
+}
+
+impl Generator {
+    fn create(shape: Shape) -> Result<Self> {
+        let (cache, mut rng) = (Default::default(), create_rng(shape.seed, "verify", 0));
+        let (mut organizations, mut administrators, mut persons) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..shape.organization_count {
+            let mut organization = TestOrganization::new(rng.random(), &cache);
+            administrators.push(organization.add_grant(None, GrantKind::Administrator, |_| {})?);
+            organizations.push(organization);
+        }
+        for index in (0..shape.organization_count).cycle().take(shape.member_count) {
+            persons.push(organizations[index].add_grant(Some(&administrators[index]), GrantKind::Person, |_| {})?);
+        }
+        let mut realm = TestRealm::create(&organizations[0], &persons[0], &organizations[0]);
+        realm.policy = SignaturePolicy::Trusted;
+        Ok(Self {
+            shape,
+            rng,
+            zipf: Zipf::new(1.0, shape.member_count.max(RECORD_KEYS_PER_CIRCLE)),
+            organizations,
+            persons,
+            agents: Vec::new(),
+            circles: vec![realm.get_root_circle()],
+            realm,
+            open_batch: Batch { bodies: vec![TestRealm::build_default_body()], ..Batch::default() },
+            batches: Vec::new(),
+        })
+    }
+
+    fn populate_realm(&mut self) -> Result<()> {
+        for parent in (0..self.shape.circle_count).filter_map(get_parent_circle) {
+            let event_id = self.commit_owner_action(parent, Action::CircleCreate)?;
+            self.circles.push(CircleId(event_id.0));
+        }
+        self.agents = (0..self.shape.member_count).map(|member| self.grant_agent(member)).collect::<Result<_>>()?;
+        (1..self.shape.member_count).try_for_each(|member| self.add_member(member))
+    }
+
+    fn count_remaining_events(&self) -> u64 {
+        self.shape.event_count.saturating_sub(self.realm.get_head().event_count)
+    }
+
+    /// Returns the indexes of the circles of `member`, deepest first.
+    fn list_circles(&self, member: usize) -> Vec<usize> {
+        std::iter::successors(Some(member % self.shape.circle_count), |circle| get_parent_circle(*circle)).collect()
+    }
+
+    fn add_member(&mut self, member: usize) -> Result<()> {
+        let action = Action::MemberAdd { member: self.persons[member].get_identity(), role: Role::Writer };
+        for circle in self.list_circles(member).into_iter().rev() {
+            self.commit_owner_action(circle, action.clone())?;
+        }
+        Ok(())
+    }
+
+    fn grant_agent(&mut self, member: usize) -> Result<TestSigner> {
+        let restrict_terms = |terms: &mut GrantTerms| {
+            terms.scope.realms = Selection::Only(vec![self.realm.id]);
+            terms.scope.actions = Selection::Only(vec![Permission::MessagePost, Permission::RecordPut]);
+            terms.expires_at = Some(START_TIME + GRANT_LIFETIME_MILLISECONDS);
+        };
+        let organization = &mut self.organizations[member % self.shape.organization_count];
+        let mut agent = organization.add_grant(Some(&self.persons[member]), GrantKind::Agent, restrict_terms)?;
+        if self.rng.random_bool(SUB_AGENT_FRACTION) {
+            agent = organization.add_grant(Some(&agent), GrantKind::Agent, restrict_terms)?;
+        }
+        Ok(agent)
+    }
+
+    fn apply_churn(&mut self) -> Result<()> {
+        self.organizations.iter_mut().for_each(|organization| organization.time = self.realm.time);
+        for _ in 0..MEMBER_REJOINS_PER_ROUND {
+            let member = self.rng.random_range(1..self.shape.member_count);
+            self.commit_owner_action(0, Action::MemberRemove { member: self.persons[member].get_identity() })?;
+            self.add_member(member)?;
+        }
+        for _ in 0..AGENT_REPLACEMENTS_PER_ROUND {
+            let member = self.rng.random_range(0..self.shape.member_count);
+            let organization = &mut self.organizations[member % self.shape.organization_count];
+            organization.revoke_grant(Some(&self.persons[member]), self.agents[member].grant_id)?;
+            self.agents[member] = self.grant_agent(member)?;
+        }
+        Ok(())
+    }
+
+    fn commit_owner_action(&mut self, circle: usize, action: Action) -> Result<EventId> {
+        let owner = &self.persons[0];
+        let event = self.realm.build_event(owner, self.circles[circle], action).sign(&owner.key);
+        self.commit_entry(self.organizations[0].admit_event(event), TestRealm::build_default_body())
+    }
+
+    fn commit_content(&mut self, event_count: u64) -> Result<()> {
+        let drafts: Vec<_> = (0..event_count).map(|_| self.build_draft()).collect();
+        for (entry, draft) in self.sign_drafts(&drafts).into_iter().zip(drafts) {
+            self.commit_entry(entry, draft.body)?;
+        }
+        Ok(())
+    }
+
+    fn build_draft(&mut self) -> Draft {
+        // The most active members are the last ones, so that they are not all in shallow circles.
+        let member = self.shape.member_count - 1 - self.zipf.sample(self.shape.member_count, &mut self.rng);
+        let circles = self.list_circles(member);
+        let circle = self.circles[circles[self.rng.random_range(0..circles.len())]];
+        let action = if self.rng.random_bool(RECORD_WRITE_FRACTION) {
+            let rank = self.zipf.sample(RECORD_KEYS_PER_CIRCLE, &mut self.rng);
+            let key = RecordKey(realmlog_crypto::sha256(&encode(&(circle, rank))));
+            Action::RecordPut { key, expected: ExpectedVersion::Any, hold_until: None, override_hold: false }
+        } else {
+            Action::MessagePost
+        };
+        let content = self.rng.random::<[u8; BODY_LENGTH]>().to_vec().into();
+        let body = Body { salt: self.rng.random(), content };
+        let mut event = self.realm.build_event(&self.agents[member], circle, action);
+        event.body = Some(body.compute_digest());
+        Draft { member, event, body }
+    }
+
+    /// Signs and admits `drafts` on all cores.
+    fn sign_drafts(&self, drafts: &[Draft]) -> Vec<Entry> {
+        let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let sign_chunk = |chunk: &[Draft]| -> Vec<_> {
+            chunk.iter().map(|draft| self.sign_draft(draft, &self.agents[draft.member])).collect()
+        };
+        std::thread::scope(|scope| {
+            let chunks = drafts.chunks(drafts.len().div_ceil(thread_count));
+            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || sign_chunk(chunk))).collect();
+            threads.into_iter().flat_map(|thread| thread.join().expect("signing does not panic")).collect()
+        })
+    }
+
+    fn sign_draft(&self, draft: &Draft, signer: &TestSigner) -> Entry {
+        let organization = &self.organizations[draft.member % self.shape.organization_count];
+        organization.admit_event(draft.event.clone().sign(&signer.key))
+    }
+
+    fn commit_entry(&mut self, entry: Entry, body: Body) -> Result<EventId> {
+        if self.realm.run.commits.len() == COMMITS_PER_CERTIFICATE {
+            if self.open_batch.bodies.len() >= self.shape.batch_event_count {
+                let batch = self.close_batch();
+                self.batches.push(batch);
+            } else {
+                self.close_run();
+            }
+        }
+        self.realm.time += 1;
+        self.open_batch.bodies.push(body);
+        Ok(self.realm.commit_entry(entry)?)
+    }
+
+    fn close_run(&mut self) {
+        self.open_batch.runs.push(self.realm.take_run(&self.organizations[0]));
+    }
+
+    fn close_batch(&mut self) -> Vec<u8> {
+        self.close_run();
+        for organization in &mut self.organizations {
+            self.open_batch.evidence.append(&mut organization.evidence);
+        }
+        encode(&std::mem::take(&mut self.open_batch))
+    }
+
+    fn finish_history(mut self) -> Result<EncodedHistory> {
+        let last_batch = self.close_batch();
+        self.batches.push(last_batch);
+        let state_digest = self.realm.get_head().header.state_digest;
+
+        let draft = self.build_draft();
+        let wrong_signer = &self.persons[draft.member];
+        self.commit_entry(self.sign_draft(&draft, wrong_signer), draft.body)?;
+        let forged_batch = self.close_batch();
+        Ok(EncodedHistory { realm: self.realm.id, batches: self.batches, state_digest, forged_batch })
+    }
+}
+
+fn get_parent_circle(circle: usize) -> Option<usize> {
+    Some(circle.checked_sub(1)? / CHILDREN_PER_CIRCLE)
+}
