@@ -25,6 +25,8 @@ pub enum FederationError {
     BodiesUnavailable { realm: RealmId, body_count: u64 },
     #[error("realm {0} is stopped on this node")]
     RealmStopped(RealmId),
+    #[error("the commits are certified only by a retired station key")]
+    RetiredKey,
     #[error("the node is shutting down")]
     ShuttingDown,
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{
-    CommitCertificate, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Resume, Signed,
+    CommitCertificate, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, Resume,
+    Signed, reject,
 };
 use realmlog_transport::{Link, Transport};
 
@@ -75,6 +76,7 @@ impl Federation {
             missing_bodies: Default::default(),
             early_bodies: Default::default(),
             incidents: Default::default(),
+            recovery_lock: Default::default(),
         });
         context.load_incidents()?;
         context.load_policy_state();
@@ -153,6 +155,21 @@ impl Federation {
     /// Returns `None` if `realm` is neither stopped nor known to be behind.
     pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         self.0.get_realm_condition(realm)
+    }
+
+    /// Fails if this node has stopped `realm` because its station misbehaved.
+    pub fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
+        match self.0.incidents.get_condition(realm) {
+            Some(RealmCondition::Quarantined { commit_number, reason }) => Err(reject!(
+                Quarantined,
+                "realm {realm} is quarantined at commit {commit_number}: {reason}"
+            )),
+            Some(RealmCondition::Diverged { commit_number }) => Err(reject!(
+                Diverged,
+                "this node's commit {commit_number} of realm {realm} conflicts with its station's"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the stopped and lagging realms, and the peers.

@@ -34,6 +34,10 @@ impl InboundStreams {
         self.cursors.lock().remove(&link);
     }
 
+    pub fn has_cursor(&self, link: Link) -> bool {
+        self.cursors.lock().contains_key(&link)
+    }
+
     fn reserve_task_bytes(&self, link: Link, byte_count: usize) -> Option<OwnedSemaphorePermit> {
         let create_budget = || Arc::new(Semaphore::new(TASK_BUDGET_BYTES_PER_LINK));
         let budget = self.task_budgets.lock().entry(link).or_insert_with(create_budget).clone();

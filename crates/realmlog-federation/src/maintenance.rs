@@ -4,16 +4,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use realmlog_transport::Link;
+use foldhash::HashMap;
+use realmlog_transport::{Link, Session};
 use tokio::time::sleep;
 
 use crate::context::Context;
+use crate::error::Result;
 use crate::wire::ChangeCursor;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Idle realms are compared again after this many intervals, and after a new session.
-const FULL_COMPARISON_INTERVALS: u32 = 150;
-const MIN_FULL_COMPARISON_INTERVALS: u32 = 3;
+const FULL_COMPARISON_INTERVALS: u64 = 50 * RESYNCHRONIZATION_INTERVALS;
+const RESYNCHRONIZATION_INTERVALS: u64 = 3;
 const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Context {
@@ -23,6 +25,7 @@ impl Context {
                 .map(|ledger| ledger.get_change_cursor().epoch)
         };
         let mut epochs = get_epochs();
+        let mut refreshed_epochs = HashMap::default();
         let mut comparison_cursor = ChangeCursor::default();
         let (mut newest_session, mut interval_count) = (None, 0);
         loop {
@@ -35,22 +38,26 @@ impl Context {
                 self.handle_mirror_reset();
             }
             interval_count += 1;
-            let session = self
-                .transport
-                .list_sessions()
-                .iter()
-                .filter(|session| matches!(session.link(), Link::Organization(_)))
-                .map(|session| session.id())
-                .max();
-            if interval_count >= FULL_COMPARISON_INTERVALS
-                || (session > newest_session && interval_count >= MIN_FULL_COMPARISON_INTERVALS)
-            {
-                (comparison_cursor, newest_session, interval_count) =
-                    (ChangeCursor::default(), session, 0);
+            let mut sessions = self.transport.list_sessions();
+            sessions.retain(|session| matches!(session.link(), Link::Organization(_)));
+            let session_id = sessions.iter().map(Session::id).max();
+            if interval_count % RESYNCHRONIZATION_INTERVALS == 0 {
+                // A peer whose claim has failed lists its heads again, in case the claim was true.
+                let links = sessions.iter().map(Session::link);
+                links
+                    .filter(|link| !self.inbound.has_cursor(*link))
+                    .for_each(|link| self.resubscribe(link));
+                if interval_count % FULL_COMPARISON_INTERVALS == 0 || session_id > newest_session {
+                    (comparison_cursor, newest_session) = (ChangeCursor::default(), session_id);
+                }
             }
             self.send_changed_heads_for_comparison(&mut comparison_cursor);
             self.send_cursors();
             self.enforce_byte_quota();
+            self.refresh_retired_certificates(&mut refreshed_epochs);
+            if let Err(error) = self.drop_imported_mirrors() {
+                tracing::warn!(%error, "cannot drop the mirror of a governed realm");
+            }
         }
     }
 
@@ -69,6 +76,23 @@ impl Context {
                 return;
             }
         }
+    }
+
+    /// A copy that gets no more commits would keep bodies that are redacted later.
+    fn drop_imported_mirrors(&self) -> Result<()> {
+        let Ok(_no_recovery) = self.recovery_lock.try_write() else { return Ok(()) };
+        for mirrored in self.ledgers.mirror.list_heads() {
+            let governed = self.ledgers.governed.get_head(&mirrored.realm);
+            if governed.is_some_and(|head| {
+                head.station == self.organization && head.number > mirrored.number
+            }) {
+                let mut batch = self.ledgers.mirror.begin_batch();
+                batch.drop_realm(&mirrored.realm)?;
+                self.forget_missing_bodies(&mut batch, &mirrored.realm)?;
+                batch.finish()?;
+            }
+        }
+        Ok(())
     }
 
     fn handle_mirror_reset(self: &Arc<Self>) {

@@ -96,6 +96,7 @@ impl Context {
 
     /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified.
     pub async fn recover_from_peer(self: &Arc<Self>, peer: OrganizationId) -> Result<PeerHeads> {
+        let _recovering = self.recovery_lock.read().await;
         let link = Link::Organization(peer);
         self.transport.connect(link, HEADS_TIMEOUT).await?;
         let Response::MirroredHeads(mut report) =

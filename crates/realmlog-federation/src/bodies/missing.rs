@@ -90,6 +90,17 @@ impl Context {
         }
     }
 
+    pub fn forget_missing_bodies(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: &RealmId,
+    ) -> Result<()> {
+        let mut state = self.missing_bodies.state.lock();
+        let Some(circles) = state.realms.remove(realm) else { return Ok(()) };
+        state.cursor_count -= circles.values().map(|circle| circle.cursors.len()).sum::<usize>();
+        write_metadata(batch, realm, &HashMap::default())
+    }
+
     /// Records those of `absent` whose commits were applied.
     pub fn record_absent_bodies(
         self: &Arc<Self>,

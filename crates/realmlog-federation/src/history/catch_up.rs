@@ -256,7 +256,12 @@ impl Context {
                 Err(error) => tracing::debug!(%realm, ?source, %error, "cannot pull commits"),
             }
         }
-        Err(claim_error)
+        match claim_error {
+            FederationError::RetiredKey => {
+                self.pull_retired_commits(realm, claim.source, claim.last_number).await
+            }
+            error => Err(error),
+        }
     }
 
     /// Returns whether the claim is kept for another attempt.

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod pull;
+mod retired;
 mod serve;
 
 pub(crate) use catch_up::CatchUp;

@@ -63,8 +63,8 @@ impl PageBudgets {
     }
 }
 
-struct FetchedPage {
-    delivery: VerifiedDelivery,
+pub(super) struct FetchedPage {
+    pub delivery: VerifiedDelivery,
     byte_count: u64,
 }
 
@@ -134,7 +134,23 @@ impl Context {
         Ok(())
     }
 
-    async fn fetch_page(
+    /// Fails unless the mirror then holds all of `page`.
+    pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
+        if self.relies_on_retired_key(&page) {
+            return Err(FederationError::RetiredKey);
+        }
+        let (realm, last_number) = (page.get_realm(), page.get_last_number());
+        self.submit_delivery_in_order(page).await;
+        let next_number = self.get_next_number(&realm);
+        if next_number <= last_number {
+            return Err(FederationError::InvalidResponse(format!(
+                "commit {next_number} was not accepted"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn fetch_page(
         self: Arc<Self>,
         origin: Origin,
         request: PageRequest,
@@ -216,14 +232,9 @@ impl Pull {
         let last_number = page.delivery.get_last_number();
         self.bytes_per_commit = page.byte_count.div_ceil(last_number - request.first_number + 1);
         self.window = (2 * self.window).min(2 * self.context.workers.get_thread_count() + 4);
-        self.context.submit_delivery_in_order(page.delivery).await;
+        self.context.apply_page(page.delivery).await?;
 
         let first_number = self.context.get_next_number(&self.realm);
-        if first_number <= last_number {
-            return Err(FederationError::InvalidResponse(format!(
-                "commit {first_number} was not accepted"
-            )));
-        }
         if first_number <= request.last_number {
             self.pages
                 .push_front(self.start_page(PageRequest { first_number, ..request }, reservation));

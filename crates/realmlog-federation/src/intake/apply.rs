@@ -96,13 +96,28 @@ impl Context {
         Ok(false)
     }
 
+    /// Returns whether `delivery` would extend the mirror on the word of a retired key.
+    pub fn relies_on_retired_key(&self, delivery: &VerifiedDelivery) -> bool {
+        if matches!(delivery.origin.route, Route::Recovery | Route::CoveredHistory)
+            || self.select_signature_policy(delivery.origin) == SignaturePolicy::Trusted
+        {
+            return false;
+        }
+        // The commits before a handoff have the former station's certificate.
+        let tenure_ends =
+            delivery.run.commits.windows(2).filter(|pair| pair[1].get_handoff().is_some());
+        let unapplied = tenure_ends.filter(|pair| {
+            pair[0].get_header().number >= self.get_next_number(&delivery.get_realm())
+        });
+        let mut certifiers =
+            unapplied.filter_map(|pair| pair[0].get_certifier()).chain([&delivery.run.certifier]);
+        certifiers.any(|certifier| self.key_epochs.is_retired(certifier))
+    }
+
     fn is_admissible(&self, delivery: &VerifiedDelivery, next_number: u64) -> bool {
         let (realm, origin, certifier) =
             (delivery.get_realm(), delivery.origin, &delivery.run.certifier);
-        let is_exempt_from_epoch_rule = self.select_signature_policy(origin)
-            == SignaturePolicy::Trusted
-            || origin.route == Route::Recovery;
-        if !is_exempt_from_epoch_rule && self.key_epochs.is_retired(certifier) {
+        if self.relies_on_retired_key(delivery) {
             return false;
         }
         self.observe_key_epoch(certifier.organization, certifier.key_epoch);

@@ -37,6 +37,8 @@ pub(crate) enum Route {
     Proof,
     /// A restored station fetches its own commits, which an earlier key epoch certified.
     Recovery,
+    /// Commits of a retired key that a valid later commit under a current key is known to hash.
+    CoveredHistory,
 }
 
 impl From<Link> for Origin {

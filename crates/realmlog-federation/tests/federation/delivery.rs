@@ -1,0 +1,168 @@
+//! Commits reach every node of every member, by push or by pull.
+
+use realmlog_federation::wire::{
+    AnnouncedHead, HeadsKind, Message, PageRequest, Request, Response, decode_page,
+};
+use realmlog_protocol::{Action, RealmId};
+
+use crate::support::{Consortium, wait_until};
+
+fn build_history_request(realm: RealmId, first_number: u64, last_number: u64) -> Request {
+    Request::History(PageRequest { realm, first_number, last_number, max_bytes: 1 << 20 })
+}
+
+#[tokio::test]
+async fn live_commits_are_verified_once_per_organization() {
+    let mut consortium = Consortium::start(&[3, 3, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.connect_all(&[0, 1, 2]).await;
+    let before = consortium.get_gateway(1).get_counters();
+    for _ in 0..20 {
+        consortium.commit_posts(&mut realm, 0, 2);
+        consortium.wait_for_head(&realm, &[1, 2]).await;
+    }
+    let after = consortium.get_gateway(1).get_counters();
+    assert_eq!(after.events_verified - before.events_verified, 40);
+    assert_eq!(after.history_pages_fetched, before.history_pages_fetched);
+    for follower in &consortium.organizations[1].nodes[1..] {
+        assert_eq!(follower.get_counters().events_verified, 0);
+        assert!(follower.has_body(&realm, 42));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_member_replays_from_a_follower_and_resumes_after_a_restart() {
+    let mut consortium = Consortium::start(&[2, 2]);
+    let mut realm = consortium.create_realm(0, &[]);
+    consortium.commit_posts(&mut realm, 0, 12_000);
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 1);
+    consortium.commit_at_station(&mut realm, 0);
+
+    wait_until("the replay starts", || consortium.get_gateway(1).get_head_number(&realm).is_some())
+        .await;
+    consortium.restart_node(1, 0, true).await;
+    consortium.commit_posts(&mut realm, 0, 5);
+    consortium.wait_for_head(&realm, &[1]).await;
+    assert!(consortium.get_gateway(1).get_counters().events_applied < 12_000);
+    assert!(consortium.organizations[0].nodes[1].get_counters().history_pages_served > 0);
+    assert!(consortium.organizations[1].nodes.iter().all(|node| node.has_body(&realm, 6_000)));
+}
+
+#[tokio::test]
+async fn resynchronization_announces_only_changed_and_new_realms() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realms: Vec<_> = (0..30).map(|_| consortium.create_realm(0, &[1])).collect();
+    for realm in &realms {
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    consortium.connect_all(&[0, 1]).await;
+    consortium.block_links(1, &[0]);
+    let before = consortium.get_gateway(0).get_counters().heads_sent;
+    consortium.commit_posts(&mut realms[7], 0, 3);
+    let new_realm = consortium.create_realm(0, &[1]);
+    consortium.block_links(1, &[]);
+
+    consortium.wait_for_head(&realms[7], &[1]).await;
+    consortium.wait_for_head(&new_realm, &[1]).await;
+    let head_count = consortium.get_gateway(0).get_counters().heads_sent - before;
+    assert!((2..10).contains(&head_count), "{head_count} heads were announced");
+}
+
+#[tokio::test]
+async fn a_lost_mirror_is_refetched_without_new_traffic() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.commit_posts(&mut realm, 0, 5);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.restart_node(1, 0, false).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+
+    let mirror = &consortium.get_gateway(1).ledgers.mirror;
+    mirror.reset().unwrap();
+    consortium.wait_for_head(&realm, &[1]).await;
+    assert!(mirror.has_evidence(&consortium.organizations[0].person.evidence_id).unwrap());
+}
+
+#[tokio::test]
+async fn siblings_catch_up_in_both_directions_while_the_station_is_unreachable() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.commit_posts(&mut realm, 0, 10);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.block_links(0, &[1]);
+    for node_index in [1, 0] {
+        consortium.restart_node(1, node_index, false).await;
+        consortium.wait_for_head(&realm, &[1]).await;
+    }
+    consortium.commit_posts(&mut realm, 0, 10);
+    consortium.change_gateway(1, 1);
+    consortium.block_links(0, &[]);
+    consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn a_member_supplies_commits_when_the_station_is_unreachable() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    consortium.block_links(0, &[2]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.commit_posts(&mut realm, 0, 600);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    assert!(consortium.get_gateway(2).has_body(&realm, 300));
+}
+
+#[tokio::test]
+async fn a_removed_organization_gets_commits_through_its_removal_only() {
+    let mut consortium = Consortium::start(&[1, 1, 1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2, 3]);
+    consortium.wait_for_head(&realm, &[1, 2, 3]).await;
+    consortium.block_links(2, &[0, 1, 3]);
+    let mut states_at_removal = Vec::new();
+    for index in [1, 2] {
+        let (organization, root) = (consortium.get_keys(index).id, realm.get_root_circle());
+        consortium.append_action(&mut realm, 0, root, Action::OrganizationRemove { organization });
+        states_at_removal.push((index, realm.clone()));
+        consortium.append_posts(&mut realm, 0, 3);
+    }
+    consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[3]).await;
+    consortium.block_links(2, &[]);
+
+    for (index, expected) in &states_at_removal {
+        consortium.wait_for_head(expected, &[*index]).await;
+        let removal_number = expected.get_head().header.number;
+        for source in [0, 3] {
+            let response = consortium
+                .send_request(
+                    *index,
+                    source,
+                    &build_history_request(realm.id, removal_number, u64::MAX),
+                )
+                .await;
+            match response {
+                Response::History(page) => {
+                    assert_eq!(decode_page(&page).unwrap().certified.run.commits.len(), 1)
+                }
+                other => assert_eq!((source, other), (3, Response::NotFound)),
+            }
+        }
+    }
+    let response = consortium.send_request(4, 0, &build_history_request(realm.id, 0, 0)).await;
+    assert_eq!(response, Response::NotFound, "organization 4 was never a member");
+}
+
+#[tokio::test]
+async fn a_false_claim_does_not_stall_the_realm() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.connect_all(&[1, 2]).await;
+    let heads = vec![AnnouncedHead { realm: realm.id, number: u64::MAX, state_digest: None }];
+    consortium.send_message(2, 1, &Message::Heads { kind: HeadsKind::Changed, heads }).await;
+    consortium.connect_all(&[1, 2]).await;
+    consortium.commit_posts(&mut realm, 0, 5);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium
+        .wait_for_nodes(&[1], "drops the claim", |node| node.get_condition(&realm).is_none())
+        .await;
+}

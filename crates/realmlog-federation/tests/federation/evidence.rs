@@ -1,0 +1,127 @@
+//! Evidence is transferred once per node, and only to entitled organizations.
+
+use realmlog_federation::wire::{CommitReference, EvidenceRequest, Request, Response};
+use realmlog_protocol::{Action, EvidenceId};
+
+use crate::support::Consortium;
+
+#[tokio::test]
+async fn a_bundle_used_at_two_stations_is_pushed_once() {
+    let mut consortium = Consortium::start(&[1, 1, 1, 2]);
+    let mut realms = [0, 1].map(|station| consortium.create_realm(station, &[2, 3]));
+    for realm in &realms {
+        consortium.wait_for_head(realm, &[2, 3]).await;
+    }
+    consortium.connect_all(&[0, 1, 2, 3]).await;
+    let (signer, receivers) = (&consortium.organizations[2], &consortium.organizations[3].nodes);
+    let before = receivers[0].get_counters();
+    let ids = [
+        signer.person.evidence_id,
+        signer.keys.control.get_checkpoint().station_certificate,
+        EvidenceId::ZERO,
+    ];
+    signer.nodes[0].store_evidence(&signer.keys.evidence);
+
+    for (station, realm) in realms.iter_mut().enumerate() {
+        signer.nodes[0].federation.push_evidence_for_realms(&[(realm.id, ids)]);
+        consortium
+            .wait_for_nodes(&[3], "has the bundle", |node| {
+                node.ledgers.mirror.has_evidence(&ids[0]).unwrap()
+            })
+            .await;
+        consortium.append_posts(realm, 2, 3);
+        consortium.commit_at_station(realm, station);
+        consortium.wait_for_head(realm, &[3]).await;
+    }
+    let after = receivers[0].get_counters();
+    assert_eq!(after.evidence_objects_received - before.evidence_objects_received, 3);
+    assert_eq!(after.evidence_objects_requested, before.evidence_objects_requested);
+}
+
+#[tokio::test]
+async fn lost_pushes_cause_one_fetch_per_node_and_one_build_per_object() {
+    let mut consortium = Consortium::start(&[1; 5]);
+    let members = [1, 2, 3, 4];
+    let mut realms: Vec<_> = (0..10).map(|_| consortium.create_realm(0, &members)).collect();
+    let signer = &mut consortium.organizations[0];
+    let agents: Vec<_> = (0..50).map(|_| signer.keys.add_agent(&signer.person)).collect();
+    consortium.connect_all(&[0, 1, 2, 3, 4]).await;
+    for realm in &mut realms {
+        for agent in &agents {
+            realm
+                .submit_action(
+                    agent,
+                    consortium.get_keys(0),
+                    realm.get_root_circle(),
+                    Action::MessagePost,
+                )
+                .unwrap();
+        }
+        consortium.commit_at_station(realm, 0);
+    }
+    for realm in &realms {
+        consortium.wait_for_head(realm, &members).await;
+    }
+    let object_count = consortium.get_keys(0).evidence.len() as u64;
+    assert_eq!(consortium.get_gateway(0).get_counters().evidence_objects_built, object_count);
+    for member in members {
+        assert_eq!(
+            consortium.get_gateway(member).get_counters().evidence_objects_received,
+            object_count
+        );
+    }
+}
+
+#[tokio::test]
+async fn only_the_missing_suffix_of_a_revocation_log_is_fetched() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    let mut received_counts = Vec::new();
+    for revocation_count in [400, 3] {
+        let signer = &mut consortium.organizations[0];
+        for _ in 0..revocation_count {
+            let agent = signer.keys.add_agent(&signer.person);
+            signer.keys.revoke_grant(None, agent.grant_id).unwrap();
+        }
+        consortium.commit_posts(&mut realm, 0, 1);
+        consortium.wait_for_head(&realm, &[1]).await;
+        received_counts.push(consortium.get_gateway(1).get_counters().evidence_objects_received);
+    }
+    assert_eq!(received_counts, [403, 408]);
+}
+
+#[tokio::test]
+async fn evidence_comes_from_the_station_if_the_sender_withholds_it() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let signer = &mut consortium.organizations[0];
+    let agent = signer.keys.add_agent(&signer.person);
+    signer.keys.revoke_grant(None, agent.grant_id).unwrap();
+    signer.nodes[0].store_evidence(&signer.keys.evidence);
+    consortium.append_posts(&mut realm, 0, 1);
+    consortium.send_run(2, 1, &realm.take_run(consortium.get_keys(0))).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn a_bundle_is_served_only_for_a_visible_commit_that_names_it() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let shared_realm = consortium.create_realm(0, &[1]);
+    let mut private_realm = consortium.create_realm(0, &[2]);
+    consortium.append_posts(&mut private_realm, 2, 1);
+    consortium.commit_at_station(&mut private_realm, 0);
+    let id = consortium.organizations[2].person.evidence_id;
+    let naming_commit = Some(CommitReference { realm: private_realm.id, number: 2 });
+    let other_commit = Some(CommitReference { realm: shared_realm.id, number: 1 });
+
+    for (caller, named_by, expected_count) in
+        [(2, naming_commit, 1), (1, naming_commit, 0), (1, other_commit, 0), (1, None, 0)]
+    {
+        let request = Request::Evidence(vec![EvidenceRequest::new(id, named_by)]);
+        let Response::Evidence(objects) = consortium.send_request(caller, 0, &request).await else {
+            panic!("wrong variant")
+        };
+        assert_eq!(objects.len(), expected_count, "caller {caller} named {named_by:?}");
+    }
+}

@@ -1,0 +1,10 @@
+//! Federations in one process, with real ledgers, signatures and TLS. The tests play the stations.
+
+mod bodies;
+mod delivery;
+mod evidence;
+mod misbehaviour;
+mod policy;
+mod relays;
+mod support;
+mod tenures;

@@ -1,0 +1,78 @@
+//! Wide realms are delivered through relays, which cannot leak or withhold anything.
+
+use realmlog_core::testing::TestRealm;
+use realmlog_federation::{FederationConfig, RelayConfig};
+use realmlog_protocol::{Action, CircleId};
+
+use crate::support::{Consortium, TIMEOUT};
+
+const MEMBERS: [usize; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
+
+/// Returns a realm whose plan has three relays of two targets each, and those relays.
+async fn start_relayed_realm() -> (Consortium, TestRealm, Vec<usize>) {
+    let relay = RelayConfig { min_organization_count: 8, min_deliveries_per_second: 0 };
+    let mut consortium =
+        Consortium::start_with_config(&[1; 9], &FederationConfig { relay, ..Default::default() });
+    let mut realm = consortium.create_realm(0, &MEMBERS);
+    consortium.connect_all(&[&MEMBERS[..], &[0]].concat()).await;
+    let mut relays = Vec::new();
+    let find_relays = async {
+        while relays.len() < 3 {
+            consortium.commit_posts(&mut realm, 0, 1);
+            consortium.wait_for_head(&realm, &MEMBERS).await;
+            relays = MEMBERS.to_vec();
+            relays.retain(|member| {
+                consortium.get_gateway(*member).get_counters().relayed_events_sent > 0
+            });
+        }
+    };
+    tokio::time::timeout(TIMEOUT, find_relays).await.expect("the station assigns relays");
+    (consortium, realm, relays)
+}
+
+#[tokio::test]
+async fn relays_reduce_egress_and_circle_bodies_bypass_them() {
+    let (consortium, mut realm, relays) = start_relayed_realm().await;
+    let insider = MEMBERS.into_iter().find(|member| !relays.contains(member)).unwrap();
+    let root = realm.get_root_circle();
+    let before = consortium.get_gateway(0).get_counters().live_events_sent;
+    let circle = CircleId(consortium.append_action(&mut realm, 0, root, Action::CircleCreate));
+    consortium.add_member(&mut realm, 0, circle, insider);
+    consortium.append_action(&mut realm, 0, circle, Action::MessagePost);
+    let private_number = realm.get_head().header.number;
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &MEMBERS).await;
+
+    assert_eq!(consortium.get_gateway(0).get_counters().live_events_sent - before, 4 * 3);
+    consortium
+        .wait_for_nodes(&[insider], "has the circle's body", |node| {
+            node.has_body(&realm, private_number)
+        })
+        .await;
+    for member in MEMBERS {
+        assert!(consortium.get_gateway(member).has_body(&realm, private_number + 1));
+        assert_eq!(
+            consortium.get_gateway(member).has_body(&realm, private_number),
+            member == insider
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_withholding_relay_is_bypassed_without_further_traffic() {
+    let (consortium, mut realm, relays) = start_relayed_realm().await;
+    consortium.block_links(relays[0], &MEMBERS);
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &MEMBERS).await;
+    assert!(
+        MEMBERS
+            .iter()
+            .any(|member| consortium.get_gateway(*member).get_counters().relay_bypasses > 0)
+    );
+
+    consortium.connect_all(&[0, relays[0]]).await;
+    let before = consortium.get_gateway(relays[0]).get_counters().relayed_events_sent;
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &MEMBERS).await;
+    assert_eq!(consortium.get_gateway(relays[0]).get_counters().relayed_events_sent, before);
+}

@@ -1,0 +1,376 @@
+//! A consortium of in-process nodes whose stations are driven by the test.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
+use realmlog_core::{EvidenceCache, SignaturePolicy, Verifier};
+use realmlog_federation::wire::{
+    Message, REQUEST_CHANNEL, Request, Response, RunWithBodies, STREAM_CHANNEL,
+};
+use realmlog_federation::{
+    Federation, FederationConfig, FederationCounters, RealmCondition, StationLink,
+};
+use realmlog_ledger::{BodyStatus, Ledger, LedgerKind, Ledgers};
+use realmlog_protocol::{
+    Action, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash, KeyEpoch,
+    RealmId, Role, Signable, decode, encode,
+};
+use realmlog_store::disk::Disk;
+use realmlog_transport::testing::TestNetwork;
+use realmlog_transport::{Link, LinkFaults, PeerSelector, Transport};
+use tempfile::TempDir;
+
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+pub struct TestStation {
+    pub signer: Mutex<TestOrganization>,
+    pub commits_ahead: Mutex<Vec<(RealmId, u64)>>,
+}
+
+impl StationLink for TestStation {
+    fn certify_commits(&self, commit_hashes: &[Hash]) -> Option<Vec<CommitCertificate>> {
+        let signer = self.signer.lock();
+        let certificate_id = signer.control.get_checkpoint().station_certificate;
+        Some(CommitCertificate::sign_leaves(&signer.station_key, certificate_id, commit_hashes))
+    }
+
+    fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, _: KeyEpoch) {
+        self.commits_ahead.lock().push((realm, commit_number));
+    }
+}
+
+pub struct Node {
+    pub federation: Federation,
+    pub transport: Transport,
+    pub ledgers: Ledgers,
+    pub cache: Arc<EvidenceCache>,
+    directory: Arc<TempDir>,
+}
+
+impl Node {
+    fn open(
+        transport: Transport,
+        directory: Arc<TempDir>,
+        config: FederationConfig,
+        station: Arc<TestStation>,
+    ) -> Self {
+        let cache = Arc::<EvidenceCache>::default();
+        let open_ledger = |name, kind| {
+            Ledger::open(
+                &directory.path().join(name),
+                kind,
+                cache.clone(),
+                Disk::new(),
+                Default::default(),
+            )
+            .unwrap()
+        };
+        let ledgers = Ledgers {
+            governed: open_ledger("governed", LedgerKind::Governed),
+            mirror: open_ledger("mirror", LedgerKind::Mirror),
+        };
+        let federation =
+            Federation::new(config, ledgers.clone(), cache.clone(), transport.clone()).unwrap();
+        federation.start(station);
+        Self { federation, transport, ledgers, cache, directory }
+    }
+
+    pub fn get_head_hash(&self, realm: &TestRealm) -> Option<Hash> {
+        self.ledgers.get_head(&realm.id).map(|head| head.commit_hash)
+    }
+
+    pub fn get_head_number(&self, realm: &TestRealm) -> Option<u64> {
+        self.ledgers.get_head(&realm.id).map(|head| head.number)
+    }
+
+    pub fn get_condition(&self, realm: &TestRealm) -> Option<RealmCondition> {
+        self.federation.get_realm_condition(&realm.id)
+    }
+
+    pub fn get_counters(&self) -> FederationCounters {
+        self.federation.get_counters()
+    }
+
+    pub fn has_body(&self, realm: &TestRealm, commit_number: u64) -> bool {
+        let entry =
+            self.ledgers.mirror.read_entry(&realm.id, Cursor { commit_number, entry_index: 0 });
+        entry.unwrap().unwrap().body == BodyStatus::Present(TestRealm::build_default_body())
+    }
+
+    pub fn store_evidence(&self, objects: &[EvidenceObject]) {
+        let verdicts = self.cache.verify_and_insert(objects);
+        let valid = objects.iter().zip(verdicts).filter(|(_, (_, verdict))| verdict.is_ok());
+        let mut batch = self.ledgers.governed.begin_batch();
+        batch.put_evidence(&valid.map(|(object, _)| object.clone()).collect::<Vec<_>>()).unwrap();
+        batch.finish().unwrap();
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.federation.shutdown();
+        self.transport.shutdown();
+    }
+}
+
+pub struct Organization {
+    pub keys: TestOrganization,
+    pub person: TestSigner,
+    pub station: Arc<TestStation>,
+    pub config: FederationConfig,
+    pub nodes: Vec<Node>,
+    gateway: (u16, u64),
+}
+
+/// Organizations are named by their index.
+pub struct Consortium {
+    pub organizations: Vec<Organization>,
+    network: TestNetwork,
+    realm_count: u64,
+}
+
+impl Consortium {
+    pub fn start(node_counts: &[u16]) -> Self {
+        Self::start_with_config(node_counts, &FederationConfig::default())
+    }
+
+    pub fn start_with_config(node_counts: &[u16], config: &FederationConfig) -> Self {
+        let (network, cache) = (TestNetwork::new(), Arc::default());
+        let create_organization = |(seed, node_count): (u64, &u16)| {
+            let mut keys = TestOrganization::new(seed, &cache);
+            let person = keys.add_person();
+            let station = Arc::new(TestStation {
+                signer: Mutex::new(keys.clone()),
+                commits_ahead: Mutex::default(),
+            });
+            let transports = network.add_organization(
+                &format!("org{seed}"),
+                keys.identity.clone(),
+                keys.station_key.clone(),
+                *node_count,
+            );
+            let config = FederationConfig { replay_thread_count: 2, ..config.clone() };
+            let open_node = |transport| {
+                Node::open(
+                    transport,
+                    Arc::new(TempDir::new().unwrap()),
+                    config.clone(),
+                    station.clone(),
+                )
+            };
+            let nodes = transports.into_iter().map(open_node).collect();
+            Organization { keys, person, station, config, nodes, gateway: (0, 1) }
+        };
+        let organizations: Vec<_> = (0..).zip(node_counts).map(create_organization).collect();
+        for node in organizations.iter().flat_map(|organization| &organization.nodes) {
+            node.transport.set_gateway(Some(0), 1);
+            network.start(&node.transport);
+        }
+        Self { organizations, network, realm_count: 0 }
+    }
+
+    pub fn get_gateway(&self, index: usize) -> &Node {
+        let organization = &self.organizations[index];
+        &organization.nodes[usize::from(organization.gateway.0)]
+    }
+
+    pub fn get_keys(&self, index: usize) -> &TestOrganization {
+        &self.organizations[index].keys
+    }
+
+    pub fn change_gateway(&mut self, index: usize, node_index: u16) {
+        let organization = &mut self.organizations[index];
+        organization.gateway = (node_index, organization.gateway.1 + 1);
+        for node in &organization.nodes {
+            node.transport.set_gateway(Some(node_index), organization.gateway.1);
+        }
+    }
+
+    pub async fn restart_node(&mut self, index: usize, node_index: usize, keeps_disk: bool) {
+        let organization = &mut self.organizations[index];
+        let old = organization.nodes.remove(node_index);
+        let directory =
+            if keeps_disk { old.directory.clone() } else { Arc::new(TempDir::new().unwrap()) };
+        let (transport, mirror) =
+            (self.network.recreate(&old.transport), Arc::downgrade(&old.ledgers.mirror));
+        old.ledgers.mirror.sync().unwrap();
+        drop(old);
+        wait_until("the old node has closed its ledgers", || mirror.strong_count() == 0).await;
+        let node = Node::open(
+            transport,
+            directory,
+            organization.config.clone(),
+            organization.station.clone(),
+        );
+        node.transport.set_gateway(Some(organization.gateway.0), organization.gateway.1);
+        self.network.start(&node.transport);
+        organization.nodes.insert(node_index, node);
+    }
+
+    /// Cuts organization `index` off from `peers`, and heals its other links.
+    pub fn block_links(&self, index: usize, peers: &[usize]) {
+        let ids: Vec<_> = peers.iter().map(|peer| self.get_keys(*peer).id).collect();
+        for node in &self.organizations[index].nodes {
+            node.transport.set_faults(LinkFaults::block(PeerSelector::Organizations(ids.clone())));
+        }
+        for (from, to) in peers.iter().flat_map(|peer| [(index, *peer), (*peer, index)]) {
+            let session = self.get_gateway(from).transport.get_session(self.get_link(to));
+            session.iter().for_each(|session| session.close());
+        }
+    }
+
+    /// Commits a realm that the person of `station` owns, with the persons of `members` as writers.
+    pub fn create_realm(&mut self, station: usize, members: &[usize]) -> TestRealm {
+        self.realm_count += 1;
+        let Organization { keys, person, .. } = &self.organizations[station];
+        let mut genesis = TestRealm::build_genesis(keys.id, person);
+        genesis.nonce = self.realm_count.to_le_bytes();
+        let mut realm = TestRealm::new(RealmId(genesis.compute_hash()), keys);
+        realm.policy = SignaturePolicy::Trusted;
+        realm.commit_entry(keys.admit_event(genesis.sign(&person.key))).unwrap();
+        let root = realm.get_root_circle();
+        members.iter().for_each(|member| self.add_member(&mut realm, station, root, *member));
+        self.commit_at_station(&mut realm, station);
+        realm
+    }
+
+    /// Appends an event of organization `author` to `realm`, which no node sees yet.
+    pub fn append_action(
+        &self,
+        realm: &mut TestRealm,
+        author: usize,
+        circle: CircleId,
+        action: Action,
+    ) -> Hash {
+        let Organization { keys, person, .. } = &self.organizations[author];
+        realm.submit_action(person, keys, circle, action).unwrap().0
+    }
+
+    pub fn append_posts(&self, realm: &mut TestRealm, author: usize, count: usize) {
+        for _ in 0..count {
+            self.append_action(realm, author, realm.get_root_circle(), Action::MessagePost);
+        }
+    }
+
+    pub fn add_member(&self, realm: &mut TestRealm, owner: usize, circle: CircleId, member: usize) {
+        let member = self.organizations[member].person.get_identity();
+        self.append_action(realm, owner, circle, Action::MemberAdd { member, role: Role::Writer });
+    }
+
+    /// Builds the appended commits in the governed ledger of every node of `station`.
+    pub fn commit_at_station(&self, realm: &mut TestRealm, station: usize) -> CertifiedRun {
+        let Organization { keys, nodes, .. } = &self.organizations[station];
+        let certified = realm.take_run(keys);
+        for node in nodes {
+            self.organizations
+                .iter()
+                .for_each(|organization| node.store_evidence(&organization.keys.evidence));
+            let mut batch = node.ledgers.governed.begin_batch();
+            for commit in &certified.run.commits {
+                let entries = Verifier::new(&node.cache, SignaturePolicy::Trusted)
+                    .verify_entries(commit.entries.clone());
+                let entries = entries
+                    .into_iter()
+                    .map(|entry| (entry.unwrap(), Some(TestRealm::build_default_body())));
+                batch
+                    .build_commit(
+                        &realm.id,
+                        &keys.id,
+                        commit.timestamp,
+                        commit.handoff.as_deref(),
+                        entries.collect(),
+                    )
+                    .unwrap();
+            }
+            batch.finish().unwrap();
+            assert_eq!(node.get_head_hash(realm), Some(realm.get_head().hash));
+        }
+        certified
+    }
+
+    /// Commits `count` posts of the station's person.
+    pub fn commit_posts(
+        &self,
+        realm: &mut TestRealm,
+        station: usize,
+        count: usize,
+    ) -> CertifiedRun {
+        self.append_posts(realm, station, count);
+        self.commit_at_station(realm, station)
+    }
+
+    /// Waits until every node of `members` satisfies `condition`.
+    pub async fn wait_for_nodes(
+        &self,
+        members: &[usize],
+        description: &str,
+        condition: impl Fn(&Node) -> bool,
+    ) {
+        for index in members {
+            let description = format!("organization {index} {description}");
+            wait_until(&description, || self.organizations[*index].nodes.iter().all(&condition))
+                .await;
+        }
+    }
+
+    pub async fn wait_for_head(&self, realm: &TestRealm, members: &[usize]) {
+        let description = format!("has commit {}", realm.get_head().header.number);
+        self.wait_for_nodes(members, &description, |node| {
+            node.get_head_hash(realm) == Some(realm.get_head().hash)
+        })
+        .await;
+    }
+
+    /// Sends `message` on the gateway link, bypassing the sender's federation layer.
+    pub async fn send_message(&self, from: usize, to: usize, message: &Message) {
+        let session = self.get_gateway(from).transport.connect(self.get_link(to), TIMEOUT).await;
+        session.unwrap().send(STREAM_CHANNEL, &encode(message)).unwrap();
+    }
+
+    pub async fn send_run(&self, from: usize, to: usize, certified: &CertifiedRun) {
+        let run = RunWithBodies { certified: certified.clone(), bodies: Vec::new() };
+        self.send_message(from, to, &Message::Runs(vec![run])).await;
+    }
+
+    pub async fn send_request(&self, from: usize, to: usize, request: &Request) -> Response {
+        let (transport, payload) = (&self.get_gateway(from).transport, encode(request));
+        decode(
+            &transport.call(self.get_link(to), REQUEST_CHANNEL, &payload, TIMEOUT).await.unwrap(),
+        )
+        .unwrap()
+    }
+
+    /// Waits until every pair of `members` has a link that both sides use.
+    pub async fn connect_all(&self, members: &[usize]) {
+        for (from, to) in members
+            .iter()
+            .flat_map(|from| members.iter().map(move |to| (*from, *to)))
+            .filter(|(from, to)| from != to)
+        {
+            let (transport, payload) =
+                (&self.get_gateway(from).transport, encode(&Request::MirroredHeads));
+            while transport
+                .connect(self.get_link(to), TIMEOUT)
+                .await
+                .unwrap()
+                .call(REQUEST_CHANNEL, &payload, TIMEOUT)
+                .await
+                .is_err()
+            {}
+        }
+    }
+
+    fn get_link(&self, index: usize) -> Link {
+        Link::Organization(self.get_keys(index).id)
+    }
+}
