@@ -1,6 +1,7 @@
 //! The subcommands of `realmlog bench`.
 
 pub mod load;
+mod plan;
 mod run;
 mod station;
 
@@ -17,6 +18,8 @@ use crate::report::Report;
 pub enum Command {
     /// Run a workload file on a temporary federation on this machine
     Run(run::RunArguments),
+    /// Validate a workload file and show what it would create
+    Plan(run::WorkloadArguments),
     /// Run one host's part of a workload on several machines
     Part(run::PartArguments),
     /// Combine the result files of `bench part` into a report
@@ -32,6 +35,9 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
     let print_run_report = |report: Report| print_report(&report, report.violation_count, json);
     match command {
         Command::Run(arguments) => print_run_report(run::run_locally(arguments).await?),
+        Command::Plan(arguments) => {
+            print_report(&plan::PlanSummary::compute(&arguments.create_model()?), 0, json)
+        }
         Command::Merge(arguments) => print_run_report(run::merge_results(arguments)?),
         Command::Station(arguments) => print_run_report(station::run(arguments).await?),
         Command::Part(arguments) => {

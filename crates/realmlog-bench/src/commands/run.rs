@@ -18,7 +18,7 @@ use crate::workload::{Size, Workload};
 
 /// The arguments that select a workload.
 #[derive(Debug, clap::Args)]
-struct WorkloadArguments {
+pub struct WorkloadArguments {
     /// The workload file
     file: PathBuf,
     /// The table of the workload file to use
@@ -190,7 +190,8 @@ fn write_file(path: &Path, content: &[u8]) -> Result<()> {
 }
 
 impl WorkloadArguments {
-    fn create_model(&self) -> Result<Model> {
+    /// Reads the workload file and draws its model.
+    pub fn create_model(&self) -> Result<Model> {
         let mut workload = Workload::load(&self.file, self.size)?;
         workload.common.seed = self.seed.unwrap_or(workload.common.seed);
         workload.scale.events_per_second *= self.rate_multiplier;
