@@ -1,0 +1,51 @@
+//! Typed access to the station's replicated, write-once map, which holds names and enrolments.
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use realmlog_protocol::{Domain, Hash, PersonId, PublicKey, reject};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::ApiState;
+use crate::error::Result;
+
+/// The variant order is part of the stored keys. Values are JSON.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub(crate) enum AnnotationKey {
+    /// The text behind a `name_hash`.
+    Name(Hash),
+    /// The name in a person's first named grant.
+    PersonName(PersonId),
+    /// The expiry of an enrolment code.
+    EnrolmentOffer(PublicKey),
+    /// The first `Redemption` of a code.
+    EnrolmentRedemption(PublicKey),
+    /// The evidence id of the grant for a redemption.
+    EnrolmentApproval(PublicKey),
+}
+
+impl AnnotationKey {
+    pub fn with_value(self, value: &impl Serialize) -> (Hash, Bytes) {
+        let value = serde_json::to_vec(value).expect("annotation values serialize to JSON");
+        (Domain::Annotation.hash(&self), value.into())
+    }
+}
+
+impl ApiState {
+    pub(crate) fn read_annotation<T: DeserializeOwned>(
+        &self,
+        key: AnnotationKey,
+    ) -> Result<Option<T>> {
+        let bytes = self.station.read_annotation(&Domain::Annotation.hash(&key))?;
+        let value = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        Ok(value.map_err(|error| reject!(Internal, "annotation {key:?} is invalid: {error}"))?)
+    }
+
+    /// Returns once this node has applied the writes. A key keeps its first value.
+    pub(crate) async fn write_annotations(&self, annotations: Vec<(Hash, Bytes)>) -> Result<()> {
+        for chunk in annotations.chunks(realmlog_client::MAX_BATCH_EVENTS) {
+            self.station.write_annotations(chunk.to_vec()).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! The client-facing HTTP API of a node, which `docs/api.md` describes, and the web console.
+//!
+//! Submissions pass straight to the station. Every read of a realm goes through
+//! `Reader::read_realm`, which orders it after a read barrier, and then through `access`, which
+//! decides what the reader may see.
+
+mod access;
+mod annotations;
+mod denials;
+mod error;
+mod extract;
+mod reader;
+mod routes;
+mod scan;
+mod server;
+mod subscriptions;
+mod views;
+
+use std::sync::Arc;
+
+use axum::Router;
+use realmlog_ledger::Ledgers;
+use realmlog_protocol::OrganizationId;
+use realmlog_station::Station;
+
+use crate::denials::DenialLog;
+use crate::extract::BodyBudget;
+use crate::subscriptions::Hub;
+use crate::views::ViewCache;
+
+/// What the API needs to know about the rest of its node.
+pub trait NodeView: Send + Sync + 'static {
+    /// Returns the client URL of the Raft leader, if it is known. Called only on followers.
+    fn get_leader_url(&self) -> Option<String>;
+    /// Returns the directory's names, this organization's included.
+    fn list_organizations(&self) -> Vec<(OrganizationId, String)>;
+    /// Returns station health and peer lag. Every authenticated client can read it.
+    fn get_status(&self) -> serde_json::Value;
+}
+
+/// The parts of an [`Api`].
+pub struct ApiConfig {
+    /// Takes submissions and provides read barriers.
+    pub station: Station,
+    /// The realms to serve.
+    pub ledgers: Ledgers,
+    /// The directory and the node's status.
+    pub node: Arc<dyn NodeView>,
+    /// More routes for the same listener. They do their own authentication.
+    pub extra_routes: Router,
+}
+
+/// Serves client connections. Clones share all state.
+#[derive(Clone)]
+pub struct Api {
+    state: Arc<ApiState>,
+    router: Router,
+}
+
+struct ApiState {
+    organization: OrganizationId,
+    station: Station,
+    ledgers: Ledgers,
+    node: Arc<dyn NodeView>,
+    hub: Arc<Hub>,
+    body_budget: BodyBudget,
+    denials: DenialLog,
+    views: ViewCache,
+}
+
+impl Api {
+    /// Builds the routes and registers a listener on the ledgers.
+    pub fn new(ApiConfig { station, ledgers, node, extra_routes }: ApiConfig) -> Self {
+        let state = Arc::new(ApiState {
+            organization: station.read_control_state(|control| control.get_organization()),
+            hub: Hub::start(station.clone(), ledgers.clone()),
+            station,
+            ledgers,
+            node,
+            body_budget: BodyBudget::default(),
+            denials: DenialLog::default(),
+            views: ViewCache::default(),
+        });
+        Self { router: routes::build_router(state.clone(), extra_routes), state }
+    }
+
+    /// Returns the number of open subscriptions.
+    pub fn get_subscription_count(&self) -> usize {
+        self.state.hub.get_subscription_count()
+    }
+}

@@ -1,0 +1,178 @@
+//! Authenticates read tokens, and orders each read after a check of the reader's grants.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use realmlog_client::MAX_TOKEN_LIFETIME;
+use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_ledger::Ledger;
+use realmlog_protocol::{
+    GrantKind, ReadToken, RealmId, Rejection, Signed, Timestamp, decode, reject, require,
+};
+use realmlog_station::AuthorityView;
+
+use crate::ApiState;
+use crate::error::{ApiError, Result};
+
+/// The signer of a request's token. Its grants and the token's expiry are not checked yet.
+pub(crate) struct Reader {
+    pub bundle: Arc<VerifiedBundle>,
+    token_expiry: Timestamp,
+}
+
+/// A [`Reader`] whose grants were live after the request arrived.
+pub(crate) struct LiveReader(pub Reader);
+
+/// A [`LiveReader`] with an administrator's grant.
+pub(crate) struct Administrator;
+
+impl FromRequestParts<Arc<ApiState>> for Reader {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ApiState>) -> Result<Self> {
+        let token = parse_token(parts).ok_or_else(|| {
+            reject!(
+                Unauthenticated,
+                "expected `Authorization: Bearer` and a read token in base64url"
+            )
+        })?;
+        let (audience, organization) = (token.audience, state.organization);
+        require!(
+            audience == organization,
+            Unauthenticated,
+            "the token's audience is {audience}, expected {organization}"
+        );
+        let mut bundle = state.station.resolve_bundle(&token.evidence_id);
+        if bundle.is_err() {
+            // This replica may not have applied the grant yet.
+            state.station.read_authority().await?;
+            bundle = state.station.resolve_bundle(&token.evidence_id);
+        }
+        match bundle {
+            Ok(bundle)
+                if bundle.get_organization() == organization && token.is_signed_by(&bundle.key) =>
+            {
+                Ok(Self { bundle, token_expiry: token.expires_at })
+            }
+            Err(rejection) if rejection.code.is_retryable() => Err(rejection.into()),
+            _ => Err(reject!(
+                Unauthenticated,
+                "the token is not signed by a key that organization {organization} granted"
+            )
+            .into()),
+        }
+    }
+}
+
+impl FromRequestParts<Arc<ApiState>> for LiveReader {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ApiState>) -> Result<Self> {
+        let reader = Reader::from_request_parts(parts, state).await?;
+        reader.authorize(state).await?;
+        Ok(Self(reader))
+    }
+}
+
+impl FromRequestParts<Arc<ApiState>> for Administrator {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<ApiState>) -> Result<Self> {
+        let LiveReader(reader) = LiveReader::from_request_parts(parts, state).await?;
+        require!(
+            reader.is_administrator(),
+            Forbidden,
+            "grant {} is not an administrator's",
+            reader.bundle.grant_id
+        );
+        Ok(Self)
+    }
+}
+
+fn parse_token(parts: &Parts) -> Option<Signed<ReadToken>> {
+    let (scheme, token) = parts.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(token).ok()?;
+    decode(&bytes).ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+}
+
+impl Reader {
+    pub fn is_administrator(&self) -> bool {
+        self.bundle.grant.kind == GrantKind::Administrator
+    }
+
+    pub fn check_token(&self, authority: &AuthorityView) -> Result<(), Rejection> {
+        let (time, expiry) = (authority.get_time(), self.token_expiry);
+        require!(
+            time < expiry,
+            Unauthenticated,
+            "the token expired at {expiry}, and the time is {time}"
+        );
+        require!(
+            u128::from(expiry - time) <= MAX_TOKEN_LIFETIME.as_millis(),
+            Unauthenticated,
+            "the token expires at {expiry}, more than {MAX_TOKEN_LIFETIME:?} after the time {time}"
+        );
+        Ok(())
+    }
+
+    pub fn check_liveness(&self, authority: &AuthorityView) -> Result<(), Rejection> {
+        self.check_token(authority)?;
+        authority.check_reader(&self.bundle)
+    }
+
+    /// Checks the token and the grants under a read barrier that begins now.
+    pub async fn authorize(&self, state: &ApiState) -> Result<AuthorityView> {
+        let authority = state.station.read_authority().await?;
+        self.check_liveness(&authority)?;
+        Ok(authority)
+    }
+
+    /// Runs `read` once `realm` has reached `min_commit`. Returns its result only if the reader's
+    /// grants were live under a barrier that began after the last commit that `read` could see.
+    /// `read` checks membership and scope.
+    pub async fn read_realm<T>(
+        &self,
+        state: &ApiState,
+        realm: RealmId,
+        min_commit: Option<u64>,
+        read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let wait_result = state.hub.wait_for_commit(realm, min_commit).await;
+        let head_before_barrier = state.hub.get_commit_count(&realm);
+        self.authorize(state).await?;
+        wait_result?;
+        let result = read(&RealmSource::open(state, realm)?)?;
+        if state.hub.get_commit_count(&realm) != head_before_barrier {
+            self.authorize(state).await?;
+        }
+        Ok(result)
+    }
+}
+
+/// A realm and the ledger that holds it.
+pub(crate) struct RealmSource<'a> {
+    pub api: &'a ApiState,
+    pub ledger: &'a Ledger,
+    pub realm: RealmId,
+}
+
+impl<'a> RealmSource<'a> {
+    pub fn open(api: &'a ApiState, realm: RealmId) -> Result<Self> {
+        let ledger = api
+            .ledgers
+            .select_ledger(&realm)
+            .ok_or_else(|| ApiError::from_unknown_realm(&realm))?;
+        Ok(Self { api, ledger, realm })
+    }
+
+    /// Runs `read` under the realm's lock, so `read` must not call the ledger.
+    pub fn read_state<T>(&self, read: impl FnOnce(&RealmState) -> Result<T>) -> Result<T> {
+        self.ledger
+            .read_state(&self.realm, read)
+            .ok_or_else(|| ApiError::from_unknown_realm(&self.realm))?
+    }
+}

@@ -1,0 +1,184 @@
+//! The control realm: grants and revocations.
+
+use std::time::Duration;
+
+use axum::Json;
+use bytes::Bytes;
+use realmlog_client::{
+    ControlCommit, ControlOutcome, ControlSubmission, GrantPage, GrantQuery, GrantView,
+    MAX_NAME_BYTES, RevocationDelivery,
+};
+use realmlog_core::ControlState;
+use realmlog_protocol::{
+    Basis, ControlAction, Grant, GrantId, GrantKind, Hash, Rejection, Timestamp, require,
+};
+use realmlog_station::ControlReceipt;
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::ApiState;
+use crate::annotations::AnnotationKey;
+use crate::error::Result;
+use crate::extract::{JsonBody, Path, Query, State, check_batch_length, resolve_limit};
+use crate::reader::{LiveReader, Reader};
+
+/// A station that has not stored a revocation by then is reported as unreachable.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_control_head))
+        .routes(routes!(submit_control_events))
+        .routes(routes!(get_revocation_delivery))
+        .routes(routes!(list_grants))
+        .routes(routes!(get_chain))
+}
+
+/// Returns the basis for a control event.
+#[utoipa::path(get, path = "/v1/control/head", security(()),
+    responses((status = OK, description = "`commit_number` and `state_digest`", body = Object)))]
+async fn get_control_head(state: State) -> Result<Json<Basis>> {
+    state.station.read_authority().await?;
+    Ok(Json(state.station.read_control_state(get_basis)))
+}
+
+fn get_basis(control: &ControlState) -> Basis {
+    control.get_head().map_or(Basis::ZERO, |head| head.header.get_basis())
+}
+
+/// Submits grants and revocations, in order.
+#[utoipa::path(post, path = "/v1/control/events", security(()), request_body = Vec<ControlSubmission>,
+    responses((status = OK, body = Vec<ControlOutcome>)))]
+async fn submit_control_events(
+    state: State,
+    JsonBody(submissions): JsonBody<Vec<ControlSubmission>>,
+) -> Result<Json<Vec<ControlOutcome>>> {
+    check_batch_length(submissions.len())?;
+    submissions.iter().try_for_each(check_name)?;
+    let events = submissions.iter().map(|submission| submission.event.clone()).collect();
+    let results = state.station.submit_control(events).await;
+    // Names are stored only for committed grants, because this route has no other authentication.
+    let committed = submissions.iter().zip(&results).filter(|(_, result)| result.is_ok());
+    let names = committed.flat_map(|(submission, _)| list_name_annotations(submission)).collect();
+    state.write_annotations(names).await?;
+    let build_outcome = |result: Result<ControlReceipt, Rejection>| match result
+        .and_then(|receipt| build_commit(&state, receipt))
+    {
+        Ok(commit) => ControlOutcome::Committed(commit),
+        Err(error) if error.code.is_retryable() => ControlOutcome::Unknown { error },
+        Err(error) => ControlOutcome::Refused { error },
+    };
+    Ok(Json(results.into_iter().map(build_outcome).collect()))
+}
+
+fn check_name(ControlSubmission { event, name }: &ControlSubmission) -> Result<()> {
+    let Some(name) = name else { return Ok(()) };
+    let length = name.text.len();
+    require!(
+        (1..=MAX_NAME_BYTES).contains(&length),
+        InvalidRequest,
+        "a name has {length} bytes, expected 1 to {MAX_NAME_BYTES}"
+    );
+    require!(
+        !name.text.contains(char::is_control),
+        InvalidRequest,
+        "name {:?} has a control character",
+        name.text
+    );
+    let is_preimage = matches!(&event.action, ControlAction::Grant(grant) if grant.name_hash == name.compute_hash());
+    require!(
+        is_preimage,
+        InvalidRequest,
+        "name {:?} does not hash to the name_hash of a grant in its event",
+        name.text
+    );
+    Ok(())
+}
+
+fn list_name_annotations(
+    ControlSubmission { event, name }: &ControlSubmission,
+) -> Vec<(Hash, Bytes)> {
+    let (ControlAction::Grant(grant), Some(name)) = (&event.action, name) else {
+        return Vec::new();
+    };
+    let person_key =
+        (grant.kind == GrantKind::Person).then_some(AnnotationKey::PersonName(grant.person));
+    let keys = person_key.into_iter().chain([AnnotationKey::Name(grant.name_hash)]);
+    keys.map(|key| key.with_value(&name.text)).collect()
+}
+
+fn build_commit(state: &ApiState, receipt: ControlReceipt) -> Result<ControlCommit, Rejection> {
+    let ControlReceipt { event_id, commit_number, revocation_count, evidence_id } = receipt;
+    let bundle = evidence_id.map(|id| state.station.load_credential(&id)).transpose()?;
+    Ok(ControlCommit { event_id, commit_number, revocation_count, bundle })
+}
+
+/// Waits until the stations that share a realm have stored the first `count` revocations.
+#[utoipa::path(get, path = "/v1/control/revocations/{count}/delivery", params(("count" = u64, Path)),
+    responses((status = OK, body = RevocationDelivery)))]
+async fn get_revocation_delivery(
+    state: State,
+    reader: Reader,
+    Path(count): Path<u64>,
+) -> Result<Json<RevocationDelivery>> {
+    let log_length = reader.authorize(&state).await?.get_revocation_count();
+    require!(count <= log_length, NotFound, "count {count} exceeds the {log_length} revocations");
+    let report = state.station.wait_for_revocation_push(DELIVERY_TIMEOUT).await?;
+    Ok(Json(RevocationDelivery { stored: report.stored, unreachable: report.unreachable }))
+}
+
+/// Lists live grants. Only an administrator sees the agents of other persons.
+#[utoipa::path(get, path = "/v1/grants", params(GrantQuery), responses((status = OK, body = GrantPage)))]
+async fn list_grants(
+    state: State,
+    reader: Reader,
+    Query(query): Query<GrantQuery>,
+) -> Result<Json<GrantPage>> {
+    let limit = resolve_limit(query.limit)?;
+    let time = reader.authorize(&state).await?.get_time();
+    let (basis, grants) = state.station.read_control_state(|control| {
+        (get_basis(control), select_grants(control, &reader, &query, time, limit))
+    });
+    let next = grants.last().map(|(id, _)| *id).filter(|_| grants.len() == limit);
+    let grants = grants.into_iter().map(|(id, grant)| state.build_grant_view(id, grant));
+    Ok(Json(GrantPage {
+        commit_number: basis.commit_number,
+        grants: grants.collect::<Result<_>>()?,
+        next,
+    }))
+}
+
+fn select_grants(
+    control: &ControlState,
+    reader: &Reader,
+    query: &GrantQuery,
+    time: Timestamp,
+    limit: usize,
+) -> Vec<(GrantId, Grant)> {
+    let is_selected = |grant: &Grant| {
+        let is_visible = reader.is_administrator()
+            || grant.kind != GrantKind::Agent
+            || grant.person == reader.bundle.grant.person;
+        is_visible
+            && query.kind.is_none_or(|kind| kind == grant.kind)
+            && query.person.is_none_or(|person| person == grant.person)
+    };
+    let mut grants: Vec<_> = control
+        .list_grants()
+        .filter(|(id, live)| {
+            Some(**id) > query.after && !live.is_expired_at(time) && is_selected(&live.grant)
+        })
+        .collect();
+    if grants.len() > limit {
+        grants.select_nth_unstable_by_key(limit, |(id, _)| *id);
+        grants.truncate(limit);
+    }
+    grants.sort_unstable_by_key(|(id, _)| *id);
+    grants.into_iter().map(|(id, live)| (*id, live.grant.content.clone())).collect()
+}
+
+/// Returns the caller's delegation chain, from the grant that the root issued.
+#[utoipa::path(get, path = "/v1/chain", responses((status = OK, body = Vec<GrantView>)))]
+async fn get_chain(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<GrantView>>> {
+    state.build_chain_view(&reader.bundle).map(Json)
+}

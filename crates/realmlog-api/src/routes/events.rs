@@ -1,0 +1,113 @@
+//! Event pages, single events and subscriptions.
+
+use axum::Json;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use realmlog_client::{EventDetail, EventPage, EventQuery, ReadQuery};
+use realmlog_protocol::{EventId, RealmId, reject};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::access;
+use crate::error::Result;
+use crate::extract::{MAX_PAGE_BYTES, Path, Query, State, resolve_limit};
+use crate::reader::{Reader, RealmSource};
+use crate::scan::{Scan, ScanRequest, find_cursor_before, find_start};
+use crate::subscriptions::open_subscription;
+use crate::views::build_head;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_events))
+        .routes(routes!(get_event))
+        .routes(routes!(subscribe_to_events))
+}
+
+/// Returns a page of the events that the caller may read.
+#[utoipa::path(get, path = "/v1/realms/{realm}/events", params(("realm" = String, Path), EventQuery),
+    responses((status = OK, body = EventPage)))]
+async fn list_events(
+    state: State,
+    reader: Reader,
+    Path(realm): Path<RealmId>,
+    Query(query): Query<EventQuery>,
+) -> Result<Json<EventPage>> {
+    let (start, max_events) = (find_start(query.after)?, resolve_limit(query.limit)?);
+    let read = |source: &RealmSource<'_>| {
+        let (circles, head) = source.read_state(|state| {
+            Ok((
+                access::select_readable_circles(state, &reader.bundle, query.circle)?,
+                build_head(state)?,
+            ))
+        })?;
+        // A later commit could have removed the reader, so the page ends at this head.
+        let request = ScanRequest {
+            start,
+            end_commit: head.commit_number + 1,
+            max_events,
+            max_bytes: MAX_PAGE_BYTES,
+        };
+        let Scan { events, skipped_count, next } =
+            source.scan_events(&request, |circle| circles.contains(circle))?;
+        let cursor = find_cursor_before(next).ok_or_else(|| {
+            reject!(ReplicaBehind, "this node cannot read the genesis of realm {realm}")
+        })?;
+        Ok(EventPage {
+            head,
+            events,
+            cursor,
+            skipped_count,
+            has_more: next.commit_number <= head.commit_number,
+        })
+    };
+    reader.read_realm(&state, realm, query.get_required_commit(), read).await.map(Json)
+}
+
+/// Returns an event with its signed header and delegation chain.
+#[utoipa::path(get, path = "/v1/realms/{realm}/events/{event}",
+    params(("realm" = String, Path), ("event" = String, Path), ReadQuery),
+    responses((status = OK, body = EventDetail)))]
+async fn get_event(
+    state: State,
+    reader: Reader,
+    Path((realm, event_id)): Path<(RealmId, EventId)>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<EventDetail>> {
+    // A hidden event and an absent one give the same error.
+    let create_error =
+        || reject!(NotFound, "realm {realm} has no event {event_id} that the caller may read");
+    let read = |source: &RealmSource<'_>| {
+        let entry = source.ledger.read_event(&realm, &event_id)?;
+        let (entry, head) = source.read_state(|state| {
+            access::check_realm(state, &reader.bundle)?;
+            let entry = entry.filter(|entry| {
+                state
+                    .check_read(&reader.bundle, &entry.entry.event.get_body_circle(event_id))
+                    .is_ok()
+            });
+            Ok((entry.ok_or_else(create_error)?, build_head(state)?))
+        })?;
+        let header = entry.entry.event.clone();
+        let chain = state.build_chain_view(&*state.station.resolve_bundle(&header.evidence_id)?)?;
+        Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })
+    };
+    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+}
+
+/// Streams the events that the caller may read. `Last-Event-ID` overrides `after`.
+#[utoipa::path(get, path = "/v1/realms/{realm}/subscription", params(("realm" = String, Path), EventQuery),
+    responses((status = OK, description = "`event`, `progress` and `close` messages", content_type = "text/event-stream")))]
+async fn subscribe_to_events(
+    state: State,
+    reader: Reader,
+    headers: HeaderMap,
+    Path(realm): Path<RealmId>,
+    Query(mut query): Query<EventQuery>,
+) -> Result<impl IntoResponse> {
+    if let Some(cursor) = headers.get("last-event-id") {
+        query.after = Some(String::from_utf8_lossy(cursor.as_bytes()).parse()?);
+    }
+    let body = open_subscription(state.0, reader, realm, query).await?;
+    Ok(([(CONTENT_TYPE, "text/event-stream")], body))
+}

@@ -1,0 +1,138 @@
+//! Dry runs, with the same checks that judge a real event.
+
+use std::sync::Arc;
+
+use axum::Json;
+use realmlog_client::{ExplainRequest, Explanation};
+use realmlog_core::{CheckError, History, RealmState, VerifiedBundle};
+use realmlog_protocol::{
+    Action, BodyDigest, ErrorCode, Event, Hash, Permission, Rejection, Timestamp, reject,
+};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::error::{ApiError, Result};
+use crate::extract::{JsonBody, State};
+use crate::reader::{Reader, RealmSource};
+use crate::views::build_head;
+use crate::{ApiState, access};
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(explain_action))
+}
+
+/// Says whether the caller could perform an action now. A revoked or expired caller learns only
+/// which link of its own chain has ended.
+#[utoipa::path(post, path = "/v1/explain", request_body = ExplainRequest, responses((status = OK, body = Explanation)))]
+async fn explain_action(
+    state: State,
+    reader: Reader,
+    JsonBody(request): JsonBody<ExplainRequest>,
+) -> Result<Json<Explanation>> {
+    let authority = state.station.read_authority().await?;
+    reader.check_token(&authority)?;
+    let (bundle, time) = (&reader.bundle, authority.get_time());
+    let read = |source: &RealmSource<'_>| {
+        source.ledger.read_state_with_history(&request.realm, |state, history| {
+            access::check_realm(state, bundle)?;
+            Ok((
+                Some(build_head(state)?.commit_number),
+                check_request(state, history, bundle, &request, time).err(),
+            ))
+        })?
+    };
+    let result = reader.read_realm(&state, request.realm, request.min_commit, read).await;
+    match result.unwrap_or_else(|error| (None, Some(error))) {
+        (_, Some(error)) if error.0.code.is_retryable() => Err(error),
+        (commit_number, error) => {
+            build_explanation(&state, bundle, commit_number, error.map(|error| error.0)).map(Json)
+        }
+    }
+}
+
+fn check_request(
+    state: &RealmState,
+    history: &impl History,
+    bundle: &Arc<VerifiedBundle>,
+    request: &ExplainRequest,
+    time: Timestamp,
+) -> Result<()> {
+    let ExplainRequest { realm, circle, .. } = *request;
+    // Scope comes first, so that an agent learns nothing about its person's other circles.
+    state.check_scope(
+        bundle,
+        &circle,
+        request.action.as_ref().map_or(Permission::Read, Action::get_permission),
+    )?;
+    let read_verdict = state.check_read(bundle, &circle);
+    let Some(action) = request.action.clone() else { return Ok(read_verdict?) };
+    let event = Event {
+        realm,
+        circle,
+        evidence_id: bundle.evidence_id,
+        basis: build_head(state)?.get_basis(),
+        nonce: [0; 8],
+        not_after: None,
+        action,
+        body: Some(BodyDigest { hash: Hash::ZERO, length: 0 }),
+    };
+    state.check_event(&event, bundle, time, history).map_err(|error| {
+        ApiError(match error {
+            CheckError::Pending(pending) => reject!(StorageUnavailable, "{pending}"),
+            CheckError::Invalid(Rejection { code, .. })
+                if code.get_rule() == Some(9) && read_verdict.is_err() =>
+            {
+                Rejection::new(code, "the details need `read` in the circle")
+            }
+            CheckError::Invalid(rejection) => rejection,
+        })
+    })
+}
+
+fn build_explanation(
+    state: &ApiState,
+    bundle: &VerifiedBundle,
+    commit_number: Option<u64>,
+    error: Option<Rejection>,
+) -> Result<Explanation> {
+    // A verdict on a revoked, expired or narrow grant names that grant's id.
+    let is_named = |link: &&VerifiedBundle| {
+        error.as_ref().is_some_and(|error| error.message.contains(&link.grant_id.to_string()))
+    };
+    let link = bundle.list_links().find(is_named);
+    let code = error.as_ref().map(|error| error.code);
+    Ok(Explanation {
+        allowed: error.is_none(),
+        commit_number,
+        rule: code.and_then(ErrorCode::get_rule).map(|rule| format!("V{rule}")),
+        failing_link: link
+            .map(|link| state.build_grant_view(link.grant_id, link.grant.clone()))
+            .transpose()?,
+        remedy: code.map(|code| get_remedy(code).to_owned()),
+        error,
+    })
+}
+
+fn get_remedy(code: ErrorCode) -> &'static str {
+    use ErrorCode::*;
+    match code {
+        GrantRevoked | UnknownGrant => {
+            "Revocation is permanent. Ask a live issuer for a new grant."
+        }
+        GrantExpired => "Ask the issuer of the failing link to renew it.",
+        OutOfScope => "Ask the issuer of the failing link for a grant with a wider scope.",
+        UnknownRealm | NotRealmMember => "Ask an admin of the realm to invite your person.",
+        NotCircleMember => "Ask an admin of the circle to add your person.",
+        InsufficientRole => "Ask an owner of the circle to give your person a higher role.",
+        RealmClosed => "A closed realm takes no events. Continue in a successor realm.",
+        AlreadyMember => "Change the member's role instead of adding them.",
+        UnknownMember => "Name a current member of the circle.",
+        NotParentMember => "Add the person to the parent circle first, or use `realmlog invite`.",
+        LastOwner => "Make another member an owner first.",
+        NotAuthor => "Only a message's author can edit it. Post a new message.",
+        VersionConflict | UnknownRecord => "Read the record again and expect its current version.",
+        RecordHeld => "Wait until the hold ends, or have an admin override it.",
+        LimitExceeded => "Remove items, or use another circle or realm.",
+        _ => "Correct the action's parameters as the message describes.",
+    }
+}

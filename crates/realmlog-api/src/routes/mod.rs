@@ -1,0 +1,93 @@
+//! The routes, and the OpenAPI document that is generated from the same declarations.
+
+mod control;
+mod enrolment;
+mod events;
+mod explain;
+mod node;
+mod realms;
+mod records;
+mod submissions;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use realmlog_client::Problem;
+use realmlog_protocol::reject;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+
+pub(crate) use self::submissions::submit_batch;
+use crate::ApiState;
+use crate::error::{ApiError, build_problem_response};
+
+type Routes = OpenApiRouter<Arc<ApiState>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "realmlog"),
+    paths(submissions::submit_batch),
+    components(schemas(Problem)),
+    security(("read_token" = []))
+)]
+struct Document;
+
+pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router {
+    let (router, document) = Routes::with_openapi(Document::openapi())
+        .merge(control::list_routes())
+        .merge(enrolment::list_routes())
+        .merge(events::list_routes())
+        .merge(explain::list_routes())
+        .merge(node::list_routes())
+        .merge(realms::list_routes())
+        .merge(records::list_routes())
+        .merge(submissions::list_routes())
+        .split_for_parts();
+    router
+        .route(
+            "/v1/openapi.json",
+            get(([(CONTENT_TYPE, "application/json")], render_document(document))),
+        )
+        .with_state(state)
+        .merge(extra_routes)
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(axum::middleware::map_response(add_common_headers))
+}
+
+/// Adds the token scheme, and the problem document as every operation's default response.
+fn render_document(mut document: utoipa::openapi::OpenApi) -> Bytes {
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("read_token", scheme);
+    let content = Content::new(Some(Ref::from_schema_name("Problem")));
+    let problem = ResponseBuilder::new()
+        .description("An error")
+        .content("application/problem+json", content)
+        .build();
+    for path in document.paths.paths.values_mut() {
+        for operation in path.get.iter_mut().chain(&mut path.post) {
+            operation.responses.responses.insert("default".into(), problem.clone().into());
+        }
+    }
+    document.to_json().expect("the OpenAPI document serializes to JSON").into()
+}
+
+async fn add_common_headers(response: Response) -> impl IntoResponse {
+    ([(CACHE_CONTROL, "no-store"), (X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
+}
+
+async fn reject_path(uri: Uri) -> ApiError {
+    reject!(NotFound, "there is no route {}", uri.path()).into()
+}
+
+async fn reject_method(method: Method, uri: Uri) -> Response {
+    let problem = reject!(InvalidRequest, "route {} does not support {method}", uri.path()).into();
+    build_problem_response(Problem { status: StatusCode::METHOD_NOT_ALLOWED.as_u16(), ..problem })
+}

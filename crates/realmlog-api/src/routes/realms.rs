@@ -1,0 +1,161 @@
+//! Realms, heads, circles and members.
+
+use axum::Json;
+use realmlog_client::{CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmView};
+use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_protocol::{CircleId, Identity, Membership, RealmId, Role};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::access;
+use crate::error::{ApiError, Result};
+use crate::extract::{Path, Query, State};
+use crate::reader::{LiveReader, Reader, RealmSource};
+use crate::views::build_head;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_realms))
+        .routes(routes!(get_realm))
+        .routes(routes!(get_head))
+        .routes(routes!(list_circles))
+        .routes(routes!(list_members))
+}
+
+/// Lists the realms of the caller's person that the caller's scope includes, in order of name.
+#[utoipa::path(get, path = "/v1/realms", responses((status = OK, body = Vec<RealmView>)))]
+async fn list_realms(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<RealmView>>> {
+    let mut views = Vec::new();
+    for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
+        match RealmSource::open(&state, realm)
+            .and_then(|source| build_realm_view(&source, &reader.bundle))
+        {
+            Ok(view) => views.push(view),
+            Err(error) if error.0.code.is_retryable() => return Err(error),
+            Err(_) => {}
+        }
+    }
+    // A realm's name may have arrived after the first barrier began.
+    reader.authorize(&state).await?;
+    views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
+    Ok(Json(views))
+}
+
+/// Returns a realm's name, head and settings.
+#[utoipa::path(get, path = "/v1/realms/{realm}", params(("realm" = String, Path), ReadQuery),
+    responses((status = OK, body = RealmView)))]
+async fn get_realm(
+    state: State,
+    reader: Reader,
+    Path(realm): Path<RealmId>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<RealmView>> {
+    let read = |source: &RealmSource<'_>| build_realm_view(source, &reader.bundle);
+    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+}
+
+fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<RealmView> {
+    let id = source.realm;
+    let (role, head, settings) = source.read_state(|state| {
+        let settings = *state.get_settings().ok_or_else(|| ApiError::from_unknown_realm(&id))?;
+        Ok((access::check_realm(state, bundle)?, build_head(state)?, settings))
+    })?;
+    let name =
+        source.get_descriptor(id.get_root_circle())?.ok().map(|descriptor| descriptor.name.clone());
+    Ok(RealmView { id, name, role, head, settings })
+}
+
+/// Returns a realm's newest commit on this node.
+#[utoipa::path(get, path = "/v1/realms/{realm}/head", params(("realm" = String, Path), ReadQuery),
+    responses((status = OK, body = Head)))]
+async fn get_head(
+    state: State,
+    reader: Reader,
+    Path(realm): Path<RealmId>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<Head>> {
+    let read_head = |state: &RealmState| {
+        access::check_realm(state, &reader.bundle)?;
+        build_head(state)
+    };
+    reader
+        .read_realm(&state, realm, query.min_commit, |source| source.read_state(read_head))
+        .await
+        .map(Json)
+}
+
+/// Lists the circles in the caller's scope and their ancestors.
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles", params(("realm" = String, Path), ReadQuery),
+    responses((status = OK, body = CircleList)))]
+async fn list_circles(
+    state: State,
+    reader: Reader,
+    Path(realm): Path<RealmId>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<CircleList>> {
+    let read = |source: &RealmSource<'_>| build_circle_list(source, &reader.bundle);
+    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+}
+
+fn build_circle_list(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<CircleList> {
+    let (head, visible_circles) = source.read_state(|state| {
+        access::check_realm(state, bundle)?;
+        let describe = |id: CircleId| {
+            let (parent, role) = (
+                state.get_circle(&id)?.parent,
+                state.get_membership(&id, &bundle.get_identity())?.role,
+            );
+            let readable = state.check_read(bundle, &id).is_ok();
+            Some((
+                CircleView { id, parent, name: None, role, readable, secret: None },
+                access::may_hold_secret(state, bundle, &id),
+            ))
+        };
+        let circles = access::list_visible_circles(state, bundle).into_iter().filter_map(describe);
+        Ok((build_head(state)?, Vec::from_iter(circles)))
+    })?;
+    let mut circles = Vec::new();
+    for (mut view, may_hold_secret) in visible_circles {
+        if let Ok(descriptor) = source.get_descriptor(view.id)? {
+            view.name = Some(descriptor.name.clone());
+            view.secret = may_hold_secret.then_some(descriptor.secret);
+        }
+        circles.push(view);
+    }
+    Ok(CircleList { head, circles })
+}
+
+/// Lists a circle's members in order of organization and person id.
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/members",
+    params(("realm" = String, Path), ("circle" = String, Path), ReadQuery),
+    responses((status = OK, body = MemberList)))]
+async fn list_members(
+    state: State,
+    reader: Reader,
+    Path((realm, circle)): Path<(RealmId, CircleId)>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<MemberList>> {
+    let read_members = |state: &RealmState| {
+        state.check_read(&reader.bundle, &circle)?;
+        let members = state.get_circle(&circle).into_iter().flat_map(|circle| &circle.members);
+        Ok((
+            build_head(state)?,
+            Vec::from_iter(members.map(|(member, membership)| (*member, *membership))),
+        ))
+    };
+    let (head, mut members) = reader
+        .read_realm(&state, realm, query.min_commit, |source| source.read_state(read_members))
+        .await?;
+    members.sort_unstable_by_key(|(member, _)| *member);
+    let build_view = |(member, Membership { role, held_since }): (Identity, Membership)| {
+        Ok(MemberView {
+            member: state.build_person_view(member)?,
+            role,
+            since: held_since[Role::Reader as usize],
+        })
+    };
+    Ok(Json(MemberList {
+        head,
+        members: members.into_iter().map(build_view).collect::<Result<_>>()?,
+    }))
+}

@@ -1,0 +1,71 @@
+//! Submits signed events to the station. They carry their own authority, so no token is needed.
+
+use axum::Json;
+use axum::body::Body;
+use axum::response::Response;
+use hyper::body::Incoming;
+use realmlog_client::{Denial, SubmitRequest, SubmitResponse};
+use realmlog_protocol::{Outcome, Submission, decode, encode};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::ApiState;
+use crate::denials::Attempt;
+use crate::error::Result;
+use crate::extract::{JsonBody, State, check_batch_length};
+use crate::reader::LiveReader;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(submit_event)).routes(routes!(list_denials))
+}
+
+/// Submits a batch of events in Borsh.
+#[utoipa::path(
+    post, path = "/v1/batch", security(()),
+    request_body(description = "Borsh `Vec<Submission>`", content_type = "application/octet-stream"),
+    responses((status = OK, description = "Borsh `Vec<Outcome>`", content_type = "application/octet-stream"))
+)]
+pub(crate) async fn submit_batch(state: &ApiState, body: Incoming) -> Result<Response> {
+    let submissions: Vec<Submission> = decode(&state.body_budget.read_body(body).await?)?;
+    check_batch_length(submissions.len())?;
+    Ok(Response::new(Body::from(encode(&submit_all(state, submissions).await))))
+}
+
+/// Submits one event in JSON.
+#[utoipa::path(post, path = "/v1/events", security(()), request_body = SubmitRequest,
+    responses((status = OK, body = SubmitResponse)))]
+async fn submit_event(
+    state: State,
+    JsonBody(request): JsonBody<SubmitRequest>,
+) -> Json<SubmitResponse> {
+    Json(submit_all(&state, vec![request.into()]).await.swap_remove(0).into())
+}
+
+async fn submit_all(state: &ApiState, submissions: Vec<Submission>) -> Vec<Outcome> {
+    let attempts: Vec<_> = submissions.iter().map(Attempt::from).collect();
+    let outcomes = state.station.submit(submissions).await;
+    state.denials.record_outcomes(&attempts, &outcomes);
+    outcomes
+}
+
+/// Lists this node's recent refusals of the caller's and the caller's agents' events, newest first.
+#[utoipa::path(get, path = "/v1/denials", responses((status = OK, body = Vec<Denial>)))]
+async fn list_denials(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<Denial>>> {
+    let mut denials = Vec::new();
+    for (timestamp, Attempt { realm, evidence_id, permission }, error) in
+        state.denials.list_denials()
+    {
+        let Ok(signer) = state.station.resolve_bundle(&evidence_id) else { continue };
+        if signer.list_revocable_links().any(|link| link.grant_id == reader.bundle.grant_id) {
+            let author = state.get_author(&evidence_id)?;
+            denials.push(Denial {
+                timestamp,
+                realm,
+                author,
+                action: permission.to_string(),
+                error,
+            });
+        }
+    }
+    Ok(Json(denials))
+}

@@ -1,0 +1,99 @@
+//! Reads a bounded range of a realm's log, for pages and subscriptions.
+
+use realmlog_client::EventView;
+use realmlog_ledger::{EntryAccess, EntryRequest};
+use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
+use realmlog_protocol::{Action, CircleId, Cursor, Event, require};
+
+use crate::error::Result;
+use crate::reader::RealmSource;
+
+/// Entries that one scan reads, if its `max_events` is lower. Unselected entries count too.
+const MIN_SCANNED_ENTRIES: usize = 128;
+/// Keeps cursor arithmetic far from overflow.
+const MAX_COMMIT_NUMBER: u64 = 1 << 50;
+
+pub(crate) struct ScanRequest {
+    pub start: Cursor,
+    /// The first commit that must not be read.
+    pub end_commit: u64,
+    pub max_events: usize,
+    pub max_bytes: usize,
+}
+
+pub(crate) struct Scan {
+    pub events: Vec<EventView>,
+    pub skipped_count: u64,
+    /// The `start` of the next scan.
+    pub next: Cursor,
+}
+
+impl RealmSource<'_> {
+    /// Returns the events whose circle satisfies `is_selected`. Other bodies are not read.
+    pub fn scan_events(
+        &self,
+        request: &ScanRequest,
+        is_selected: impl Fn(&CircleId) -> bool,
+    ) -> Result<Scan> {
+        let ScanRequest { start, end_commit, max_events, max_bytes } = *request;
+        let select_access = |event: &Event| {
+            let creates_circle =
+                matches!(event.action, Action::RealmCreate(_) | Action::CircleCreate);
+            if creates_circle || is_selected(&event.circle) {
+                EntryAccess::WithBody
+            } else {
+                EntryAccess::HeaderOnly
+            }
+        };
+        let entry_request =
+            EntryRequest { start, max_entries: max_events.max(MIN_SCANNED_ENTRIES), max_bytes };
+        let page = self.ledger.read_entry_page(&self.realm, &entry_request, select_access)?;
+        let end = Cursor { commit_number: end_commit, entry_index: 0 };
+        let mut scan =
+            Scan { events: Vec::new(), skipped_count: 0, next: page.next.min(end).max(start) };
+        for entry in page.entries.into_iter().take_while(|entry| entry.position < end) {
+            if scan.events.len() == max_events {
+                scan.next = entry.position;
+                break;
+            }
+            if is_selected(&entry.entry.event.get_body_circle(entry.event_id)) {
+                scan.events.push(self.build_event_view(entry)?);
+            } else {
+                scan.skipped_count += 1;
+            }
+        }
+        Ok(scan)
+    }
+}
+
+/// Validates a client's `after` cursor and returns the first position after it.
+pub(crate) fn find_start(after: Option<Cursor>) -> Result<Cursor> {
+    let Some(after) = after else { return Ok(Cursor::default()) };
+    let is_in_range = after.commit_number < MAX_COMMIT_NUMBER
+        && (after.entry_index as usize) < MAX_ENTRIES_PER_COMMIT;
+    require!(is_in_range, InvalidCursor, "cursor {after} is out of range");
+    Ok(Cursor::from_record_version(after.to_record_version() + 1))
+}
+
+/// The inverse of [`find_start`].
+pub(crate) fn find_cursor_before(start: Cursor) -> Option<Cursor> {
+    start.to_record_version().checked_sub(1).map(Cursor::from_record_version)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursors_convert_to_start_positions_and_back() {
+        for (after, expected) in [(None, "0.0"), (Some("3.0"), "3.1"), (Some("3.4095"), "4.0")] {
+            let after = after.map(|text| text.parse().unwrap());
+            let start = find_start(after).unwrap();
+            assert_eq!(start.to_string(), expected);
+            assert_eq!(find_cursor_before(start), after);
+        }
+        for after in ["3.4096", "18446744073709551615.0"] {
+            assert!(find_start(after.parse().ok()).is_err(), "{after}");
+        }
+    }
+}

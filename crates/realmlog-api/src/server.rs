@@ -1,0 +1,78 @@
+//! Serves one connection. Binary submissions skip the router.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::http::{HeaderValue, Method, Request};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use realmlog_client::{BATCH_PATH, LEADER_HEADER, coalescing};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tower_service::Service;
+
+use crate::{Api, routes};
+
+const MAX_CONCURRENT_STREAMS: u32 = 65_536;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// What a subscription may queue for a client that does not read.
+const MAX_STREAM_BUFFER_BYTES: usize = 64 << 10;
+/// An HTTP/1.1 connection that is idle this long is closed, and an HTTP/2 connection is pinged.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl Api {
+    /// Serves HTTP/1.1 or HTTP/2 on an accepted TCP or TLS stream until the client closes it.
+    pub async fn serve_connection(
+        self,
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) {
+        let service = service_fn(move |request| self.clone().handle_request(request));
+        let (socket, flusher) = coalescing::wrap_socket(socket);
+        let connection =
+            create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
+        if let Err(error) = flusher.drive_connection(connection).await {
+            tracing::debug!(%error, "a client connection failed");
+        }
+    }
+
+    async fn handle_request(mut self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let mut response = if request.method() == Method::POST && request.uri().path() == BATCH_PATH
+        {
+            routes::submit_batch(&self.state, request.into_body()).await.into_response()
+        } else {
+            Box::pin(self.router.call(request)).await?
+        };
+        if !self.state.station.is_leader()
+            && let Some(Ok(url)) = self.state.node.get_leader_url().map(HeaderValue::try_from)
+        {
+            response.headers_mut().insert(LEADER_HEADER, url);
+        }
+        Ok(response)
+    }
+}
+
+fn create_builder() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_STREAM_BUFFER_BYTES)
+        .auto_date_header(false);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_TIMEOUT)
+        .keep_alive_timeout(IDLE_TIMEOUT)
+        .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+        // A client that times out cancels all its requests at once.
+        .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_send_buf_size(MAX_STREAM_BUFFER_BYTES)
+        .auto_date_header(false);
+    builder
+}

@@ -1,0 +1,120 @@
+//! Renders server-sent events. Subscribers that keep up share one rendering of each event.
+
+use std::collections::VecDeque;
+
+use realmlog_protocol::{CircleId, Cursor};
+use serde::Serialize;
+
+use crate::error::Result;
+use crate::reader::RealmSource;
+use crate::scan::ScanRequest;
+
+/// A chunk ends with the event that takes it over this size.
+const MAX_CHUNK_BYTES: usize = 64 << 10;
+const MAX_CHUNK_EVENTS: usize = 128;
+/// Rendered bytes that one realm keeps, besides its newest chunk.
+const MAX_RECENT_BYTES: usize = 512 << 10;
+
+/// The next messages of one stream.
+pub(super) struct Chunk {
+    pub bytes: Vec<u8>,
+    pub skipped_count: u64,
+    pub next: Cursor,
+}
+
+pub(super) fn write_message(
+    output: &mut Vec<u8>,
+    name: &str,
+    id: Option<Cursor>,
+    data: &impl Serialize,
+) {
+    let id = id.map(|id| format!("id: {id}\n")).unwrap_or_default();
+    for text in [&id, "event: ", name, "\ndata: "] {
+        output.extend_from_slice(text.as_bytes());
+    }
+    // Compact JSON has no line break, so a body cannot end the message early.
+    serde_json::to_writer(&mut *output, data).expect("API types serialize to JSON");
+    output.extend_from_slice(b"\n\n");
+}
+
+fn create_request(start: Cursor, end_commit: u64) -> ScanRequest {
+    ScanRequest { start, end_commit, max_events: MAX_CHUNK_EVENTS, max_bytes: MAX_CHUNK_BYTES }
+}
+
+/// Renders the selected events from `start` for one stream.
+pub(super) fn render_chunk(
+    source: &RealmSource<'_>,
+    start: Cursor,
+    end_commit: u64,
+    is_selected: impl Fn(&CircleId) -> bool,
+) -> Result<Chunk> {
+    let scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
+    let mut bytes = Vec::new();
+    for event in &scan.events {
+        write_message(&mut bytes, "event", Some(event.cursor), event);
+    }
+    Ok(Chunk { bytes, skipped_count: scan.skipped_count, next: scan.next })
+}
+
+/// The rendered events of all circles in the range `start..end` of one realm.
+#[derive(Default)]
+pub(super) struct RecentMessages {
+    start: Cursor,
+    end: Cursor,
+    messages: VecDeque<(Cursor, CircleId, Vec<u8>)>,
+    byte_count: usize,
+}
+
+impl RecentMessages {
+    /// Like [`render_chunk`]. Returns `None` if `start` is before the retained range.
+    pub fn copy_chunk(
+        &mut self,
+        source: &RealmSource<'_>,
+        start: Cursor,
+        end_commit: u64,
+        is_selected: impl Fn(&CircleId) -> bool,
+    ) -> Result<Option<Chunk>> {
+        if start < self.start {
+            return Ok(None);
+        }
+        if start > self.end {
+            *self = Self { start, end: start, ..Self::default() };
+        }
+        if start == self.end {
+            self.extend_range(source, end_commit)?;
+        }
+        let end = self.end.min(Cursor { commit_number: end_commit, entry_index: 0 });
+        let mut chunk = Chunk { bytes: Vec::new(), skipped_count: 0, next: end };
+        let first_index = self.messages.partition_point(|(cursor, ..)| *cursor < start);
+        for (cursor, circle, bytes) in self.messages.range(first_index..) {
+            if *cursor >= end || chunk.bytes.len() >= MAX_CHUNK_BYTES {
+                chunk.next = end.min(*cursor);
+                break;
+            }
+            if is_selected(circle) {
+                chunk.bytes.extend_from_slice(bytes);
+            } else {
+                chunk.skipped_count += 1;
+            }
+        }
+        Ok(Some(chunk))
+    }
+
+    fn extend_range(&mut self, source: &RealmSource<'_>, end_commit: u64) -> Result<()> {
+        while self.byte_count > MAX_RECENT_BYTES
+            && let Some((.., bytes)) = self.messages.pop_front()
+        {
+            self.byte_count -= bytes.len();
+            self.start = self.messages.front().map_or(self.end, |(cursor, ..)| *cursor);
+        }
+        let scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
+        for event in &scan.events {
+            let mut bytes = Vec::new();
+            write_message(&mut bytes, "event", Some(event.cursor), event);
+            self.byte_count += bytes.len();
+            self.messages.push_back((event.cursor, event.circle, bytes));
+        }
+        self.end = scan.next;
+        Ok(())
+    }
+}

@@ -1,0 +1,12 @@
+//! Subscriptions.
+//!
+//! The [`Hub`] makes one read barrier per tick for all streams, and then releases the commits that
+//! had arrived before it. Nothing is queued per subscriber: a stream holds a cursor and reads the
+//! log when its connection can take more.
+
+mod hub;
+mod messages;
+mod stream;
+
+pub(crate) use hub::Hub;
+pub(crate) use stream::open_subscription;

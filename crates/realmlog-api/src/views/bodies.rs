@@ -1,0 +1,119 @@
+//! Decodes circle descriptors and record bodies, which no rule has validated.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use realmlog_client::{BodyStatus, Content, MAX_NAME_BYTES, RecordView};
+use realmlog_ledger::{BodyStatus as StoredBody, StoredEntry};
+use realmlog_protocol::{
+    Action, CircleDescriptor, CircleId, Cursor, EventId, Record, RecordBody, RecordKey, decode,
+};
+
+use super::MAX_CACHE_ENTRIES;
+use crate::error::Result;
+use crate::reader::RealmSource;
+
+pub(super) struct DecodedBody {
+    pub status: BodyStatus,
+    pub key: Option<String>,
+    pub content: Option<Content>,
+}
+
+impl DecodedBody {
+    fn from_status(status: BodyStatus) -> Self {
+        Self { status, key: None, content: None }
+    }
+
+    fn from_content(content: impl Into<Bytes>) -> Self {
+        Self { status: BodyStatus::Available, key: None, content: Some(Content(content.into())) }
+    }
+}
+
+impl RealmSource<'_> {
+    /// Returns a circle's secret and name, or the reason that this node has none. A name is cut
+    /// to `MAX_NAME_BYTES`.
+    pub fn get_descriptor(
+        &self,
+        circle: CircleId,
+    ) -> Result<Result<Arc<CircleDescriptor>, BodyStatus>> {
+        let cache = &self.api.views.descriptors;
+        if let Some(descriptor) = cache.lock().get(&(self.realm, circle)) {
+            return Ok(Ok(descriptor.clone()));
+        }
+        let entry = self.ledger.read_event(&self.realm, &EventId(circle.0))?;
+        let Some(StoredBody::Present(body)) = entry.map(|entry| entry.body) else {
+            return Ok(Err(BodyStatus::Unavailable));
+        };
+        let Ok(CircleDescriptor { secret, name }) = decode(&body.content) else {
+            return Ok(Err(BodyStatus::Malformed));
+        };
+        let name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
+        let descriptor = Arc::new(CircleDescriptor { secret, name });
+        let mut cache = cache.lock();
+        if cache.len() >= MAX_CACHE_ENTRIES {
+            cache.clear();
+        }
+        cache.insert((self.realm, circle), descriptor.clone());
+        Ok(Ok(descriptor))
+    }
+
+    pub fn build_record_view(&self, hashed_key: RecordKey, record: Record) -> Result<RecordView> {
+        let entry =
+            self.ledger.read_entry(&self.realm, Cursor::from_record_version(record.version))?;
+        let (body, salt) = match &entry {
+            Some(entry @ StoredEntry { body: StoredBody::Present(body), .. }) => {
+                (self.decode_body(entry)?, body.salt)
+            }
+            _ => (DecodedBody::from_status(BodyStatus::Unavailable), [0; 16]),
+        };
+        Ok(RecordView {
+            key: body.key,
+            hashed_key,
+            version: record.version,
+            hold: record.hold.map(|hold| *hold),
+            body_status: body.status,
+            value: body.content,
+            body_digest: record.body,
+            salt,
+        })
+    }
+
+    pub(super) fn decode_body(&self, entry: &StoredEntry) -> Result<DecodedBody> {
+        let event = &entry.entry.event;
+        let content = match &entry.body {
+            _ if event.body.is_none() => return Ok(DecodedBody::from_status(BodyStatus::None)),
+            StoredBody::Unavailable => {
+                return Ok(DecodedBody::from_status(BodyStatus::Unavailable));
+            }
+            StoredBody::Redacted => return Ok(DecodedBody::from_status(BodyStatus::Redacted)),
+            StoredBody::Present(body) => &body.content,
+        };
+        Ok(match &event.action {
+            Action::RealmCreate(_) | Action::CircleCreate => match decode(content) {
+                Ok(CircleDescriptor { name, .. }) => DecodedBody::from_content(name),
+                Err(_) => DecodedBody::from_status(BodyStatus::Malformed),
+            },
+            Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } => {
+                let descriptor = self.get_descriptor(event.circle)?;
+                descriptor.map_or_else(DecodedBody::from_status, |descriptor| {
+                    decode_record_body(content, key, &descriptor)
+                })
+            }
+            _ => DecodedBody::from_content(content.clone()),
+        })
+    }
+}
+
+/// A writer could otherwise show its value under the plaintext key of a record that it cannot write.
+fn decode_record_body(
+    content: &[u8],
+    hashed_key: &RecordKey,
+    descriptor: &CircleDescriptor,
+) -> DecodedBody {
+    match decode(content) {
+        Ok(RecordBody { key, value }) if descriptor.secret.hash_record_key(&key) == *hashed_key => {
+            DecodedBody { key: Some(key), ..DecodedBody::from_content(value) }
+        }
+        _ => DecodedBody::from_status(BodyStatus::Malformed),
+    }
+}

@@ -1,0 +1,70 @@
+//! Builds the API's response types from stored objects. Callers have checked access.
+
+mod bodies;
+mod names;
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_client::{EventView, Head};
+use realmlog_core::RealmState;
+use realmlog_ledger::StoredEntry;
+use realmlog_protocol::{Action, CircleDescriptor, CircleId, MessageReference, RealmId};
+
+use self::names::NameCache;
+use crate::error::{ApiError, Result};
+use crate::reader::RealmSource;
+
+/// A cache is emptied when it reaches this size.
+const MAX_CACHE_ENTRIES: usize = 16_384;
+
+#[derive(Default)]
+pub(crate) struct ViewCache {
+    names: Mutex<Option<NameCache>>,
+    descriptors: Mutex<HashMap<(RealmId, CircleId), Arc<CircleDescriptor>>>,
+}
+
+pub(crate) fn build_head(state: &RealmState) -> Result<Head> {
+    let (head, settings) = state
+        .get_head()
+        .zip(state.get_settings())
+        .ok_or_else(|| ApiError::from_unknown_realm(&state.get_realm()))?;
+    Ok(Head {
+        commit_number: head.header.number,
+        commit_hash: head.hash,
+        state_digest: head.header.state_digest,
+        timestamp: head.header.timestamp,
+        event_count: head.event_count,
+        station: settings.station,
+    })
+}
+
+impl RealmSource<'_> {
+    pub fn build_event_view(&self, entry: StoredEntry) -> Result<EventView> {
+        let body = self.decode_body(&entry)?;
+        let StoredEntry { position: cursor, timestamp, event_id, entry, .. } = entry;
+        let event = entry.event.content;
+        let author = self.api.get_author(&event.evidence_id)?;
+        let message = match event.action {
+            Action::MessagePost => {
+                Some(MessageReference { author: author.get_identity(), post: event_id })
+            }
+            Action::MessageEdit(message) | Action::MessageRedact(message) => Some(message),
+            _ => None,
+        };
+        Ok(EventView {
+            cursor,
+            event_id,
+            timestamp,
+            circle: event.get_body_circle(event_id),
+            author,
+            message_id: message
+                .map(|message| message.compute_message_id(event.realm, event.circle)),
+            action: event.action,
+            body_status: body.status,
+            key: body.key,
+            content: body.content,
+        })
+    }
+}

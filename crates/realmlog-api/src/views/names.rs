@@ -1,0 +1,89 @@
+//! Adds names to ids: organizations from the directory, and this organization's own subjects.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use realmlog_client::{Author, GrantView};
+use realmlog_core::VerifiedBundle;
+use realmlog_protocol::{EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId};
+
+use super::MAX_CACHE_ENTRIES;
+use crate::ApiState;
+use crate::annotations::AnnotationKey;
+use crate::error::Result;
+
+/// A change to the directory appears in responses within this time.
+const CACHE_LIFETIME: Duration = Duration::from_secs(10);
+
+pub(super) struct NameCache {
+    created_at: Instant,
+    organizations: HashMap<OrganizationId, String>,
+    authors: HashMap<EvidenceId, Author>,
+}
+
+impl ApiState {
+    /// Returns the signer whose bundle is `evidence_id`.
+    pub(crate) fn get_author(&self, evidence_id: &EvidenceId) -> Result<Author> {
+        if let Some(author) =
+            self.access_name_cache(|cache| cache.authors.get(evidence_id).cloned())
+        {
+            return Ok(author);
+        }
+        let grant = &self.station.resolve_bundle(evidence_id)?.grant;
+        let mut author = self.build_person_view(grant.get_identity())?;
+        if grant.kind == GrantKind::Agent {
+            (author.agent, author.agent_name) = (Some(grant.agent), self.find_subject_name(grant)?);
+        }
+        self.access_name_cache(|cache| cache.authors.insert(*evidence_id, author.clone()));
+        Ok(author)
+    }
+
+    pub(crate) fn build_person_view(
+        &self,
+        Identity { organization, person }: Identity,
+    ) -> Result<Author> {
+        let is_own = organization == self.organization;
+        let person_name =
+            if is_own { self.read_annotation(AnnotationKey::PersonName(person))? } else { None };
+        let organization_name =
+            self.access_name_cache(|cache| cache.organizations.get(&organization).cloned());
+        Ok(Author {
+            organization,
+            person,
+            agent: None,
+            organization_name,
+            person_name,
+            agent_name: None,
+        })
+    }
+
+    pub(crate) fn build_grant_view(&self, id: GrantId, grant: Grant) -> Result<GrantView> {
+        Ok(GrantView { id, name: self.find_subject_name(&grant)?, grant })
+    }
+
+    /// Returns the chain from the grant that the root issued to the grant of `bundle`.
+    pub(crate) fn build_chain_view(&self, bundle: &VerifiedBundle) -> Result<Vec<GrantView>> {
+        let links = Vec::from_iter(bundle.list_links()).into_iter().rev();
+        links.map(|link| self.build_grant_view(link.grant_id, link.grant.clone())).collect()
+    }
+
+    fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {
+        // Another organization can copy a `name_hash` of ours into its own grant.
+        if grant.organization != self.organization {
+            return Ok(None);
+        }
+        self.read_annotation(AnnotationKey::Name(grant.name_hash))
+    }
+
+    fn access_name_cache<T>(&self, access: impl FnOnce(&mut NameCache) -> T) -> T {
+        let mut cache = self.views.names.lock();
+        cache.take_if(|cache| {
+            cache.authors.len() >= MAX_CACHE_ENTRIES || cache.created_at.elapsed() > CACHE_LIFETIME
+        });
+        access(cache.get_or_insert_with(|| NameCache {
+            created_at: Instant::now(),
+            organizations: self.node.list_organizations().into_iter().collect(),
+            authors: HashMap::default(),
+        }))
+    }
+}
