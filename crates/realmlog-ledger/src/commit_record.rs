@@ -3,10 +3,10 @@
 
 use realmlog_protocol::{Action, CommitCertificate, Cursor, Entry, Event, Hash, RealmId};
 use realmlog_store::codec::{
-    self, CodecError, DecodeDictionary, EntryContext, ValueClass, read_array, read_borsh,
-    read_varint, read_varint_u32, write_borsh, write_varint,
+    self, CodecError, EntryContext, ValueClass, read_array, read_borsh, read_varint,
+    read_varint_u32, write_borsh, write_varint,
 };
-use realmlog_store::{BodyLocation, BodyLog, RecordEncoder};
+use realmlog_store::{BodyLocation, BodyLog, RecordDecoder, RecordEncoder};
 
 use realmlog_core::CommitSummary;
 
@@ -58,7 +58,7 @@ pub(crate) struct Chunk {
 impl ChunkHeader {
     /// Returns `None` if `payload` is not a chunk.
     pub fn parse(mut payload: &[u8]) -> Option<Self> {
-        Self::decode(&mut payload).ok().map(|(header, _)| header)
+        Self::decode(&mut payload, read_array).ok().map(|(header, _)| header)
     }
 
     /// Returns the position of the chunk's entry at `offset`.
@@ -67,7 +67,10 @@ impl ChunkHeader {
         Cursor { commit_number: self.commit_number, entry_index }
     }
 
-    fn decode(input: &mut &[u8]) -> Result<(Self, u8), CodecError> {
+    fn decode(
+        input: &mut &[u8],
+        read_digest: impl FnOnce(&mut &[u8]) -> Result<[u8; 32], CodecError>,
+    ) -> Result<(Self, u8), CodecError> {
         let [flags] = read_array(input)?;
         if flags & IS_CHUNK == 0 {
             return Err(CodecError::InvalidValue { field: "chunk flags", value: flags.into() });
@@ -77,7 +80,7 @@ impl ChunkHeader {
         let summary = CommitSummary {
             timestamp: read_varint(input)?,
             event_count: read_varint(input)?.wrapping_add(commit_number),
-            state_digest: Hash(read_array(input)?),
+            state_digest: Hash(read_digest(input)?),
         };
         let first_entry_index = match flags & IS_CONTINUATION {
             0 => 0,
@@ -97,7 +100,7 @@ impl ChunkHeader {
 
 /// Returns [`CommitLinks::predecessor`] from a commit's first chunk.
 pub(crate) fn parse_predecessor(mut payload: &[u8]) -> Option<Hash> {
-    ChunkHeader::decode(&mut payload).ok()?;
+    ChunkHeader::decode(&mut payload, read_array).ok()?;
     read_borsh(&mut payload).ok()
 }
 
@@ -155,9 +158,11 @@ pub(crate) fn decode_chunk(
     realm: RealmId,
     location: u64,
     input: &mut &[u8],
-    dictionary: &mut impl DecodeDictionary,
+    dictionary: &mut RecordDecoder,
 ) -> Result<Chunk, CodecError> {
-    let (header, flags) = ChunkHeader::decode(input)?;
+    let (header, flags) = ChunkHeader::decode(input, |input| {
+        dictionary.read_referable(ValueClass::Transient, input)
+    })?;
     let mut links = None;
     if flags & IS_CONTINUATION == 0 {
         let predecessor = read_borsh(input)?;

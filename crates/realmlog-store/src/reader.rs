@@ -1,7 +1,6 @@
 //! Reading records and bodies, with read-ahead for sequential access.
 
 use bytes::Bytes;
-use foldhash::HashMap;
 
 use crate::codec::{CodecError, DecodeDictionary, ValueClass, hash_value, read_array, read_varint};
 use crate::error::{Result, StoreError};
@@ -16,7 +15,6 @@ const MIN_READ_AHEAD_BYTES: usize = 1024;
 const MAX_READ_AHEAD_BYTES: usize = 64 * 1024;
 /// A read that skips at most this much counts as sequential and doubles the read-ahead.
 const MAX_SEQUENTIAL_GAP_BYTES: u64 = 4096;
-const MAX_CACHED_LITERALS: usize = 16_384;
 
 /// The most recently read bytes of one log.
 #[derive(Default)]
@@ -37,13 +35,12 @@ impl Window {
 pub struct StoreReader<'a> {
     store: &'a Store,
     windows: [Window; LOG_COUNT],
-    literals: HashMap<u64, [u8; 32]>,
 }
 
 impl Store {
     /// Creates a reader. It allocates nothing until it is used.
     pub fn create_reader(&self) -> StoreReader<'_> {
-        StoreReader { store: self, windows: Default::default(), literals: HashMap::default() }
+        StoreReader { store: self, windows: Default::default() }
     }
 
     /// Returns whether retention has removed `body`.
@@ -135,24 +132,18 @@ impl<'a> StoreReader<'a> {
         }
     }
 
-    fn read_literal(&mut self, location: u64) -> Result<[u8; 32]> {
+    fn read_literal(&self, class: ValueClass, location: u64) -> Result<[u8; 32]> {
         let in_window = self.windows[RECORD_LOG].get_slice(location, 32);
-        let in_window = in_window.and_then(|bytes| bytes.first_chunk());
-        if let Some(value) = in_window.or_else(|| self.literals.get(&location)) {
-            return Ok(*value);
+        let in_window = in_window.and_then(|bytes| bytes.first_chunk().copied());
+        let cache = &self.store.literal_cache;
+        if let Some(value) = in_window.or_else(|| cache.lock().get_value(class, location)) {
+            return Ok(value);
         }
         let slice = self.store.state.lock().logs[RECORD_LOG].locate(location, 32)?;
         let value = <[u8; 32]>::try_from(slice.read()?)
             .map_err(|_| self.build_error(RECORD_LOG, location, "extends beyond its segment"))?;
-        self.cache_literal(location, value);
+        cache.lock().insert(class, location, value);
         Ok(value)
-    }
-
-    fn cache_literal(&mut self, location: u64, value: [u8; 32]) {
-        if self.literals.len() == MAX_CACHED_LITERALS {
-            self.literals.clear();
-        }
-        self.literals.insert(location, value);
     }
 
     fn build_error(&self, log: usize, location: u64, reason: &str) -> StoreError {
@@ -170,20 +161,36 @@ pub struct RecordDecoder<'r, 'a> {
     read_error: Option<StoreError>,
 }
 
+impl RecordDecoder<'_, '_> {
+    /// Reverses [`crate::RecordEncoder::write_referable`], and caches the value for later records.
+    pub fn read_referable(
+        &mut self,
+        class: ValueClass,
+        input: &mut &[u8],
+    ) -> Result<[u8; 32], CodecError> {
+        let location = self.record_end - input.len() as u64;
+        let value = read_array(input)?;
+        self.reader.store.literal_cache.lock().insert(class, location, value);
+        Ok(value)
+    }
+}
+
 impl DecodeDictionary for RecordDecoder<'_, '_> {
-    fn decode_value(&mut self, _: ValueClass, input: &mut &[u8]) -> Result<[u8; 32], CodecError> {
+    fn decode_value(
+        &mut self,
+        class: ValueClass,
+        input: &mut &[u8],
+    ) -> Result<[u8; 32], CodecError> {
         let location = self.record_end - input.len() as u64;
         let distance = read_varint(input)?;
         if distance == 0 {
-            let value = read_array(input)?;
-            self.reader.cache_literal(location + 1, value);
-            return Ok(value);
+            return read_array(input);
         }
         let unknown_reference = CodecError::UnknownReference(distance);
         let Some(literal_location) = location.checked_sub(distance) else {
             return Err(unknown_reference);
         };
-        let value = self.reader.read_literal(literal_location).map_err(|error| {
+        let value = self.reader.read_literal(class, literal_location).map_err(|error| {
             self.read_error = Some(error);
             unknown_reference
         })?;

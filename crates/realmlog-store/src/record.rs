@@ -55,10 +55,43 @@ impl BodyLocation {
     }
 }
 
-/// Direct-mapped tables, one per [`ValueClass`], of recently written literals with their
-/// locations. Location zero, which is inside a record header, marks an empty slot.
+/// Direct-mapped tables, one per [`ValueClass`], of literals with their locations. Location zero,
+/// which is inside a record header, marks an empty slot.
 #[derive(Default)]
 pub(crate) struct LiteralTable([Vec<([u8; 32], u64)>; 2]);
+
+impl LiteralTable {
+    fn get_slot(&mut self, class: ValueClass, hash: u32) -> &mut ([u8; 32], u64) {
+        let slot_bits = match class {
+            ValueClass::Identifier => IDENTIFIER_SLOT_BITS,
+            ValueClass::Transient => TRANSIENT_SLOT_BITS,
+        };
+        let slots = &mut self.0[class as usize];
+        if slots.is_empty() {
+            slots.resize(1 << slot_bits, ([0; 32], 0));
+        }
+        &mut slots[(hash >> (u32::BITS - slot_bits)) as usize]
+    }
+}
+
+/// Recently read literals by location, which saves readers one system call per reference.
+#[derive(Default)]
+pub(crate) struct LiteralCache(LiteralTable);
+
+impl LiteralCache {
+    pub fn get_value(&mut self, class: ValueClass, location: u64) -> Option<[u8; 32]> {
+        let (value, cached_location) = *self.get_slot(class, location);
+        (cached_location == location).then_some(value)
+    }
+
+    pub fn insert(&mut self, class: ValueClass, location: u64, value: [u8; 32]) {
+        *self.get_slot(class, location) = (value, location);
+    }
+
+    fn get_slot(&mut self, class: ValueClass, location: u64) -> &mut ([u8; 32], u64) {
+        self.0.get_slot(class, (location.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32)
+    }
+}
 
 /// The dictionary for encoding one record.
 pub struct RecordEncoder<'a> {
@@ -72,20 +105,8 @@ impl RecordEncoder<'_> {
     /// Appends the plain 32 bytes of `value`, and lets later values refer to them.
     pub fn write_referable(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
         let location = self.buffer_location + output.len() as u64;
-        *self.get_slot(class, hash_value(value)) = (*value, location);
+        *self.literals.get_slot(class, hash_value(value)) = (*value, location);
         output.extend_from_slice(value);
-    }
-
-    fn get_slot(&mut self, class: ValueClass, hash: u32) -> &mut ([u8; 32], u64) {
-        let slot_bits = match class {
-            ValueClass::Identifier => IDENTIFIER_SLOT_BITS,
-            ValueClass::Transient => TRANSIENT_SLOT_BITS,
-        };
-        let slots = &mut self.literals.0[class as usize];
-        if slots.is_empty() {
-            slots.resize(1 << slot_bits, ([0; 32], 0));
-        }
-        &mut slots[(hash >> (u32::BITS - slot_bits)) as usize]
     }
 }
 
@@ -93,7 +114,7 @@ impl EncodeDictionary for RecordEncoder<'_> {
     fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
         let hash = hash_value(value);
         let location = self.buffer_location + output.len() as u64;
-        let (literal, literal_location) = self.get_slot(class, hash);
+        let (literal, literal_location) = self.literals.get_slot(class, hash);
         let distance = location - *literal_location;
         if *literal_location != 0 && literal == value && distance <= MAX_REFERENCE_DISTANCE {
             write_varint(distance, output);

@@ -12,7 +12,7 @@ use crate::error::Result;
 use crate::files::StoreDirectory;
 use crate::index::{IndexLevels, KeyHasher, Memtable, Run};
 use crate::manifest::{MANIFEST_NAME, Manifest};
-use crate::record::LiteralTable;
+use crate::record::{LiteralCache, LiteralTable};
 use crate::segment_log::SegmentLog;
 use crate::snapshots::{SnapshotKey, Snapshots};
 
@@ -93,6 +93,7 @@ pub struct Store {
     /// The durable manifest. Held while files are added or removed; taken before `state`.
     pub(crate) manifest: Mutex<Manifest>,
     pub(crate) merge_lock: Mutex<()>,
+    pub(crate) literal_cache: Mutex<LiteralCache>,
     key_hasher: KeyHasher,
     last_file_number: AtomicU64,
 }
@@ -130,12 +131,14 @@ impl Store {
             state: Mutex::new(state),
             manifest: Mutex::new(manifest),
             merge_lock: Mutex::new(()),
+            literal_cache: Mutex::default(),
         })
     }
 
     /// Completes [`Store::open`]: truncates the logs to `ends`, which are not before the last
     /// checkpoint, and removes the files that a crash left behind.
     pub fn discard_tail(&self, ends: LogEnds) -> Result<()> {
+        *self.literal_cache.lock() = LiteralCache::default();
         let mut kept_names: HashSet<_> =
             self.manifest.lock().list_files().map(|file| file.name).collect();
         kept_names.insert(MANIFEST_NAME.to_owned());
