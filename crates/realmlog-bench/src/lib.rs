@@ -14,6 +14,7 @@ pub mod observer;
 pub mod part;
 pub mod report;
 pub mod session;
+pub mod verify;
 pub mod workload;
 
 pub use commands::{Command, run_command};

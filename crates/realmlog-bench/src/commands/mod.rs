@@ -28,6 +28,8 @@ pub enum Command {
     Load(load::Arguments),
     /// Measure one three-node station by itself
     Station(station::Arguments),
+    /// Measure the check of a realm's history on one core
+    Verify(crate::verify::Arguments),
 }
 
 /// Runs `command` and prints its report. Fails if any answer was wrong, but not for a missed limit.
@@ -38,6 +40,7 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Plan(arguments) => {
             print_report(&plan::PlanSummary::compute(&arguments.create_model()?), 0, json)
         }
+        Command::Verify(arguments) => print_report(&crate::verify::run(&arguments)?, 0, json),
         Command::Merge(arguments) => print_run_report(run::merge_results(arguments)?),
         Command::Station(arguments) => print_run_report(station::run(arguments).await?),
         Command::Part(arguments) => {

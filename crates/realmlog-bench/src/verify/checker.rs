@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use realmlog_core::{CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, Verifier};
+use realmlog_core::{
+    CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, Verifier,
+};
 use realmlog_protocol::{ErrorCode, decode};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -30,7 +32,8 @@ pub fn check_history(history: &EncodedHistory) -> Result<Report> {
     let mut costs = std::mem::take(&mut checker.costs);
     costs.values_mut().for_each(|cost| *cost /= head.event_count as f64);
     match checker.check_batch(&history.forged_batch).map_err(anyhow::Error::downcast) {
-        Err(Ok(CommitError::Invalid { rejection, .. })) if rejection.code == ErrorCode::InvalidSignature => {}
+        Err(Ok(CommitError::Invalid { rejection, .. }))
+            if rejection.code == ErrorCode::InvalidSignature => {}
         verdict => bail!("a forged signature gave {verdict:?}, expected invalid_signature"),
     }
     Ok(Report {
@@ -57,11 +60,15 @@ impl Checker {
         self.finish_stage("decode");
 
         self.evidence_object_count += evidence.len();
-        self.evidence.verify_and_insert(&evidence).into_iter().try_for_each(|(_, verdict)| verdict)?;
+        self.evidence
+            .verify_and_insert(&evidence)
+            .into_iter()
+            .try_for_each(|(_, verdict)| verdict)?;
         self.finish_stage("evidence");
 
         let mut bodies = bodies.into_iter();
-        for entry in runs.iter().flat_map(|run| &run.run.commits).flat_map(|commit| &commit.entries) {
+        for entry in runs.iter().flat_map(|run| &run.run.commits).flat_map(|commit| &commit.entries)
+        {
             entry.event.check_body(bodies.next().as_ref())?;
         }
         self.finish_stage("body_hash");

@@ -6,8 +6,8 @@ use rand::RngExt;
 use realmlog_core::SignaturePolicy;
 use realmlog_core::testing::{START_TIME, TestOrganization, TestRealm, TestSigner};
 use realmlog_protocol::{
-    Action, Body, CircleId, Entry, Event, EventId, ExpectedVersion, GrantKind, GrantTerms, Permission, RecordKey, Role,
-    Selection, Signable, encode,
+    Action, Body, CircleId, Entry, Event, EventId, ExpectedVersion, GrantKind, GrantTerms,
+    Permission, RecordKey, Role, Selection, Signable, encode,
 };
 
 use super::history::{Batch, EncodedHistory, Shape};
@@ -63,14 +63,19 @@ struct Draft {
 impl Generator {
     fn create(shape: Shape) -> Result<Self> {
         let (cache, mut rng) = (Default::default(), create_rng(shape.seed, "verify", 0));
-        let (mut organizations, mut administrators, mut persons) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut organizations, mut administrators, mut persons) =
+            (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..shape.organization_count {
             let mut organization = TestOrganization::new(rng.random(), &cache);
             administrators.push(organization.add_grant(None, GrantKind::Administrator, |_| {})?);
             organizations.push(organization);
         }
         for index in (0..shape.organization_count).cycle().take(shape.member_count) {
-            persons.push(organizations[index].add_grant(Some(&administrators[index]), GrantKind::Person, |_| {})?);
+            persons.push(organizations[index].add_grant(
+                Some(&administrators[index]),
+                GrantKind::Person,
+                |_| {},
+            )?);
         }
         let mut realm = TestRealm::create(&organizations[0], &persons[0], &organizations[0]);
         realm.policy = SignaturePolicy::Trusted;
@@ -93,7 +98,9 @@ impl Generator {
             let event_id = self.commit_owner_action(parent, Action::CircleCreate)?;
             self.circles.push(CircleId(event_id.0));
         }
-        self.agents = (0..self.shape.member_count).map(|member| self.grant_agent(member)).collect::<Result<_>>()?;
+        self.agents = (0..self.shape.member_count)
+            .map(|member| self.grant_agent(member))
+            .collect::<Result<_>>()?;
         (1..self.shape.member_count).try_for_each(|member| self.add_member(member))
     }
 
@@ -103,11 +110,15 @@ impl Generator {
 
     /// Returns the indexes of the circles of `member`, deepest first.
     fn list_circles(&self, member: usize) -> Vec<usize> {
-        std::iter::successors(Some(member % self.shape.circle_count), |circle| get_parent_circle(*circle)).collect()
+        std::iter::successors(Some(member % self.shape.circle_count), |circle| {
+            get_parent_circle(*circle)
+        })
+        .collect()
     }
 
     fn add_member(&mut self, member: usize) -> Result<()> {
-        let action = Action::MemberAdd { member: self.persons[member].get_identity(), role: Role::Writer };
+        let action =
+            Action::MemberAdd { member: self.persons[member].get_identity(), role: Role::Writer };
         for circle in self.list_circles(member).into_iter().rev() {
             self.commit_owner_action(circle, action.clone())?;
         }
@@ -117,11 +128,16 @@ impl Generator {
     fn grant_agent(&mut self, member: usize) -> Result<TestSigner> {
         let restrict_terms = |terms: &mut GrantTerms| {
             terms.scope.realms = Selection::Only(vec![self.realm.id]);
-            terms.scope.actions = Selection::Only(vec![Permission::MessagePost, Permission::RecordPut]);
+            terms.scope.actions =
+                Selection::Only(vec![Permission::MessagePost, Permission::RecordPut]);
             terms.expires_at = Some(START_TIME + GRANT_LIFETIME_MILLISECONDS);
         };
         let organization = &mut self.organizations[member % self.shape.organization_count];
-        let mut agent = organization.add_grant(Some(&self.persons[member]), GrantKind::Agent, restrict_terms)?;
+        let mut agent = organization.add_grant(
+            Some(&self.persons[member]),
+            GrantKind::Agent,
+            restrict_terms,
+        )?;
         if self.rng.random_bool(SUB_AGENT_FRACTION) {
             agent = organization.add_grant(Some(&agent), GrantKind::Agent, restrict_terms)?;
         }
@@ -132,7 +148,10 @@ impl Generator {
         self.organizations.iter_mut().for_each(|organization| organization.time = self.realm.time);
         for _ in 0..MEMBER_REJOINS_PER_ROUND {
             let member = self.rng.random_range(1..self.shape.member_count);
-            self.commit_owner_action(0, Action::MemberRemove { member: self.persons[member].get_identity() })?;
+            self.commit_owner_action(
+                0,
+                Action::MemberRemove { member: self.persons[member].get_identity() },
+            )?;
             self.add_member(member)?;
         }
         for _ in 0..AGENT_REPLACEMENTS_PER_ROUND {
@@ -160,13 +179,19 @@ impl Generator {
 
     fn build_draft(&mut self) -> Draft {
         // The most active members are the last ones, so that they are not all in shallow circles.
-        let member = self.shape.member_count - 1 - self.zipf.sample(self.shape.member_count, &mut self.rng);
+        let member =
+            self.shape.member_count - 1 - self.zipf.sample(self.shape.member_count, &mut self.rng);
         let circles = self.list_circles(member);
         let circle = self.circles[circles[self.rng.random_range(0..circles.len())]];
         let action = if self.rng.random_bool(RECORD_WRITE_FRACTION) {
             let rank = self.zipf.sample(RECORD_KEYS_PER_CIRCLE, &mut self.rng);
             let key = RecordKey(realmlog_crypto::sha256(&encode(&(circle, rank))));
-            Action::RecordPut { key, expected: ExpectedVersion::Any, hold_until: None, override_hold: false }
+            Action::RecordPut {
+                key,
+                expected: ExpectedVersion::Any,
+                hold_until: None,
+                override_hold: false,
+            }
         } else {
             Action::MessagePost
         };
@@ -185,8 +210,12 @@ impl Generator {
         };
         std::thread::scope(|scope| {
             let chunks = drafts.chunks(drafts.len().div_ceil(thread_count));
-            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || sign_chunk(chunk))).collect();
-            threads.into_iter().flat_map(|thread| thread.join().expect("signing does not panic")).collect()
+            let threads: Vec<_> =
+                chunks.map(|chunk| scope.spawn(move || sign_chunk(chunk))).collect();
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().expect("signing does not panic"))
+                .collect()
         })
     }
 
@@ -230,7 +259,12 @@ impl Generator {
         let wrong_signer = &self.persons[draft.member];
         self.commit_entry(self.sign_draft(&draft, wrong_signer), draft.body)?;
         let forged_batch = self.close_batch();
-        Ok(EncodedHistory { realm: self.realm.id, batches: self.batches, state_digest, forged_batch })
+        Ok(EncodedHistory {
+            realm: self.realm.id,
+            batches: self.batches,
+            state_digest,
+            forged_batch,
+        })
     }
 }
 
