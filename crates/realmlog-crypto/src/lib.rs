@@ -8,6 +8,7 @@ mod hash;
 mod ifma;
 mod keys;
 mod merkle;
+mod prefetch;
 mod verify;
 
 pub use byte_array::ParseHexError;
@@ -17,4 +18,5 @@ pub use merkle::{
     MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree, MountainProof,
     MountainRange,
 };
+pub use prefetch::prefetch_value;
 pub use verify::{BatchItem, get_verifier_backend_name, verify_batch};

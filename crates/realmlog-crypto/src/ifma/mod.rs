@@ -37,14 +37,6 @@ impl Ifma {
             && is_x86_feature_detected!("avx512ifma");
         is_supported.then_some(Self(()))
     }
-
-    /// Returns the terms that `equation` adds to its commitment.
-    fn build_terms(self, equation: &Equation<'_, AffinePoint>) -> [Term<AffinePoint>; 2] {
-        [
-            Term { point: self.get_key_point(equation.key), scalar: equation.challenge },
-            Term { point: self.get_base_point(), scalar: equation.negate_response() },
-        ]
-    }
 }
 
 #[allow(unsafe_code)]
@@ -90,20 +82,16 @@ impl Backend for Ifma {
         unsafe { multiscalar::is_sum_small_order(terms) }
     }
 
-    fn check_each_equation(self, equations: &[Equation<'_, AffinePoint>]) -> Vec<bool> {
+    fn check_each_equation(self, equations: &[Equation<AffinePoint>]) -> Vec<bool> {
         let mut verdicts = Vec::with_capacity(equations.len());
         for chunk in equations.chunks(LANE_COUNT) {
-            let sums: Vec<_> = chunk
-                .iter()
-                .map(|equation| (equation.commitment, self.build_terms(equation)))
-                .collect();
-            if let [(point, [key_term, base_term])] = sums[..] {
+            if let [Equation { commitment, key_term, base_term }] = *chunk {
                 // One equation is faster when it is spread over all lanes.
-                let terms = [Term { point, scalar: Scalar::ONE }, key_term, base_term];
+                let terms = [Term { point: commitment, scalar: Scalar::ONE }, key_term, base_term];
                 verdicts.push(self.is_sum_small_order(&terms));
             } else {
                 // SAFETY: `self` proves that the CPU has the target features.
-                let mask = unsafe { per_lane::find_small_order_sums(&sums) };
+                let mask = unsafe { per_lane::find_valid_equations(chunk) };
                 verdicts.extend((0..chunk.len()).map(|lane| mask >> lane & 1 == 1));
             }
         }

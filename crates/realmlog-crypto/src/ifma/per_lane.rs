@@ -4,16 +4,17 @@
 use super::digits::{Digits, RecodedScalar};
 use super::point::{Addends, AffinePoint, Points};
 use super::vector::{LANE_COUNT, Mask, Vector, gather_lanes};
-use crate::verify::Term;
+use crate::verify::Equation;
 
 const WIDTH: usize = 4;
 type Recoded = RecodedScalar<WIDTH>;
 
-/// Evaluates one to eight `sums` of a point and two terms, and returns those of small order.
+/// Evaluates one to eight `equations` and returns the lanes of those that hold.
 #[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn find_small_order_sums(sums: &[(AffinePoint, [Term<AffinePoint>; 2])]) -> Mask {
+pub fn find_valid_equations(equations: &[Equation<AffinePoint>]) -> Mask {
     let operands = [0, 1].map(|index| {
-        let terms = sums.iter().map(|(_, terms)| &terms[index]);
+        let terms =
+            equations.iter().map(|equation| [&equation.key_term, &equation.base_term][index]);
         let scalars: Vec<_> = terms.clone().map(|term| Recoded::new(&term.scalar)).collect();
         (scalars, Points::from_affine(terms.map(|term| &term.point)).compute_multiples())
     });
@@ -27,7 +28,8 @@ pub fn find_small_order_sums(sums: &[(AffinePoint, [Term<AffinePoint>; 2])]) -> 
             totals.add_signed(&select_per_lane(multiples, digits), digits.negative);
         }
     }
-    totals.add_signed(&Points::from_affine(sums.iter().map(|(point, _)| point)).to_addends(), 0);
+    let commitments = Points::from_affine(equations.iter().map(|equation| &equation.commitment));
+    totals.add_signed(&commitments.to_addends(), 0);
     totals.find_small_order()
 }
 

@@ -1,17 +1,24 @@
 //! The Merkle map: a path-compressed binary trie (crit-bit tree) whose root depends only on its
 //! contents. Branches are rehashed lazily, so a batch of updates hashes each shared branch once.
+//!
+//! An update of a large map is bound by cache misses. The descent therefore reads only small
+//! `Branch` records, and prefetches the one cache line per branch that rehashing needs.
 
 use std::ops::{Index, IndexMut};
 
 use super::map_proof::{MapLeaf, MapProof, MapProofStep, get_bit, hash_branch, hash_leaf};
-use crate::Hash;
+use crate::{Hash, prefetch_value};
 
 /// An authenticated map from `Hash` to `Hash`.
 #[derive(Clone, Debug, Default)]
 pub struct MerkleMap {
     root: Option<NodeId>,
-    leaves: Arena<Leaf>,
+    /// `None` if the map changed after the last `compute_root`.
+    root_hash: Option<Hash>,
+    leaves: Arena<MapLeaf>,
     branches: Arena<Branch>,
+    /// Indexed like `branches`.
+    child_hashes: Vec<ChildHashes>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -20,26 +27,37 @@ enum NodeId {
     Branch(u32),
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Leaf {
-    entry: MapLeaf,
-    hash: Hash,
-}
-
-#[derive(Clone, Copy, Debug)]
+/// Each array has the left child first.
+#[derive(Clone, Copy, Debug, Default)]
 struct Branch {
     /// The first bit in which the keys below this branch differ.
     bit_index: u8,
-    children: [NodeId; 2],
-    /// `None` if a descendant changed after the last `compute_root`.
-    hash: Option<Hash>,
+    child_indexes: [u32; 2],
+    is_leaf: [bool; 2],
+    /// Whether the child changed after its hash was stored.
+    is_dirty: [bool; 2],
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(64))]
+struct ChildHashes([Hash; 2]);
+
 impl Branch {
-    /// Returns the child that a lookup of `key` enters, then the other child.
-    fn select_children(&self, key: &Hash) -> (NodeId, NodeId) {
-        let side = get_bit(key, self.bit_index);
-        (self.children[side], self.children[1 - side])
+    /// Returns the side that a lookup of `key` takes.
+    fn select_side(&self, key: &Hash) -> usize {
+        get_bit(key, self.bit_index)
+    }
+
+    fn get_child(&self, side: usize) -> NodeId {
+        let index = self.child_indexes[side];
+        if self.is_leaf[side] { NodeId::Leaf(index) } else { NodeId::Branch(index) }
+    }
+
+    fn set_child(&mut self, side: usize, child: NodeId) {
+        let (NodeId::Leaf(index) | NodeId::Branch(index)) = child;
+        self.child_indexes[side] = index;
+        self.is_leaf[side] = matches!(child, NodeId::Leaf(_));
+        self.is_dirty[side] = true;
     }
 }
 
@@ -56,88 +74,93 @@ impl MerkleMap {
 
     /// Returns the value of `key`.
     pub fn get(&self, key: &Hash) -> Option<&Hash> {
-        let entry = &self.leaves[self.find_leaf(key)?.0].entry;
-        (entry.key == *key).then_some(&entry.value)
+        let leaf = &self.leaves[self.find_leaf(key, |_| {})?];
+        (leaf.key == *key).then_some(&leaf.value)
     }
 
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: Hash, value: Hash) {
-        let entry = MapLeaf { key, value };
-        let leaf = Leaf { entry, hash: hash_leaf(&entry) };
-        let Some((nearest_index, _)) = self.find_leaf(&key) else {
+        let leaf = MapLeaf { key, value };
+        self.root_hash = None;
+        let prefetch_hashes = |index| prefetch_value(&self.child_hashes[index as usize]);
+        let Some(nearest_index) = self.find_leaf(&key, prefetch_hashes) else {
             self.root = Some(NodeId::Leaf(self.leaves.allocate(leaf)));
             return;
         };
-        let differing_bit = find_first_differing_bit(&key, &self.leaves[nearest_index].entry.key);
+        let differing_bit = find_first_differing_bit(&key, &self.leaves[nearest_index].key);
         let (parent, subtree) = self.invalidate_path(&key, differing_bit);
         let Some(bit_index) = differing_bit else {
             self.leaves[nearest_index] = leaf;
             return;
         };
-        let mut children = [subtree; 2];
-        children[get_bit(&key, bit_index)] = NodeId::Leaf(self.leaves.allocate(leaf));
-        let branch_index = self.branches.allocate(Branch { bit_index, children, hash: None });
-        self.set_child(parent, &key, NodeId::Branch(branch_index));
+        let mut branch = Branch { bit_index, ..Branch::default() };
+        let side = branch.select_side(&key);
+        branch.set_child(side, NodeId::Leaf(self.leaves.allocate(leaf)));
+        branch.set_child(1 - side, subtree);
+        let branch_index = self.branches.allocate(branch);
+        self.child_hashes.resize(self.branches.slots.len(), ChildHashes::default());
+        self.replace_child(parent, &key, NodeId::Branch(branch_index));
     }
 
     /// Removes `key` and returns its value, if it was present.
     pub fn remove(&mut self, key: &Hash) -> Option<Hash> {
-        let (leaf_index, parent) = self.find_leaf(key)?;
-        let entry = self.leaves[leaf_index].entry;
-        if entry.key != *key {
+        let mut parent = None;
+        let leaf_index = self.find_leaf(key, |index| parent = Some(index))?;
+        let leaf = self.leaves[leaf_index];
+        if leaf.key != *key {
             return None;
         }
+        self.root_hash = None;
         self.leaves.free_indexes.push(leaf_index);
         if let Some(parent_index) = parent {
             let branch = self.branches[parent_index];
             let (grandparent, _) = self.invalidate_path(key, Some(branch.bit_index));
-            self.set_child(grandparent, key, branch.select_children(key).1);
+            self.replace_child(grandparent, key, branch.get_child(1 - branch.select_side(key)));
             self.branches.free_indexes.push(parent_index);
         } else {
             self.root = None;
         }
-        Some(entry.value)
+        Some(leaf.value)
     }
 
     /// Rehashes the changed branches and returns the root, or [`Hash::ZERO`] if the map is empty.
     pub fn compute_root(&mut self) -> Hash {
-        self.root.map_or(Hash::ZERO, |root| self.compute_hash(root))
+        self.root_hash = self.root_hash.or_else(|| Some(self.compute_hash(self.root?)));
+        self.root_hash.unwrap_or(Hash::ZERO)
     }
 
     /// Builds a proof of the value of `key`, or of its absence.
     pub fn prove(&mut self, key: &Hash) -> MapProof {
-        let Some(mut node) = self.root else { return MapProof::default() };
+        self.compute_root();
         let mut steps = Vec::new();
-        let entry = loop {
-            let branch = match node {
-                NodeId::Leaf(index) => break self.leaves[index].entry,
-                NodeId::Branch(index) => self.branches[index],
-            };
-            let (child, sibling) = branch.select_children(key);
-            let sibling = self.compute_hash(sibling);
+        let leaf_index = self.find_leaf(key, |index| {
+            let branch = &self.branches[index];
+            let sibling = self.child_hashes[index as usize].0[1 - branch.select_side(key)];
             steps.push(MapProofStep { bit_index: branch.bit_index, sibling });
-            node = child;
-        };
+        });
         steps.reverse();
-        MapProof { other_leaf: (entry.key != *key).then_some(entry), steps }
+        let leaf = leaf_index.map(|index| self.leaves[index]);
+        MapProof { other_leaf: leaf.filter(|leaf| leaf.key != *key), steps }
     }
 
-    /// Returns the indexes of the leaf at which a lookup of `key` ends and of its parent branch.
-    fn find_leaf(&self, key: &Hash) -> Option<(u32, Option<u32>)> {
-        let (mut node, mut parent) = (self.root?, None);
+    /// Returns the index of the leaf at which a lookup of `key` ends, and calls `visit_branch`
+    /// with the index of each branch from the root to it.
+    fn find_leaf(&self, key: &Hash, mut visit_branch: impl FnMut(u32)) -> Option<u32> {
+        let mut node = self.root?;
         loop {
             match node {
-                NodeId::Leaf(index) => return Some((index, parent)),
+                NodeId::Leaf(index) => return Some(index),
                 NodeId::Branch(index) => {
-                    parent = Some(index);
-                    node = self.branches[index].select_children(key).0;
+                    visit_branch(index);
+                    let branch = &self.branches[index];
+                    node = branch.get_child(branch.select_side(key));
                 }
             }
         }
     }
 
-    /// Clears the hash of each branch on the path of `key` that tests a bit before `end_bit`
-    /// (`None`: any bit). Returns the index of the last such branch and the node after it.
+    /// Marks the path of `key` dirty in each branch that tests a bit before `end_bit` (`None`: any
+    /// bit). Returns the index of the last such branch and the node after it.
     fn invalidate_path(&mut self, key: &Hash, end_bit: Option<u8>) -> (Option<u32>, NodeId) {
         let (mut parent, mut node) = (None, self.root.expect("the map is not empty"));
         while let NodeId::Branch(index) = node {
@@ -145,19 +168,17 @@ impl MerkleMap {
             if end_bit.is_some_and(|end_bit| branch.bit_index >= end_bit) {
                 break;
             }
-            branch.hash = None;
-            (parent, node) = (Some(index), branch.select_children(key).0);
+            let side = branch.select_side(key);
+            branch.is_dirty[side] = true;
+            (parent, node) = (Some(index), branch.get_child(side));
         }
         (parent, node)
     }
 
     /// Replaces the child of `parent` on the path of `key`, or the root if `parent` is `None`.
-    fn set_child(&mut self, parent: Option<u32>, key: &Hash, child: NodeId) {
-        match parent {
-            Some(index) => {
-                let branch = &mut self.branches[index];
-                branch.children[get_bit(key, branch.bit_index)] = child;
-            }
+    fn replace_child(&mut self, parent: Option<u32>, key: &Hash, child: NodeId) {
+        match parent.map(|index| &mut self.branches[index]) {
+            Some(branch) => branch.set_child(branch.select_side(key), child),
             None => self.root = Some(child),
         }
     }
@@ -165,14 +186,17 @@ impl MerkleMap {
     /// Recurses through at most 256 branches, because `bit_index` increases along every path.
     fn compute_hash(&mut self, node: NodeId) -> Hash {
         let index = match node {
-            NodeId::Leaf(index) => return self.leaves[index].hash,
+            NodeId::Leaf(index) => return hash_leaf(&self.leaves[index]),
             NodeId::Branch(index) => index,
         };
-        let Branch { bit_index, children: [left, right], hash } = self.branches[index];
-        hash.unwrap_or_else(|| {
-            let hash = hash_branch(bit_index, &[self.compute_hash(left), self.compute_hash(right)]);
-            *self.branches[index].hash.insert(hash)
-        })
+        while self.branches[index].is_dirty != [false; 2] {
+            let branch = &mut self.branches[index];
+            let side = usize::from(branch.is_dirty[1]);
+            branch.is_dirty[side] = false;
+            let child = branch.get_child(side);
+            self.child_hashes[index as usize].0[side] = self.compute_hash(child);
+        }
+        hash_branch(self.branches[index].bit_index, &self.child_hashes[index as usize].0)
     }
 }
 

@@ -8,7 +8,15 @@ use crate::{Hash, hash_tagged};
 
 /// A key and its value.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
 )]
 pub struct MapLeaf {
     /// The key.
@@ -19,7 +27,15 @@ pub struct MapLeaf {
 
 /// One branch on a key's lookup path.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
 )]
 pub struct MapProofStep {
     /// The key bit that the branch tests. Bit 0 is the most significant bit of byte 0.
@@ -30,7 +46,15 @@ pub struct MapProofStep {
 
 /// A key's lookup path in a [`MerkleMap`](crate::MerkleMap), which proves its value or absence.
 #[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
 )]
 pub struct MapProof {
     /// The leaf at which the lookup ends, if that leaf has a different key.

@@ -73,7 +73,7 @@ impl MerkleTree {
     BorshSerialize,
     BorshDeserialize,
     Serialize,
-    Deserialize,
+    Deserialize
 )]
 pub struct MerklePath {
     /// Bit `i` is set if `siblings[i]` is a left child.

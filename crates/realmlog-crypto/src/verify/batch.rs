@@ -9,12 +9,14 @@ use foldhash::{HashMap, HashMapExt};
 
 use super::scalar::{GROUP_ORDER, ProductSum, is_less_than};
 use super::{BatchItem, KeyPoint};
-use crate::{PublicKey, VerifyingKey};
+use crate::{PublicKey, VerifyingKey, prefetch_value};
 
 /// The maximum number of signatures in one linear combination. It bounds temporary memory.
 pub(super) const MAX_BATCH_LENGTH: usize = 16_384;
 /// The number of signatures per linear combination after a batch has failed.
 const RETRY_GROUP_LENGTH: usize = 32;
+/// The number of signatures that are decoded together while the next ones are prefetched.
+const DECODE_GROUP_LENGTH: usize = 32;
 /// A combination that includes an invalid signature passes with probability at most 2^-126.
 /// Signed-digit recoding needs the other two bits of a 128-bit coefficient.
 const COEFFICIENT_BITS: u32 = 126;
@@ -40,7 +42,7 @@ pub(crate) trait Backend: Copy {
     fn is_sum_small_order(self, terms: &[Term<Self::Point>]) -> bool;
 
     /// Returns whether each equation holds by itself.
-    fn check_each_equation(self, equations: &[Equation<'_, Self::Point>]) -> Vec<bool>;
+    fn check_each_equation(self, equations: &[Equation<Self::Point>]) -> Vec<bool>;
 }
 
 /// The product of `point` and `scalar`.
@@ -50,20 +52,13 @@ pub(crate) struct Term<Point> {
     pub scalar: Scalar,
 }
 
-/// The claim that `commitment + challenge * key - response * B` has small order.
-pub(crate) struct Equation<'a, Point> {
-    item_index: usize,
-    pub key: &'a VerifyingKey,
+/// The claim that `commitment + key_term + base_term` has small order.
+#[derive(Clone, Copy)]
+pub(crate) struct Equation<Point> {
     pub commitment: Point,
-    pub challenge: Scalar,
-    response: &'a [u8; 32],
-}
-
-impl<Point> Equation<'_, Point> {
-    /// Returns the scalar that multiplies the base point.
-    pub fn negate_response(&self) -> Scalar {
-        -Scalar::from_bytes_mod_order(*self.response)
-    }
+    pub key_term: Term<Point>,
+    /// Its point is the base point.
+    pub base_term: Term<Point>,
 }
 
 pub(super) fn verify_items<B: Backend>(backend: B, items: &[BatchItem<'_>]) -> Vec<bool> {
@@ -71,81 +66,141 @@ pub(super) fn verify_items<B: Backend>(backend: B, items: &[BatchItem<'_>]) -> V
     for (items, verdicts) in
         items.chunks(MAX_BATCH_LENGTH).zip(verdicts.chunks_mut(MAX_BATCH_LENGTH))
     {
-        check_equations(backend, &build_equations(backend, items), verdicts);
+        let batch = DecodedBatch::new(backend, items);
+        batch.mark_valid_signatures(&batch.signatures, verdicts);
     }
     verdicts
 }
 
-/// Decodes and hashes `items`. An item with a malformed signature gets no equation.
-pub(super) fn build_equations<'a, B: Backend>(
+/// The well-formed signatures of a batch and their distinct keys.
+pub(super) struct DecodedBatch<B: Backend> {
     backend: B,
-    items: &[BatchItem<'a>],
-) -> Vec<Equation<'a, B::Point>> {
-    let get_halves = |item: &BatchItem<'a>| item.signature.0.as_chunks::<32>().0;
-    let encodings: Vec<_> = items.iter().map(|item| get_halves(item)[0]).collect();
-    let hash_inputs: Vec<_> = items
-        .iter()
-        .map(|item| [get_halves(item)[0], item.key.public_key().0, item.message.0])
-        .collect();
-    let commitments = backend.decompress_points(&encodings);
-    let digests = backend.hash_challenges(&hash_inputs);
-
-    let mut equations = Vec::with_capacity(items.len());
-    for (item_index, item) in items.iter().enumerate() {
-        let response = &get_halves(item)[1];
-        if let Some(commitment) = commitments[item_index]
-            && is_less_than(response, &GROUP_ORDER)
-        {
-            let challenge = Scalar::from_bytes_mod_order_wide(&digests[item_index]);
-            equations.push(Equation { item_index, key: item.key, commitment, challenge, response });
-        }
-    }
-    equations
+    pub signatures: Vec<DecodedSignature<B::Point>>,
+    key_points: Vec<B::Point>,
+    key_indexes: HashMap<PublicKey, u32>,
 }
 
-fn check_equations<B: Backend>(
-    backend: B,
-    equations: &[Equation<'_, B::Point>],
-    verdicts: &mut [bool],
-) {
-    if equations.len() > 1 && backend.is_sum_small_order(&combine_equations(backend, equations)) {
-        for equation in equations {
-            verdicts[equation.item_index] = true;
-        }
-    } else if equations.len() > RETRY_GROUP_LENGTH {
-        for group in equations.chunks(RETRY_GROUP_LENGTH) {
-            check_equations(backend, group, verdicts);
-        }
-    } else {
-        for (equation, verdict) in equations.iter().zip(backend.check_each_equation(equations)) {
-            verdicts[equation.item_index] = verdict;
-        }
-    }
+pub(super) struct DecodedSignature<Point> {
+    item_index: u32,
+    key_index: u32,
+    commitment: Point,
+    /// Not reduced modulo the group order.
+    challenge: [u8; 64],
+    response: [u8; 32],
 }
 
-/// Returns a linear combination of `equations` with one term per commitment, one per distinct key
-/// and one for the base point. The coefficients come from the thread's cryptographic generator.
-pub(super) fn combine_equations<B: Backend>(
-    backend: B,
-    equations: &[Equation<'_, B::Point>],
-) -> Vec<Term<B::Point>> {
-    let mut terms = Vec::with_capacity(2 * equations.len() + 1);
-    let mut response_sum = ProductSum::default();
-    let mut challenge_sums = Vec::new();
-    let mut key_indexes = HashMap::with_capacity(equations.len());
-    for equation in equations {
-        let coefficient = rand::random::<u128>() >> (u128::BITS - COEFFICIENT_BITS);
-        let key_index = *key_indexes.entry(equation.key.public_key()).or_insert_with(|| {
-            challenge_sums.push((equation.key, ProductSum::default()));
-            challenge_sums.len() - 1
-        });
-        challenge_sums[key_index].1.add_product(coefficient, equation.challenge.as_bytes());
-        response_sum.add_product(coefficient, equation.response);
-        terms.push(Term { point: equation.commitment, scalar: coefficient.into() });
+impl<B: Backend> DecodedBatch<B> {
+    pub fn new(backend: B, items: &[BatchItem<'_>]) -> Self {
+        let mut batch = Self {
+            backend,
+            signatures: Vec::with_capacity(items.len()),
+            key_points: Vec::with_capacity(items.len()),
+            key_indexes: HashMap::with_capacity(DECODE_GROUP_LENGTH),
+        };
+        let mut groups = items.chunks(DECODE_GROUP_LENGTH).enumerate().peekable();
+        while let Some((group_index, group)) = groups.next() {
+            for item in groups.peek().into_iter().flat_map(|(_, next_group)| *next_group) {
+                prefetch_value(item.key);
+                prefetch_value(item.signature);
+            }
+            batch.decode_group(group, group_index * DECODE_GROUP_LENGTH);
+        }
+        batch
     }
-    for (key, sum) in &challenge_sums {
-        terms.push(Term { point: backend.get_key_point(key), scalar: sum.reduce() });
+
+    fn decode_group(&mut self, items: &[BatchItem<'_>], first_item_index: usize) {
+        let get_half =
+            |item: &BatchItem<'_>, index: usize| item.signature.0.as_chunks::<32>().0[index];
+        let encodings: Vec<_> = items.iter().map(|item| get_half(item, 0)).collect();
+        let hash_inputs: Vec<_> = items
+            .iter()
+            .map(|item| [get_half(item, 0), item.key.public_key().0, item.message.0])
+            .collect();
+        let commitments = self.backend.decompress_points(&encodings);
+        let challenges = self.backend.hash_challenges(&hash_inputs);
+
+        for (index, (item, challenge)) in items.iter().zip(challenges).enumerate() {
+            let response = get_half(item, 1);
+            if let Some(commitment) = commitments[index]
+                && is_less_than(&response, &GROUP_ORDER)
+            {
+                let (item_index, key_index) =
+                    ((first_item_index + index) as u32, self.intern_key(item.key));
+                self.signatures.push(DecodedSignature {
+                    item_index,
+                    key_index,
+                    commitment,
+                    challenge,
+                    response,
+                });
+            }
+        }
     }
-    terms.push(Term { point: backend.get_base_point(), scalar: -response_sum.reduce() });
-    terms
+
+    fn intern_key(&mut self, key: &VerifyingKey) -> u32 {
+        *self.key_indexes.entry(key.public_key()).or_insert_with(|| {
+            self.key_points.push(self.backend.get_key_point(key));
+            self.key_points.len() as u32 - 1
+        })
+    }
+
+    fn mark_valid_signatures(
+        &self,
+        signatures: &[DecodedSignature<B::Point>],
+        verdicts: &mut [bool],
+    ) {
+        if signatures.len() > 1 && self.check_combination(signatures) {
+            for signature in signatures {
+                verdicts[signature.item_index as usize] = true;
+            }
+        } else if signatures.len() > RETRY_GROUP_LENGTH {
+            for group in signatures.chunks(RETRY_GROUP_LENGTH) {
+                self.mark_valid_signatures(group, verdicts);
+            }
+        } else {
+            let equations: Vec<_> =
+                signatures.iter().map(|signature| self.build_equation(signature)).collect();
+            for (signature, verdict) in
+                signatures.iter().zip(self.backend.check_each_equation(&equations))
+            {
+                verdicts[signature.item_index as usize] = verdict;
+            }
+        }
+    }
+
+    /// Checks a linear combination with one term per commitment, one per distinct key and one for
+    /// the base point. The coefficients come from the thread's cryptographic generator.
+    pub fn check_combination(&self, signatures: &[DecodedSignature<B::Point>]) -> bool {
+        let max_key_count = signatures.len().min(self.key_points.len());
+        let mut terms = Vec::with_capacity(signatures.len() + max_key_count + 1);
+        let mut challenge_sums = HashMap::<u32, ProductSum>::with_capacity(max_key_count);
+        let mut response_sum = ProductSum::default();
+        for signature in signatures {
+            let coefficient = rand::random::<u128>() >> (u128::BITS - COEFFICIENT_BITS);
+            challenge_sums
+                .entry(signature.key_index)
+                .or_default()
+                .add_product(coefficient, &signature.challenge);
+            response_sum.add_product(coefficient, &signature.response);
+            terms.push(Term { point: signature.commitment, scalar: coefficient.into() });
+        }
+        for (key_index, sum) in &challenge_sums {
+            terms.push(Term { point: self.key_points[*key_index as usize], scalar: sum.reduce() });
+        }
+        terms.push(Term { point: self.backend.get_base_point(), scalar: -response_sum.reduce() });
+        self.backend.is_sum_small_order(&terms)
+    }
+
+    fn build_equation(&self, signature: &DecodedSignature<B::Point>) -> Equation<B::Point> {
+        let challenge = Scalar::from_bytes_mod_order_wide(&signature.challenge);
+        let response = Scalar::from_bytes_mod_order(signature.response);
+        Equation {
+            commitment: signature.commitment,
+            key_term: Term {
+                point: self.key_points[signature.key_index as usize],
+                scalar: challenge,
+            },
+            base_term: Term { point: self.backend.get_base_point(), scalar: -response },
+        }
+    }
 }

@@ -45,14 +45,14 @@ impl Backend for Portable {
         EdwardsPoint::vartime_multiscalar_mul(scalars, points).is_small_order()
     }
 
-    fn check_each_equation(self, equations: &[Equation<'_, EdwardsPoint>]) -> Vec<bool> {
-        let check_equation = |equation: &Equation<'_, EdwardsPoint>| {
+    fn check_each_equation(self, equations: &[Equation<EdwardsPoint>]) -> Vec<bool> {
+        let check_equation = |Equation { commitment, key_term, base_term }: &Equation<_>| {
             let sum = EdwardsPoint::vartime_double_scalar_mul_basepoint(
-                &equation.challenge,
-                &self.get_key_point(equation.key),
-                &equation.negate_response(),
+                &key_term.scalar,
+                &key_term.point,
+                &base_term.scalar,
             );
-            (sum + equation.commitment).is_small_order()
+            (sum + commitment).is_small_order()
         };
         equations.iter().map(check_equation).collect()
     }

@@ -13,18 +13,19 @@ pub(crate) fn is_less_than(left: &[u8; 32], right: &[u8; 32]) -> bool {
     left.iter().rev().lt(right.iter().rev())
 }
 
-/// A sum of 384-bit products that is reduced once, at the end.
+/// A sum of 640-bit products that is reduced once, at the end.
 ///
 /// Column `i` has weight 2^(64 i). Each product adds less than 2^66 to a column, so 2^61 products
-/// overflow neither a column nor the 512-bit total.
+/// overflow neither a column nor the 768-bit total.
 #[derive(Clone, Default)]
 pub(super) struct ProductSum {
-    columns: [u128; 6],
+    columns: [u128; 10],
 }
 
 impl ProductSum {
     /// Adds `coefficient` times the little-endian integer `scalar`.
-    pub fn add_product(&mut self, coefficient: u128, scalar: &[u8; 32]) {
+    pub fn add_product<const LENGTH: usize>(&mut self, coefficient: u128, scalar: &[u8; LENGTH]) {
+        const { assert!(LENGTH == 32 || LENGTH == 64) };
         for (offset, factor) in
             [coefficient as u64, (coefficient >> 64) as u64].into_iter().enumerate()
         {
@@ -38,13 +39,16 @@ impl ProductSum {
 
     /// Returns the sum modulo the group order.
     pub fn reduce(&self) -> Scalar {
-        let mut bytes = [0; 64];
+        let mut bytes = [0; 96];
         let mut carry = 0;
         for (index, word) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
             carry += self.columns.get(index).unwrap_or(&0);
             *word = (carry as u64).to_le_bytes();
             carry >>= 64;
         }
-        Scalar::from_bytes_mod_order_wide(&bytes)
+        let reduce_wide = |bytes: &[u8]| Scalar::from_bytes_mod_order_wide(&bytes.as_chunks().0[0]);
+        let upper = reduce_wide(&bytes[32..]);
+        bytes[32..64].copy_from_slice(upper.as_bytes());
+        reduce_wide(&bytes[..64])
     }
 }

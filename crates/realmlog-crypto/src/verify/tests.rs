@@ -7,7 +7,7 @@ use num_bigint::BigUint;
 use rand::prelude::*;
 use sha2::{Digest, Sha512};
 
-use super::batch::{MAX_BATCH_LENGTH, build_equations, combine_equations, verify_items};
+use super::batch::{DecodedBatch, MAX_BATCH_LENGTH, verify_items};
 use super::scalar::{GROUP_ORDER, ProductSum};
 use super::{Backend, BatchItem, Portable};
 use crate::{Hash, KeyError, PublicKey, Signature, VerifyingKey};
@@ -122,8 +122,8 @@ fn assert_verdicts(
             assert_eq!(verify_items(backend, batch), expected, "batch length {length}");
             if !expected.contains(&false) {
                 // The fallback would hide a combination that always fails.
-                let terms = combine_equations(backend, &build_equations(backend, batch));
-                assert!(backend.is_sum_small_order(&terms), "batch length {length}");
+                let decoded = DecodedBatch::new(backend, batch);
+                assert!(decoded.check_combination(&decoded.signatures), "batch length {length}");
             }
         }
     }
@@ -211,7 +211,7 @@ fn scalar_arithmetic_matches_dalek_at_the_maximum_operands() {
         BigUint::from_bytes_le(&GROUP_ORDER)
     );
     let mut sum = ProductSum::default();
-    (0..MAX_BATCH_LENGTH).for_each(|_| sum.add_product(u128::MAX, &[0xff; 32]));
-    let product = Scalar::from(u128::MAX) * Scalar::from_bytes_mod_order([0xff; 32]);
+    (0..MAX_BATCH_LENGTH).for_each(|_| sum.add_product(u128::MAX, &[0xff; 64]));
+    let product = Scalar::from(u128::MAX) * Scalar::from_bytes_mod_order_wide(&[0xff; 64]);
     assert_eq!(sum.reduce(), product * Scalar::from(MAX_BATCH_LENGTH as u64));
 }
