@@ -1,8 +1,24 @@
 //! TLS for clients: the operator's certificate, or one from the organization's built-in authority.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair, KeyUsagePurpose};
+use axum::http::Uri;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
+use tokio_rustls::TlsAcceptor;
+
+use crate::config::{NodeConfig, TlsConfig};
+use crate::identity::NodeSecrets;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The DER of an RFC 5915 `ECPrivateKey`, up to its 32-byte scalar.
 const EC_PRIVATE_KEY_PREFIX: [u8; 7] = [0x30, 0x25, 0x02, 0x01, 0x01, 0x04, 0x20];
@@ -26,6 +42,21 @@ impl ClientAuthority {
         Ok(self.build_parameters().self_signed(&self.0)?.pem())
     }
 
+    /// Certifies a new key, which is never stored, for `host_names`.
+    fn issue_acceptor(&self, host_names: Vec<String>) -> Result<TlsAcceptor> {
+        let mut parameters = CertificateParams::new(host_names)?;
+        parameters.distinguished_name.push(DnType::CommonName, "realmlog node");
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate =
+            parameters.signed_by(&key, &Issuer::new(self.build_parameters(), &self.0))?;
+        build_acceptor(
+            vec![certificate.der().clone()],
+            PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
+        )
+    }
+
     fn build_parameters(&self) -> CertificateParams {
         let fingerprint = realmlog_crypto::sha256(self.0.public_key_raw()).to_string();
         let mut parameters = CertificateParams::default();
@@ -35,4 +66,76 @@ impl ClientAuthority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         parameters
     }
+}
+
+/// The server side of clients' TLS connections.
+pub(crate) struct ClientTls {
+    acceptor: TlsAcceptor,
+    files: Option<TlsConfig>,
+    loaded_at: Instant,
+}
+
+impl ClientTls {
+    pub fn new(config: &NodeConfig, secrets: &NodeSecrets, client_url: &str) -> Result<Self> {
+        let acceptor = match &config.tls {
+            Some(files) => load_acceptor(files)?,
+            None => {
+                let authority =
+                    ClientAuthority(KeyPair::from_pem(&secrets.client_authority_key_pem)?);
+                authority.issue_acceptor(list_host_names(config, client_url))?
+            }
+        };
+        Ok(Self { acceptor, files: config.tls.clone(), loaded_at: Instant::now() })
+    }
+
+    /// Returns the acceptor for a new connection. A renewed certificate needs no restart.
+    pub fn get_acceptor(&mut self) -> TlsAcceptor {
+        if let Some(files) = &self.files
+            && self.loaded_at.elapsed() >= RELOAD_INTERVAL
+        {
+            self.loaded_at = Instant::now();
+            match load_acceptor(files) {
+                Ok(acceptor) => self.acceptor = acceptor,
+                Err(error) => tracing::warn!("keeping the previous TLS certificate: {error:#}"),
+            }
+        }
+        self.acceptor.clone()
+    }
+}
+
+/// Lists the published host, and the addresses that operator commands on this machine use.
+fn list_host_names(config: &NodeConfig, client_url: &str) -> Vec<String> {
+    let uri = client_url.parse::<Uri>().unwrap_or_default();
+    let published_host = uri.host().map(|host| host.trim_matches(['[', ']']));
+    let listen_ip = config.client_listen_address.ip();
+    let names =
+        published_host.into_iter().chain(["localhost", "127.0.0.1", "::1"]).map(str::to_owned);
+    names.chain((!listen_ip.is_unspecified()).then(|| listen_ip.to_string())).collect()
+}
+
+fn load_acceptor(
+    TlsConfig { certificate_file, private_key_file }: &TlsConfig,
+) -> Result<TlsAcceptor> {
+    let chain =
+        CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect).with_context(
+            || format!("cannot read tls.certificate_file {}", certificate_file.display()),
+        )?;
+    let key = PrivateKeyDer::from_pem_file(private_key_file).with_context(|| {
+        format!("cannot read tls.private_key_file {}", private_key_file.display())
+    })?;
+    build_acceptor(chain, key)
+        .context("tls.certificate_file and tls.private_key_file are not a valid pair")
+}
+
+fn build_acceptor(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<TlsAcceptor> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use realmlog_federation::FederationConfig;
 use realmlog_transport::NodeIndex;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -37,6 +38,8 @@ pub struct NodeConfig {
     pub log: LogConfig,
     #[serde(default)]
     pub storage: StorageConfig,
+    #[serde(default)]
+    pub federation: FederationConfig,
 }
 
 /// A certificate for clients, instead of one from the organization's built-in authority.
@@ -73,13 +76,15 @@ pub enum LogFormat {
     Json,
 }
 
-/// Overrides of the defaults in [`realmlog_consensus::ConsensusConfig`].
+/// Overrides of the defaults in [`realmlog_consensus::ConsensusConfig`] and
+/// [`realmlog_ledger::LedgerOptions`].
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
     pub checkpoint_log_bytes: Option<Bounded<4096, { 1 << 40 }>>,
     pub checkpoint_interval_seconds: Option<Bounded<1, 86_400>>,
     pub reserved_disk_bytes: Option<u64>,
+    pub message_retention_days: Option<Bounded<1, 36_500>>,
 }
 
 /// An integer that is checked while the file is parsed, so that the error names its line.

@@ -70,7 +70,7 @@ impl NodeSecrets {
 }
 
 /// The pinned consortium key and directory entries. Operators exchange it as JSON.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct DirectoryFile {
     pub consortium_key: Option<PublicKey>,
     pub entries: Vec<DirectoryEntry>,

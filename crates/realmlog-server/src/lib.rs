@@ -2,10 +2,18 @@
 //!
 //! `docs/operations.md` is the operator's manual.
 
+mod adapters;
 mod client_tls;
 pub mod config;
 pub mod data_lock;
 pub mod identity;
+mod listener;
+mod metrics;
+mod node;
 pub mod operator;
 pub mod process;
 pub mod provisioning;
+mod status;
+mod tasks;
+
+pub use node::{Exit, RunOptions, run_node};

@@ -25,7 +25,7 @@ pub use federation::{LocalFederation, partition_nodes, partition_nodes_one_way};
 pub use node::Node;
 pub use options::{FederationOptions, NodeSpec, OrganizationSpec};
 pub use organization::Organization;
-pub use process::build_server_command;
+pub use process::{ReservedPort, build_server_command};
 pub use realmlog_server::operator::{
     Counters, Faults, Feed, FeedRecord, HeadView, NodeStatus, OperatorClient,
 };

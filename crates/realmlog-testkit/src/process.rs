@@ -45,7 +45,7 @@ pub(crate) fn spawn_process(command: Command) -> io::Result<Child> {
 ///
 /// The socket is bound but never listens. Linux lets the node bind the same address beside it, and
 /// refuses connections while the node is stopped. Other systems do not, so there it is released.
-pub(crate) struct ReservedPort {
+pub struct ReservedPort {
     pub address: SocketAddr,
     _socket: Option<TcpSocket>,
 }

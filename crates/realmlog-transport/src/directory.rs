@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
-use realmlog_crypto::{Hash, VerifyingKey, sha256};
+use realmlog_crypto::{Hash, PublicKey, VerifyingKey, sha256};
 use realmlog_protocol::{KeyEpoch, OrganizationId};
 use tokio::sync::watch;
 
@@ -60,6 +60,11 @@ impl Directory {
         let records = BTreeMap::from([(own_organization, Arc::new(own_record))]);
         let state = RwLock::new(DirectoryState { records, digest: OnceLock::new() });
         Self { own_organization, consortium_key, state, change_count: watch::Sender::new(0) }
+    }
+
+    /// The pinned key that signs memberships.
+    pub fn consortium_key(&self) -> Option<PublicKey> {
+        self.consortium_key.as_ref().map(VerifyingKey::public_key)
     }
 
     pub fn get_organization(&self, id: &OrganizationId) -> Option<Arc<OrganizationRecord>> {

@@ -6,6 +6,7 @@ mod exit_status;
 mod offline_key;
 mod output;
 mod runtime;
+mod server;
 mod setup;
 mod user;
 
@@ -21,7 +22,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A federated, signed event log for the people and agents of many organizations.
 #[derive(Parser)]
-#[command(name = "realmlog", version)]
+#[command(name = "realmlog", version, long_version = format_long_version())]
 struct Cli {
     /// Print JSON on standard output; progress goes to standard error
     #[arg(long, global = true)]
@@ -45,6 +46,8 @@ enum Command {
     /// Measure a temporary federation under load, checking every answer
     #[command(subcommand)]
     Bench(realmlog_bench::Command),
+    /// Run a node
+    Server(server::Arguments),
     /// Create an organization and its first node, offline
     Init(setup::init::Arguments),
     /// Create or join a consortium, and admit organizations to it
@@ -67,6 +70,11 @@ fn main() -> ExitCode {
     }
 }
 
+fn format_long_version() -> &'static str {
+    let verifier = realmlog_crypto::get_verifier_backend_name();
+    format!("{}\nsignature verifier: {verifier}", env!("CARGO_PKG_VERSION")).leak()
+}
+
 fn run_command(Cli { json, command }: Cli) -> Result<()> {
     match command {
         Command::User(command) => run_until_interrupted(user::run(*command, json)),
@@ -78,6 +86,7 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
             realmlog_bench::run_command(command, json),
         ),
         Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
+        Command::Server(arguments) => server::run(arguments),
         Command::Init(arguments) => setup::init::run(arguments, json),
         Command::Consortium(command) => {
             run_until_interrupted(setup::consortium::run(command, json))

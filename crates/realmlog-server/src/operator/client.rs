@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use realmlog_client::Problem;
-use realmlog_protocol::{RealmId, decode};
+use realmlog_protocol::{RealmId, Rejection, decode};
 use reqwest::{Certificate, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -128,7 +128,7 @@ impl OperatorClient {
             return Ok(response);
         }
         match response.json::<Problem>().await {
-            Ok(problem) => bail!("{}: {}", problem.code, problem.detail),
+            Ok(problem) => Err(Rejection::new(problem.code, problem.detail).into()),
             Err(_) => bail!("the node at {} answered {status}", self.url),
         }
     }

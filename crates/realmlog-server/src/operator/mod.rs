@@ -1,7 +1,12 @@
 //! The operator interface: routes under `/operator` on the client listener, and their client.
 
 mod client;
+mod diagnostics;
+mod feed;
+mod membership;
+mod routes;
 mod types;
 
 pub use client::{Feed, OperatorClient};
+pub(crate) use routes::build_router;
 pub use types::*;

@@ -12,8 +12,9 @@ use realmlog_server::operator::MemberView;
 use realmlog_transport::{ConsortiumMembership, DirectoryEntry, check_organization_name};
 use serde_json::json;
 
-use super::{ConfigArgument, print_result};
+use super::ConfigArgument;
 use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
+use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -67,7 +68,8 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         let name = member.name.as_deref().unwrap_or("(not admitted)");
         format!("{name:20} {}  {}", member.id, addresses.join(" "))
     };
-    print_result(json, &members, &members.iter().map(format_member).collect::<Vec<_>>().join("\n"))
+    Output { json }
+        .print(&members, members.iter().map(format_member).collect::<Vec<_>>().join("\n"))
 }
 
 fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
@@ -80,7 +82,7 @@ fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
         "Each organization passes this to `realmlog init`:\n--consortium-key {}",
         key.public_key()
     );
-    print_result(json, &json!({ "consortium_key": key.public_key() }), &text)
+    Output { json }.print(&json!({ "consortium_key": key.public_key() }), text)
 }
 
 fn admit_organization(
@@ -115,5 +117,5 @@ fn admit_organization(
     let text = format!(
         "Admitted {organization} as {name}.\nSend it {directory_path} for `realmlog consortium join`."
     );
-    print_result(json, &json!({ "organization": organization, "name": name }), &text)
+    Output { json }.print(&json!({ "organization": organization, "name": name }), text)
 }

@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::{Finding, OperatorClient, Severity};
 
-use super::{ConfigArgument, print_result};
+use super::ConfigArgument;
+use crate::output::Output;
 
 pub async fn run(config: ConfigArgument, json: bool) -> Result<()> {
     let config = config.load()?;
@@ -26,10 +27,9 @@ pub async fn run(config: ConfigArgument, json: bool) -> Result<()> {
     let lines: Vec<_> = findings.iter().map(format_finding).collect();
     let failure_count =
         findings.iter().filter(|finding| finding.severity == Severity::Failure).count();
-    print_result(
-        json,
+    Output { json }.print(
         &serde_json::json!({ "failure_count": failure_count, "findings": findings }),
-        &lines.join("\n"),
+        lines.join("\n"),
     )?;
     ensure!(failure_count == 0, "{failure_count} of {} checks failed", findings.len());
     Ok(())

@@ -9,8 +9,9 @@ use realmlog_server::identity::{DirectoryFile, NodeSecrets, StationSecret};
 use realmlog_server::provisioning::{NodeSetup, check_directory_is_unused};
 use realmlog_transport::{AddressRecord, DirectoryEntry};
 
-use super::{NewNodeArguments, print_result};
+use super::NewNodeArguments;
 use crate::offline_key::{check_path_is_unused, save_offline_key};
+use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -77,5 +78,5 @@ pub fn run(Arguments { key_directory, consortium_key, node }: Arguments, json: b
         node.host,
         request_path.display(),
     );
-    print_result(json, &serde_json::json!({ "organization": record.id }), &text)
+    Output { json }.print(&serde_json::json!({ "organization": record.id }), text)
 }

@@ -14,14 +14,13 @@ use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::OperatorClient;
 use realmlog_server::provisioning::ListenAddresses;
 use realmlog_transport::{NodeAddress, NodeIndex};
-use serde::Serialize;
 
 /// Selects a node on this machine.
 #[derive(Args)]
 pub struct ConfigArgument {
     /// The node's configuration file, or the directory that holds node.toml
     #[arg(long, value_name = "PATH", env = "REALMLOG_CONFIG", default_value = "/var/lib/realmlog")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 impl ConfigArgument {
@@ -92,10 +91,4 @@ fn parse_host(text: &str) -> Result<String> {
         text.parse::<IpAddr>().map_or(text.split('.').all(is_label), |ip| !ip.is_unspecified());
     ensure!(is_valid, "expected a DNS name or a reachable IP address, without a scheme or port");
     Ok(text.to_ascii_lowercase())
-}
-
-/// Prints `value` with `--json`, else `text`.
-fn print_result(json: bool, value: &impl Serialize, text: &str) -> Result<()> {
-    println!("{}", if json { serde_json::to_string(value)? } else { text.to_owned() });
-    Ok(())
 }

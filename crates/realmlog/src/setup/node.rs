@@ -13,7 +13,8 @@ use realmlog_testkit::retry_until_ok;
 use realmlog_transport::{NodeAddress, NodeIndex};
 use serde_json::json;
 
-use super::{ConfigArgument, NewNodeArguments, print_result};
+use super::{ConfigArgument, NewNodeArguments};
+use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -59,13 +60,13 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
                 Some(seconds) => wait_until_ready(&operator, Duration::from_secs(seconds)).await?,
                 None => operator.get_status().await?,
             };
-            print_result(json, &status, &format_status(&status))
+            Output { json }.print(&status, format_status(&status))
         }
         Command::Invite { replace, config } => {
             let request = InvitationRequest { replaced_index: replace };
             let token: JoinToken =
                 config.connect()?.post("/operator/invitations", &request).await?;
-            print_result(json, &json!({ "token": token.to_string() }), &token.to_string())
+            Output { json }.print(&json!({ "token": token.to_string() }), &token)
         }
         Command::Join { token, node } => join_organization(token.parse()?, &node, json).await,
         Command::Remove { index, config } => {
@@ -73,12 +74,12 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
             let text = format!(
                 "Removed node {index}. Stop it and erase its directory, which holds the station key."
             );
-            print_result(json, &json!({ "removed_index": index }), &text)
+            Output { json }.print(&json!({ "removed_index": index }), text)
         }
         Command::MetricsToken(config) => {
             let token =
                 derive_metrics_token(&config.load()?.identity().load_secrets()?.operator_token);
-            print_result(json, &json!({ "token": token }), &token)
+            Output { json }.print(&json!({ "token": token }), &token)
         }
     }
 }
@@ -115,7 +116,7 @@ async fn join_organization(token: JoinToken, node: &NewNodeArguments, json: bool
         "Joined as node {node_index}. Start it with `realmlog server --config {}`.",
         node.node_directory.display()
     );
-    print_result(json, &json!({ "node_index": node_index }), &text)
+    Output { json }.print(&json!({ "node_index": node_index }), text)
 }
 
 fn format_status(status: &NodeStatus) -> String {

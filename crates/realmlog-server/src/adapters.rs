@@ -1,0 +1,91 @@
+//! Connects the station, the federation layer and the client API, which do not know each other.
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use realmlog_api::NodeView;
+use realmlog_federation::{Federation, StationLink};
+use realmlog_protocol::{
+    CommitCertificate, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
+};
+use realmlog_station::{PeerServices, Station};
+use realmlog_transport::NodeId;
+
+use crate::node::Node;
+
+/// The station, as the federation layer sees it.
+pub(crate) struct StationAdapter(pub Station);
+
+impl StationLink for StationAdapter {
+    fn certify_commits(&self, commit_hashes: &[Hash]) -> Option<Vec<CommitCertificate>> {
+        self.0.certify_commits(commit_hashes)
+    }
+
+    fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch) {
+        self.0.report_peer_ahead(realm, commit_number, key_epoch);
+    }
+}
+
+/// The federation layer, as the station sees it.
+pub(crate) struct FederationAdapter(pub Federation);
+
+impl PeerServices for FederationAdapter {
+    fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]) {
+        self.0.push_evidence(peer, ids);
+    }
+
+    fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
+        self.0.push_evidence_for_realms(uses);
+    }
+
+    fn fetch_evidence(
+        &self,
+        peer: OrganizationId,
+        ids: Vec<EvidenceId>,
+    ) -> BoxFuture<'static, bool> {
+        let federation = self.0.clone();
+        async move { federation.fetch_evidence(peer, ids).await.is_ok() }.boxed()
+    }
+
+    fn list_partner_organizations(&self) -> Vec<OrganizationId> {
+        self.0.list_partner_organizations()
+    }
+
+    fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.0.check_realm(realm)
+    }
+
+    /// Members fetch new head certificates when the directory shows them the new epoch.
+    fn announce_key_rotation(&self) {}
+
+    fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool> {
+        let federation = self.0.clone();
+        async move { federation.complete_bodies(realm).await.is_ok() }.boxed()
+    }
+
+    fn recover_from_peer(&self, peer: OrganizationId) -> BoxFuture<'static, bool> {
+        let federation = self.0.clone();
+        async move {
+            let recovered = federation.recover_from_peer(peer).await;
+            recovered
+                .inspect_err(|error| tracing::warn!(%peer, %error, "cannot recover from a peer"))
+                .is_ok()
+        }
+        .boxed()
+    }
+}
+
+impl NodeView for Node {
+    fn get_leader_url(&self) -> Option<String> {
+        let leader = NodeId { index: self.transport.gateway()?, ..self.transport.local_node() };
+        Some(self.transport.directory().get_address(leader)?.client_url)
+    }
+
+    fn list_organizations(&self) -> Vec<(OrganizationId, String)> {
+        let records = self.transport.directory().list_organizations();
+        records.iter().filter_map(|record| Some((record.id, record.name.clone()?))).collect()
+    }
+
+    fn get_status(&self) -> serde_json::Value {
+        serde_json::to_value(self.build_status()).unwrap_or_default()
+    }
+}

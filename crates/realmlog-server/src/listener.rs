@@ -1,0 +1,86 @@
+//! The listening sockets, and the loop that accepts clients.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use realmlog_api::Api;
+use realmlog_transport::Transport;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+
+use crate::client_tls::ClientTls;
+use crate::config::NodeConfig;
+use crate::identity::NodeSecrets;
+
+const LISTEN_BACKLOG: u32 = 4096;
+const MAX_CLIENT_CONNECTIONS: u64 = 65_536;
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) fn bind_listener(config_key: &str, address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.set_keepalive(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {config_key} {address}"))
+}
+
+pub(crate) struct ClientListener {
+    listener: TcpListener,
+    tls: Option<ClientTls>,
+}
+
+impl ClientListener {
+    pub fn bind(config: &NodeConfig, secrets: &NodeSecrets, transport: &Transport) -> Result<Self> {
+        let address = transport.directory().get_address(transport.local_node());
+        let client_url = address.map(|address| address.client_url).unwrap_or_default();
+        let tls = config.uses_client_tls().then(|| ClientTls::new(config, secrets, &client_url));
+        let listener = bind_listener("client_listen_address", config.client_listen_address)?;
+        Ok(Self { listener, tls: tls.transpose()? })
+    }
+
+    pub async fn serve(mut self, api: Api) {
+        // Clients must leave file descriptors for storage and peers.
+        let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let permits =
+            Arc::new(Semaphore::new((file_limit / 4 * 3).min(MAX_CLIENT_CONNECTIONS) as usize));
+        while let Ok(permit) = permits.clone().acquire_owned().await {
+            match self.listener.accept().await {
+                Ok((socket, _)) => {
+                    let (api, acceptor) =
+                        (api.clone(), self.tls.as_mut().map(ClientTls::get_acceptor));
+                    tokio::spawn(async move {
+                        if let Err(error) = serve_client(api, socket, acceptor).await {
+                            tracing::debug!(%error, "client handshake failed");
+                        }
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+async fn serve_client(api: Api, socket: TcpStream, acceptor: Option<TlsAcceptor>) -> Result<()> {
+    socket.set_nodelay(true)?;
+    match acceptor {
+        Some(acceptor) => {
+            let stream =
+                tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+            api.serve_connection(stream).await;
+        }
+        None => api.serve_connection(socket).await,
+    }
+    Ok(())
+}

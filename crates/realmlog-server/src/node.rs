@@ -1,0 +1,276 @@
+//! Assembles one node from its components, runs it and shuts it down.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use realmlog_api::{Api, ApiConfig};
+use realmlog_consensus::{Clock, ConsensusConfig};
+use realmlog_core::EvidenceCache;
+use realmlog_federation::Federation;
+use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions, Ledgers};
+use realmlog_station::{Station, StationConfig, StationKeys, StationParts};
+use realmlog_store::disk::Disk;
+use realmlog_transport::{DEFAULT_MAX_FLUSH_INTERVAL, Transport, TransportConfig};
+use tokio::sync::Notify;
+
+use crate::adapters::{FederationAdapter, StationAdapter};
+use crate::config::NodeConfig;
+use crate::data_lock::DataLock;
+use crate::identity::{DirectoryFile, StationSecret};
+use crate::listener::{ClientListener, bind_listener};
+use crate::operator::{self, Faults};
+use crate::tasks;
+
+/// How long a node that is shutting down keeps answering after it has given up leadership.
+const DRAIN_DURATION: Duration = Duration::from_millis(300);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The settings of one run that are not in the configuration file.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// Enables fault injection, starting with these faults. It lets tests delay and block links,
+    /// skew the clock and lose writes, so it is off unless a test asks for it.
+    pub faults: Option<Faults>,
+    /// Declares that the data directory was restored from a copy.
+    pub is_restored: bool,
+}
+
+/// How a run ended.
+pub enum Exit {
+    /// The node was asked to shut down.
+    Stopped,
+    /// The node discarded its corrupt mirror ledger. A new process with these options must
+    /// continue, so that nothing derived from that ledger stays in memory.
+    Restart(RunOptions),
+}
+
+/// The components of a running node.
+pub(crate) struct Node {
+    pub config: NodeConfig,
+    /// `None` without fault injection.
+    pub faults: Mutex<Option<Faults>>,
+    mirror_failed: Arc<Notify>,
+    pub started_at: Instant,
+    pub disk: Disk,
+    pub clock: Clock,
+    pub transport: Transport,
+    pub ledgers: Ledgers,
+    pub station: Station,
+    pub federation: Federation,
+}
+
+/// Runs a node until `shutdown` resolves, or fails with the error that stopped it.
+pub async fn run_node(
+    config: NodeConfig,
+    options: RunOptions,
+    shutdown: impl Future<Output = ()>,
+) -> Result<Exit> {
+    let secrets = config.identity().load_secrets()?;
+    let _data_lock = DataLock::acquire(&config.data_directory)?;
+    let transport = create_transport(&config, &secrets.station)?;
+    let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
+    let client_listener = ClientListener::bind(&config, &secrets, &transport)?;
+
+    let node = Node::assemble(config, &options, &secrets.station, transport).await?;
+    let api = Api::new(ApiConfig {
+        station: node.station.clone(),
+        ledgers: node.ledgers.clone(),
+        node: node.clone(),
+        extra_routes: operator::build_router(&node, &secrets.operator_token),
+    });
+    tasks::spawn_tasks(&node);
+    node.transport.start(peer_listener);
+    tokio::spawn(client_listener.serve(api));
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        verifier = realmlog_crypto::get_verifier_backend_name(),
+        node = %node.transport.local_node(),
+        peer_listen_address = %node.config.peer_listen_address,
+        client_listen_address = %node.config.client_listen_address,
+        "node started"
+    );
+    node.run_until(shutdown).await
+}
+
+impl Node {
+    async fn assemble(
+        config: NodeConfig,
+        options: &RunOptions,
+        secret: &StationSecret,
+        transport: Transport,
+    ) -> Result<Arc<Self>> {
+        let disk =
+            if options.faults.is_some() { Disk::with_fault_injection() } else { Disk::new() };
+        let clock = Clock::default();
+        if let Some(faults) = &options.faults {
+            tracing::warn!("fault injection is enabled; never use it in production");
+            apply_faults(faults.clone(), &transport, &disk, &clock);
+        }
+        let evidence = Arc::new(EvidenceCache::default());
+        let open = |name, kind| open_ledger(&config, name, kind, &evidence, &disk);
+        let (governed, governed_corruption) = open("governed", LedgerKind::Governed)?;
+        let ledgers = Ledgers { governed, mirror: open("mirror", LedgerKind::Mirror)?.0 };
+        let mirror_failed = watch_mirror(&ledgers.mirror);
+        let federation = Federation::new(
+            config.federation.clone(),
+            ledgers.clone(),
+            evidence,
+            transport.clone(),
+        )?;
+        let station = Station::start(StationParts {
+            config: StationConfig::default(),
+            consensus: build_consensus_config(&config, options, &disk, &clock),
+            keys: StationKeys {
+                signing_key: secret.to_signing_key(),
+                identity: secret.identity.clone(),
+            },
+            governed_corruption,
+            ledgers: ledgers.clone(),
+            transport: transport.clone(),
+        })
+        .await?;
+        station.set_peer_services(Arc::new(FederationAdapter(federation.clone())));
+        federation.start(Arc::new(StationAdapter(station.clone())));
+        let started_at = Instant::now();
+        Ok(Arc::new(Self {
+            config,
+            faults: Mutex::new(options.faults.clone()),
+            mirror_failed,
+            started_at,
+            disk,
+            clock,
+            transport,
+            ledgers,
+            station,
+            federation,
+        }))
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        *self.faults.lock() = Some(faults.clone());
+        apply_faults(faults, &self.transport, &self.disk, &self.clock);
+    }
+
+    /// Returns the node's current copy of the consortium directory.
+    pub fn export_directory(&self) -> DirectoryFile {
+        let directory = self.transport.directory();
+        let entries = directory.list_organizations().into_iter().map(|record| record.entry.clone());
+        DirectoryFile { consortium_key: directory.consortium_key(), entries: entries.collect() }
+    }
+
+    async fn run_until(&self, shutdown: impl Future<Output = ()>) -> Result<Exit> {
+        let has_mirror_failed = tokio::select! {
+            () = shutdown => false,
+            () = self.mirror_failed.notified() => true,
+            result = self.station.get_consensus().wait_until_stopped() => {
+                result.map(|()| false).context("the replica stopped")?
+            }
+        };
+        tracing::info!("shutting down");
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, self.shut_down())
+            .await
+            .context("the shutdown timed out")?;
+        if has_mirror_failed {
+            self.ledgers.mirror.reset()?;
+            return Ok(Exit::Restart(RunOptions {
+                faults: self.faults.lock().clone(),
+                is_restored: false,
+            }));
+        }
+        self.ledgers.mirror.sync()?;
+        Ok(Exit::Stopped)
+    }
+
+    async fn shut_down(&self) {
+        if let Err(error) = self.station.get_consensus().transfer_leadership().await {
+            tracing::warn!(%error, "cannot transfer leadership");
+        }
+        tokio::time::sleep(DRAIN_DURATION).await;
+        self.federation.shutdown();
+        self.station.shutdown().await;
+        self.transport.shutdown();
+    }
+}
+
+fn apply_faults(faults: Faults, transport: &Transport, disk: &Disk, clock: &Clock) {
+    transport.set_faults(faults.link);
+    disk.set_faults(faults.disk);
+    clock.set_offset_ms(faults.clock_offset_ms);
+}
+
+fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Transport> {
+    let directory = config.identity().load_directory()?;
+    let mut entry = directory.find_entry(secret.compute_organization_id())?.clone();
+    // The key file and the directory are saved separately, so either may hold the newer identity.
+    entry.addresses.content.identity = secret.identity.clone();
+    let max_flush_interval =
+        config.max_flush_interval_ms.map(|interval| Duration::from_millis(interval.0));
+    let transport = Transport::new(TransportConfig {
+        node_index: config.node_index,
+        entry,
+        station_key: secret.to_signing_key(),
+        consortium_key: directory.parse_consortium_key()?,
+        max_flush_interval: max_flush_interval.unwrap_or(DEFAULT_MAX_FLUSH_INTERVAL),
+    })?;
+    for entry in directory.entries {
+        if let Err(error) = transport.directory().insert_entry(entry) {
+            tracing::warn!(%error, "skipped a stored directory entry");
+        }
+    }
+    Ok(transport)
+}
+
+/// Opens a ledger. A corrupt one is emptied, and the damage is returned beside it.
+fn open_ledger(
+    config: &NodeConfig,
+    name: &str,
+    kind: LedgerKind,
+    evidence: &Arc<EvidenceCache>,
+    disk: &Disk,
+) -> Result<(Arc<Ledger>, Option<String>)> {
+    let directory = config.data_directory.join(name);
+    let message_retention =
+        config.storage.message_retention_days.map(|days| Duration::from_hours(24 * days.0));
+    let options = LedgerOptions { message_retention, ..LedgerOptions::default() };
+    let (ledger, corruption) =
+        Ledger::open_or_reset(&directory, kind, evidence.clone(), disk.clone(), options)
+            .with_context(|| format!("cannot open the ledger in {}", directory.display()))?;
+    if let Some(corruption) = &corruption {
+        tracing::error!(ledger = name, %corruption, "discarded a corrupt ledger; it is fetched again");
+    }
+    Ok((ledger, corruption))
+}
+
+fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
+    let mirror_failed = Arc::new(Notify::new());
+    let notifier = mirror_failed.clone();
+    mirror.set_corruption_handler(Box::new(move |corruption| {
+        tracing::error!(corruption, "the mirror ledger is corrupt; restarting to fetch it again");
+        notifier.notify_one();
+    }));
+    mirror_failed
+}
+
+fn build_consensus_config(
+    config: &NodeConfig,
+    options: &RunOptions,
+    disk: &Disk,
+    clock: &Clock,
+) -> ConsensusConfig {
+    let mut consensus = ConsensusConfig::new(config.raft_directory(), config.node_index);
+    consensus.disk = disk.clone();
+    consensus.clock = clock.clone();
+    consensus.is_restored = options.is_restored;
+    if let Some(byte_count) = config.storage.checkpoint_log_bytes {
+        consensus.checkpoint_log_bytes = byte_count.0;
+    }
+    if let Some(seconds) = config.storage.checkpoint_interval_seconds {
+        consensus.checkpoint_interval = Duration::from_secs(seconds.0);
+    }
+    if let Some(byte_count) = config.storage.reserved_disk_bytes {
+        consensus.reserved_disk_bytes = byte_count;
+    }
+    consensus
+}

@@ -1,0 +1,185 @@
+//! The checks behind `realmlog doctor`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use futures::{StreamExt, stream};
+use realmlog_federation::RealmCondition;
+use realmlog_protocol::{decode, encode};
+use realmlog_transport::{Channel, Frame, Link, NodeId, Priority, Session};
+
+use super::Severity::{Failure, Warning};
+use super::routes::NodeState;
+use super::{Finding, NodeStatus, Severity};
+use crate::node::Node;
+
+const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CONCURRENT_PROBES: usize = 128;
+const MAX_CLOCK_OFFSET_MS: u64 = 1000;
+const MIN_AVAILABLE_DISK_PERCENT: u64 = 10;
+
+pub(super) fn register_clock_handler(node: &Node) {
+    let clock = node.clock.clone();
+    let handler = move |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            responder.respond(&encode(&clock.get_time_ms()));
+        }
+    };
+    node.transport.register(CLOCK_CHANNEL, Arc::new(handler));
+}
+
+pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>> {
+    let status = node.build_status();
+    let mut findings =
+        vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
+    findings.extend(check_realms(&node));
+    findings.extend(check_peers(&node).await);
+    Json(findings)
+}
+
+fn check_membership(status: &NodeStatus) -> Finding {
+    let (severity, message) = match &status.organization_name {
+        Some(name) => {
+            (Severity::Ok, format!("admitted as {name}, with key epoch {}", status.key_epoch))
+        }
+        None => (Warning, "no membership is installed; run `realmlog consortium join`".to_owned()),
+    };
+    Finding::new("consortium", severity, message)
+}
+
+fn check_station(node: &Node, status: &NodeStatus) -> Finding {
+    let consensus = &status.consensus;
+    let voter_count = consensus.members.iter().filter(|member| member.is_voter).count();
+    let (severity, message) = match consensus.health.leader {
+        _ if consensus.needs_forced_recovery => (
+            Failure,
+            "a majority of the disks is empty or restored; recovery needs the root key".to_owned(),
+        ),
+        None => (
+            Failure,
+            "no leader is known; a majority of the nodes must run and reach each other".to_owned(),
+        ),
+        Some(leader) if !consensus.health.may_sign() => {
+            (Warning, format!("this node is catching up with node {leader}"))
+        }
+        Some(_) if let Some(reason) = node.station.get_status().signing_blocked_reason => {
+            (Failure, reason)
+        }
+        Some(_) if voter_count < 3 => {
+            (Warning, format!("voter_count is {voter_count}; tolerating a failure takes 3"))
+        }
+        Some(leader) => (Severity::Ok, format!("node {leader} leads {voter_count} voters")),
+    };
+    Finding::new("station", severity, message)
+}
+
+fn check_disk(node: &Node, status: &NodeStatus) -> Finding {
+    let percent = status.disk_available_bytes * 100 / status.disk_size_bytes.max(1);
+    let (severity, consequence) = if node.is_disk_full(status) {
+        (Failure, "; writes are refused")
+    } else if percent < MIN_AVAILABLE_DISK_PERCENT {
+        (Warning, "; add space soon")
+    } else {
+        (Severity::Ok, "")
+    };
+    let available_mib = status.disk_available_bytes >> 20;
+    Finding::new(
+        "disk",
+        severity,
+        format!("{available_mib} MiB ({percent}%) is available{consequence}"),
+    )
+}
+
+fn check_realms(node: &Node) -> Vec<Finding> {
+    let realms = node.federation.get_status().realms;
+    if realms.is_empty() {
+        return vec![Finding::new(
+            "realms",
+            Severity::Ok,
+            "no realm is stopped or known to be behind",
+        )];
+    }
+    let findings = realms.into_iter().map(|status| {
+        let (severity, description) = describe_condition(status.condition);
+        Finding::new("realms", severity, format!("{} {description}", status.realm))
+    });
+    findings.collect()
+}
+
+fn describe_condition(condition: RealmCondition) -> (Severity, String) {
+    match condition {
+        RealmCondition::CatchingUp { applied_commit_count, target_commit_count, .. } => (
+            Warning,
+            format!("is catching up: {applied_commit_count} of {target_commit_count} commits"),
+        ),
+        RealmCondition::RefusedByPolicy { reason } => {
+            (Warning, format!("is not mirrored: {reason}"))
+        }
+        RealmCondition::UpgradeRequired { rules_version } => {
+            (Failure, format!("needs rules_version {rules_version}; upgrade realmlog"))
+        }
+        RealmCondition::Quarantined { commit_number, reason } => {
+            (Failure, format!("is quarantined at commit {commit_number}: {reason:?}"))
+        }
+        RealmCondition::Diverged { commit_number } => {
+            (Failure, format!("diverged at commit {commit_number}"))
+        }
+    }
+}
+
+/// Connects to every node of the directory and compares its clock with this node's.
+async fn check_peers(node: &Node) -> Vec<Finding> {
+    let (directory, local_node) = (node.transport.directory(), node.transport.local_node());
+    let peers = directory
+        .list_organizations()
+        .into_iter()
+        .flat_map(|record| directory.list_nodes(&record.id));
+    let peers: Vec<_> = peers.filter(|&peer| peer != local_node).collect();
+    let probes: Vec<_> = peers.iter().map(|&peer| measure_clock_offset(node, peer)).collect();
+    let offsets: Vec<_> = stream::iter(probes).buffered(MAX_CONCURRENT_PROBES).collect().await;
+
+    let mut findings = Vec::new();
+    for (peer, offset) in peers.iter().zip(&offsets) {
+        let name =
+            format!("node {} of {}", peer.index, node.get_organization_name(&peer.organization));
+        let severity = if peer.organization == local_node.organization { Failure } else { Warning };
+        match offset {
+            Err(error) => findings.push(Finding::new(
+                "peers",
+                severity,
+                format!("{name} is unreachable: {error}"),
+            )),
+            Ok(offset_ms) if *offset_ms > MAX_CLOCK_OFFSET_MS => {
+                let message = format!(
+                    "the clock of {name} differs from this node's by at least {offset_ms} ms"
+                );
+                findings.push(Finding::new("clocks", severity, message));
+            }
+            Ok(_) => {}
+        }
+    }
+    for (subject, message) in [
+        ("peers", format!("all {} other nodes answer", peers.len())),
+        (
+            "clocks",
+            format!("no reachable node's clock differs by more than {MAX_CLOCK_OFFSET_MS} ms"),
+        ),
+    ] {
+        if findings.iter().all(|finding| finding.subject != subject) {
+            findings.push(Finding::new(subject, Severity::Ok, message));
+        }
+    }
+    findings
+}
+
+/// Returns a lower bound of the difference between the clocks, in milliseconds.
+async fn measure_clock_offset(node: &Node, peer: NodeId) -> anyhow::Result<u64> {
+    let session = node.transport.connect(Link::Bulk(peer), PROBE_TIMEOUT).await?;
+    let (sent_at, local_time_ms) = (Instant::now(), node.clock.get_time_ms());
+    let remote_time_ms: u64 = decode(&session.call(CLOCK_CHANNEL, &[], PROBE_TIMEOUT).await?)?;
+    let uncertainty_ms = sent_at.elapsed().as_millis() as u64 / 2;
+    Ok(remote_time_ms.abs_diff(local_time_ms + uncertainty_ms).saturating_sub(uncertainty_ms))
+}

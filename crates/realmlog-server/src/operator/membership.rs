@@ -1,0 +1,171 @@
+//! The routes by which an organization joins its consortium, and nodes join or leave it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use axum::{Extension, Json};
+use parking_lot::Mutex;
+use realmlog_crypto::sha256;
+use realmlog_protocol::{Hash, Rejection, reject, require};
+use realmlog_transport::{Link, NodeAddress, NodeIndex};
+
+use super::routes::{NodeState, RouteResult, hash_bearer_token};
+use super::{InvitationRequest, JoinRequest, JoinResponse, JoinToken, MemberView};
+use crate::identity::DirectoryFile;
+use crate::node::Node;
+
+const INVITATION_LIFETIME: Duration = Duration::from_secs(3600);
+const MAX_INVITATIONS: usize = 64;
+
+/// Unredeemed invitations by the hash of their secret. A restart voids them.
+#[derive(Default)]
+pub(super) struct Invitations(Mutex<HashMap<Hash, (InvitationRequest, Instant)>>);
+
+pub(super) async fn list_members(State(node): NodeState) -> Json<Vec<MemberView>> {
+    let records = node.transport.directory().list_organizations();
+    let mut members: Vec<_> = records
+        .iter()
+        .map(|record| MemberView {
+            id: record.id,
+            name: record.name.clone(),
+            key_epoch: record.key_epoch,
+            nodes: record.nodes.clone(),
+        })
+        .collect();
+    members.sort_by(|left, right| left.name.cmp(&right.name));
+    Json(members)
+}
+
+pub(super) async fn import_directory(
+    State(node): NodeState,
+    Json(file): Json<DirectoryFile>,
+) -> RouteResult<Vec<MemberView>> {
+    let directory = node.transport.directory();
+    require!(
+        file.consortium_key == directory.consortium_key(),
+        InvalidRequest,
+        "the file's consortium_key is not the one that `realmlog init` pinned"
+    );
+    file.find_entry(node.transport.local_node().organization)
+        .map_err(|error| reject!(InvalidRequest, "{error}"))?;
+    for entry in file.entries {
+        directory.insert_entry(entry).map_err(|error| reject!(InvalidRequest, "{error}"))?;
+    }
+    Ok(list_members(State(node)).await)
+}
+
+pub(super) async fn create_invitation(
+    State(node): NodeState,
+    Extension(invitations): Extension<Arc<Invitations>>,
+    Json(request): Json<InvitationRequest>,
+) -> RouteResult<JoinToken> {
+    select_index(&node, request)?;
+    let address = node.transport.directory().get_address(node.transport.local_node());
+    let token = JoinToken {
+        url: address
+            .ok_or_else(|| reject!(InvalidRequest, "this node was removed from its organization"))?
+            .client_url,
+        ca_certificate_pem: node.config.identity().load_secrets()?.client_authority_certificate_pem,
+        secret: hex::encode(rand::random::<[u8; 32]>()),
+    };
+    let mut invitations = invitations.0.lock();
+    invitations.retain(|_, (_, created_at)| created_at.elapsed() < INVITATION_LIFETIME);
+    require!(
+        invitations.len() < MAX_INVITATIONS,
+        Overloaded,
+        "{MAX_INVITATIONS} join tokens are unused"
+    );
+    invitations.insert(sha256(token.secret.as_bytes()), (request, Instant::now()));
+    Ok(Json(token))
+}
+
+pub(super) async fn redeem_invitation(
+    State(node): NodeState,
+    Extension(invitations): Extension<Arc<Invitations>>,
+    headers: HeaderMap,
+    Json(JoinRequest { peer_address, client_url }): Json<JoinRequest>,
+) -> RouteResult<JoinResponse> {
+    // Holding the lock to the end keeps two joins from taking one index.
+    let mut invitations = invitations.0.lock();
+    let token_hash = hash_bearer_token(&headers).unwrap_or(Hash::ZERO);
+    let invitation = invitations
+        .get(&token_hash)
+        .filter(|(_, created_at)| created_at.elapsed() < INVITATION_LIFETIME);
+    let (request, _) = invitation
+        .ok_or_else(|| reject!(Unauthenticated, "the join token is unknown, used or expired"))?;
+
+    let node_index = select_index(&node, *request)?;
+    let secrets = node.config.identity().load_secrets()?;
+    let mut nodes = list_other_nodes(&node, node_index);
+    if let Some(other) = nodes
+        .iter()
+        .find(|other| other.peer_address == peer_address || other.client_url == client_url)
+    {
+        return Err(reject!(
+            InvalidRequest,
+            "node {} already has {peer_address} or {client_url}",
+            other.index
+        )
+        .into());
+    }
+    tracing::info!(node_index, peer_address, "redeeming a join token");
+    nodes.push(NodeAddress { index: node_index, peer_address, client_url });
+    publish_nodes(&node, nodes)?;
+    invitations.remove(&token_hash);
+    Ok(Json(JoinResponse { node_index, secrets, directory: node.export_directory() }))
+}
+
+pub(super) async fn remove_node(
+    State(node): NodeState,
+    Path(index): Path<NodeIndex>,
+) -> RouteResult<()> {
+    require!(
+        index != node.config.node_index,
+        InvalidRequest,
+        "node {index} cannot remove itself; use another node"
+    );
+    check_node_exists(&node, index)?;
+    let consensus = node.station.get_consensus();
+    if consensus.get_status().members.iter().any(|member| member.node_index == index) {
+        let result = consensus.remove_node(index).await;
+        result
+            .map_err(|error| reject!(StationUnavailable, "cannot remove node {index}: {error}"))?;
+    }
+    tracing::info!(node_index = index, "removed a node");
+    Ok(Json(publish_nodes(&node, list_other_nodes(&node, index))?))
+}
+
+fn select_index(node: &Node, request: InvitationRequest) -> Result<NodeIndex, Rejection> {
+    let Some(index) = request.replaced_index else {
+        let record = node.transport.directory().get_own_organization();
+        return Ok(record.nodes.last().map_or(0, |last| last.index.saturating_add(1)));
+    };
+    check_node_exists(node, index)?;
+    let is_running = index == node.config.node_index
+        || node.transport.get_session(Link::Sibling(index)).is_some();
+    require!(!is_running, InvalidRequest, "node {index} is running; stop it before replacing it");
+    Ok(index)
+}
+
+fn check_node_exists(node: &Node, index: NodeIndex) -> Result<(), Rejection> {
+    let record = node.transport.directory().get_own_organization();
+    let indexes: Vec<_> = record.nodes.iter().map(|address| address.index).collect();
+    require!(
+        indexes.contains(&index),
+        NotFound,
+        "there is no node {index}; the nodes are {indexes:?}"
+    );
+    Ok(())
+}
+
+fn list_other_nodes(node: &Node, index: NodeIndex) -> Vec<NodeAddress> {
+    let record = node.transport.directory().get_own_organization();
+    record.nodes.iter().filter(|address| address.index != index).cloned().collect()
+}
+
+fn publish_nodes(node: &Node, nodes: Vec<NodeAddress>) -> Result<(), Rejection> {
+    node.transport.publish_addresses(nodes).map_err(|error| reject!(InvalidRequest, "{error}"))
+}

@@ -1,0 +1,140 @@
+//! `realmlog server`: prepares the process and runs one node in it.
+
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use realmlog_server::config::{LogConfig, LogFormat, LogLevel, NodeConfig};
+use realmlog_server::operator::Faults;
+use realmlog_server::{Exit, RunOptions, run_node};
+use tokio::runtime::{Builder, Runtime};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::runtime::listen_for_termination;
+use crate::setup::ConfigArgument;
+
+const MAX_DEFAULT_WORKER_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// Declare that the data directory was restored from a backup or a disk snapshot
+    #[arg(long)]
+    restored: bool,
+    /// Run only on these CPUs (Linux)
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    cpus: Vec<usize>,
+    /// For tests only: accept injected link, disk and clock faults, starting with FAULTS (JSON)
+    #[arg(long, value_name = "FAULTS", value_parser = parse_faults)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "{}")]
+    fault_injection: Option<Faults>,
+    /// End when this parent process ends (Linux)
+    #[arg(long, value_name = "ID", hide = true)]
+    parent_process: Option<u32>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    #[cfg(target_os = "linux")]
+    configure_linux_process(&arguments)?;
+    let parent_id = std::os::unix::process::parent_id();
+    ensure!(
+        arguments.parent_process.is_none_or(|id| id == parent_id),
+        "the parent process has ended"
+    );
+    let config = arguments.config.load()?;
+    install_logger(config.log);
+    abort_on_panic();
+    realmlog_server::process::raise_open_file_limit();
+    let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
+    let runtime = build_runtime(&config)?;
+    let exit =
+        runtime.block_on(async { run_node(config, options, listen_for_termination()?).await });
+    runtime.shutdown_background();
+    match exit? {
+        Exit::Stopped => Ok(()),
+        Exit::Restart(options) => replace_process(&arguments.config.config, &options),
+    }
+}
+
+/// Runs the server again under the same process id, CPU affinity and parent-death signal.
+fn replace_process(config_path: &Path, options: &RunOptions) -> Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("server").arg("--config").arg(config_path);
+    if let Some(faults) = &options.faults {
+        command.arg(format!("--fault-injection={}", serde_json::to_string(faults)?));
+    }
+    Err(command.exec()).context("cannot restart the server")
+}
+
+fn parse_faults(text: &str) -> serde_json::Result<Faults> {
+    serde_json::from_str(text)
+}
+
+/// Must run before any thread starts, so that all threads inherit the CPU affinity.
+#[cfg(target_os = "linux")]
+fn configure_linux_process(arguments: &Arguments) -> Result<()> {
+    use rustix::process::{Signal, set_parent_process_death_signal};
+    use rustix::thread::{CpuSet, sched_setaffinity};
+
+    if arguments.parent_process.is_some() {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+    }
+    if !arguments.cpus.is_empty() {
+        let mut cpu_set = CpuSet::new();
+        for &cpu in &arguments.cpus {
+            ensure!(
+                cpu < CpuSet::MAX_CPU,
+                "--cpus has {cpu}; the limit is {}",
+                CpuSet::MAX_CPU - 1
+            );
+            cpu_set.set(cpu);
+        }
+        sched_setaffinity(None, &cpu_set)
+            .with_context(|| format!("cannot run on --cpus {:?}", arguments.cpus))?;
+    }
+    Ok(())
+}
+
+/// A node with a dead task could hang or answer wrongly; a restart recovers from its disk.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        print_panic(info);
+        std::process::abort();
+    }));
+}
+
+fn build_runtime(config: &NodeConfig) -> Result<Runtime> {
+    let thread_count = match config.worker_threads {
+        Some(count) => count.0 as usize,
+        None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_WORKER_THREADS),
+    };
+    let mut builder =
+        if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    Ok(builder.worker_threads(thread_count).enable_all().build()?)
+}
+
+fn install_logger(LogConfig { level, format }: LogConfig) {
+    let level = match level {
+        LogLevel::Error => LevelFilter::ERROR,
+        LogLevel::Warn => LevelFilter::WARN,
+        LogLevel::Info => LevelFilter::INFO,
+        LogLevel::Debug => LevelFilter::DEBUG,
+    };
+    // Libraries log every lost message as an error; the node reports what that means instead.
+    let library_level =
+        if level == LevelFilter::DEBUG { LevelFilter::WARN } else { LevelFilter::OFF };
+    let filter = Targets::new().with_target("realmlog", level).with_default(library_level);
+    let layer =
+        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+    let registry = tracing_subscriber::registry().with(filter);
+    match format {
+        LogFormat::Text => registry.with(layer.with_ansi(std::io::stderr().is_terminal())).init(),
+        LogFormat::Json => registry.with(layer.json().flatten_event(true)).init(),
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the `realmlog` binary, on federations of real node processes.
+
+mod demo;
+mod dev;
+mod node_faults;
+mod operator_routes;
+mod setup;
+mod support;

@@ -1,0 +1,125 @@
+//! Each fault that the test kit injects, while an agent of another organization writes.
+
+use std::fs;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use realmlog_client::Client;
+use realmlog_protocol::RealmId;
+use realmlog_testkit::{LocalFederation, Node, Organization, partition_nodes, retry_until_ok};
+
+use crate::support::*;
+
+struct Scenario {
+    federation: LocalFederation,
+    owner: Client,
+    realm: RealmId,
+    writer: BackgroundWriter,
+}
+
+impl Scenario {
+    async fn start() -> Self {
+        let federation = start_federation(2, 3).await;
+        let owner = federation.organization(0).enroll_person("alice").await.unwrap();
+        let member = federation.organization(1).enroll_person("bob").await.unwrap();
+        let realm = create_shared_realm(&owner, &member).await;
+        let mut writer = BackgroundWriter::start(&member, realm);
+        writer.wait_for_progress().await;
+        Self { federation, owner, realm, writer }
+    }
+
+    async fn finish_and_verify(mut self) {
+        let nodes = self.federation.list_local_nodes();
+        for node in &nodes {
+            node.wait_until_ready().await.unwrap();
+        }
+        self.writer.wait_for_progress().await;
+        self.writer.finish_and_verify(&self.owner).await;
+        let operators: Vec<_> = nodes.iter().map(|node| node.operator().clone()).collect();
+        wait_for_equal_heads(&operators, self.realm).await;
+    }
+}
+
+async fn wait_for_other_leader(organization: &Organization, old_leader: &Arc<Node>) {
+    let election = retry_until_ok(TIMEOUT, || async {
+        ensure!(
+            organization.wait_for_leader().await?.id() != old_leader.id(),
+            "{old_leader} still leads"
+        );
+        Ok(())
+    });
+    election.await.unwrap();
+}
+
+#[tokio::test]
+async fn rolling_restart_fails_no_write() {
+    let mut scenario = Scenario::start().await;
+    for node in scenario.federation.list_local_nodes() {
+        node.stop().await.unwrap();
+        scenario.writer.wait_for_progress().await;
+        node.start().unwrap();
+        node.wait_until_ready().await.unwrap();
+    }
+    scenario.finish_and_verify().await;
+}
+
+#[tokio::test]
+async fn writes_continue_past_paused_and_partitioned_leaders() {
+    let mut scenario = Scenario::start().await;
+    for organization in scenario.federation.list_organizations() {
+        let leader = organization.wait_for_leader().await.unwrap();
+        leader.pause().unwrap();
+        scenario.writer.wait_for_progress().await;
+        leader.resume().await.unwrap();
+        wait_for_other_leader(&organization, &leader).await;
+
+        let isolated = [organization.wait_for_leader().await.unwrap()];
+        partition_nodes(&isolated, organization.nodes()).await.unwrap();
+        wait_for_other_leader(&organization, &isolated[0]).await;
+        scenario.writer.wait_for_progress().await;
+        scenario.federation.heal_partitions().await.unwrap();
+    }
+    scenario.finish_and_verify().await;
+}
+
+#[tokio::test]
+async fn confirmed_writes_survive_power_loss_and_lost_disks() {
+    let mut scenario = Scenario::start().await;
+    for organization in scenario.federation.list_organizations() {
+        for node in organization.nodes() {
+            node.cut_power().await.unwrap();
+        }
+        let copy = scenario.federation.directory().join(format!("{}-copy", organization.name()));
+        organization.node(0).copy_disk(&copy).unwrap();
+        organization.start().await.unwrap();
+        scenario.writer.wait_for_progress().await;
+
+        organization.wait_for_leader().await.unwrap().wipe_disk().unwrap();
+        organization.start().await.unwrap();
+        scenario.writer.wait_for_progress().await;
+
+        organization.node(0).restore_disk(&copy).unwrap();
+        organization.start().await.unwrap();
+    }
+    scenario.finish_and_verify().await;
+}
+
+#[tokio::test]
+async fn mirror_that_is_damaged_while_running_is_fetched_again() {
+    let scenario = Scenario::start().await;
+    let node = scenario.federation.organization(1).node(1).clone();
+    node.stop().await.unwrap();
+    node.start().unwrap();
+    node.wait_until_ready().await.unwrap();
+    for entry in fs::read_dir(node.data_directory().join("mirror")).unwrap().map(Result::unwrap) {
+        let metadata = entry.metadata().unwrap();
+        if metadata.is_file() {
+            fs::write(entry.path(), vec![0x55; metadata.len() as usize]).unwrap();
+        }
+    }
+    assert!(node.operator().count_bodies(scenario.realm).await.is_err());
+    let counts =
+        retry_until_ok(TIMEOUT, || node.operator().count_bodies(scenario.realm)).await.unwrap();
+    assert!(counts.present > 0, "{counts:?}");
+    scenario.finish_and_verify().await;
+}

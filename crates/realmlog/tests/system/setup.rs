@@ -1,0 +1,222 @@
+//! The set-up and node commands of `docs/operations.md`, without `dev` or the test kit's provisioning.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Stdio;
+
+use anyhow::ensure;
+use realmlog_client::{Client, Connection, ConnectionOptions, Credential};
+use realmlog_server::config::NodeConfig;
+use realmlog_testkit::{OperatorClient, ReservedPort, retry_until_ok};
+use tokio::process::Child;
+
+use crate::support::*;
+
+struct Deployment {
+    servers: BTreeMap<String, Child>,
+    ports: Vec<ReservedPort>,
+    consortium_key: String,
+    cli: Cli,
+}
+
+impl Deployment {
+    async fn create() -> Self {
+        let cli = Cli::new();
+        let consortium_key =
+            cli.run_json("consortium create").await["consortium_key"].as_str().unwrap().to_owned();
+        Self { servers: BTreeMap::new(), ports: Vec::new(), consortium_key, cli }
+    }
+
+    fn format_node_arguments(&mut self, node: &str) -> String {
+        let ports = [(); 2].map(|()| ReservedPort::reserve().unwrap());
+        let [peer, client] = ports.each_ref().map(|port| port.address.port());
+        self.ports.extend(ports);
+        format!(
+            "--node-directory {node} --host 127.0.0.1 --peer-port {peer} --client-port {client}"
+        )
+    }
+
+    /// Creates the organization `name` with the node `NAME-0`, and returns the command's arguments.
+    async fn initialize_organization(&mut self, name: &str) -> String {
+        let node_arguments = self.format_node_arguments(&format!("{name}-0"));
+        let arguments = format!(
+            "init --key-directory {name} --consortium-key {} {node_arguments}",
+            self.consortium_key
+        );
+        self.cli.run_json(&arguments).await;
+        arguments
+    }
+
+    async fn add_organization(&mut self, name: &str) {
+        self.initialize_organization(name).await;
+        self.start_server(&format!("{name}-0")).await;
+        self.cli
+            .run_json(&format!("consortium admit {name}/membership-request.json --name {name}"))
+            .await;
+        self.cli.run_json(&format!("consortium join consortium.json --config {name}-0")).await;
+    }
+
+    fn spawn_server(&mut self, node: &str) {
+        let mut command = self.cli.build_command(&format!(
+            "server --config {node} --parent-process {}",
+            std::process::id()
+        ));
+        self.servers.insert(node.to_owned(), command.stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    async fn start_server(&mut self, node: &str) {
+        self.spawn_server(node);
+        self.cli.run_json(&format!("node status --wait 60 --config {node}")).await;
+    }
+
+    async fn kill_server(&mut self, node: &str) {
+        self.servers.remove(node).unwrap().kill().await.unwrap();
+    }
+
+    /// Joins and starts `node`, and returns the used token.
+    async fn add_node(&mut self, node: &str, invite_arguments: &str) -> String {
+        let invitation = self.cli.run_json(&format!("node invite {invite_arguments}")).await;
+        let (token, node_arguments) =
+            (invitation["token"].as_str().unwrap(), self.format_node_arguments(node));
+        self.cli.run_json(&format!("node join --token {token} {node_arguments}")).await;
+        self.start_server(node).await;
+        token.to_owned()
+    }
+
+    fn load_config(&self, node: &str) -> NodeConfig {
+        NodeConfig::load(&self.cli.directory().join(node)).unwrap()
+    }
+
+    fn connect_operator(&self, node: &str) -> OperatorClient {
+        OperatorClient::from_config(&self.load_config(node)).unwrap()
+    }
+
+    async fn enroll_person(&self, organization: &str) -> Client {
+        let url = format!(
+            "http://{}",
+            self.load_config(&format!("{organization}-0")).client_listen_address
+        );
+        let file = format!("{organization}/person.json");
+        self.cli.run_json(&format!("grant issue person --kind person --root-key {organization}/root.key --endpoint {url} --output {file}")).await;
+        let credential = Credential::load(self.cli.directory().join(file)).unwrap();
+        Client::new(Connection::new(ConnectionOptions::new([url])).unwrap(), credential)
+    }
+
+    async fn wait_for_voters(&self, node: &str, expected: &[u16]) {
+        let membership = retry_until_ok(TIMEOUT, || async {
+            let members = self.connect_operator(node).get_status().await?.consensus.members;
+            let mut voters: Vec<_> = members
+                .iter()
+                .filter(|member| member.is_voter)
+                .map(|member| member.node_index)
+                .collect();
+            voters.sort();
+            ensure!(voters == expected, "the voters are {voters:?}");
+            Ok(())
+        });
+        membership.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn station_grows_replaces_and_removes_nodes_under_load() {
+    let mut deployment = Deployment::create().await;
+    deployment.add_organization("alpha").await;
+    deployment.add_organization("beta").await;
+    let (alice, bob) =
+        (deployment.enroll_person("alpha").await, deployment.enroll_person("beta").await);
+    let realm = create_shared_realm(&alice, &bob).await;
+    let mut writer = BackgroundWriter::start(&bob, realm);
+
+    let used_token = deployment.add_node("alpha-1", "--config alpha-0").await;
+    let arguments =
+        format!("node join --token {used_token} {}", deployment.format_node_arguments("unused"));
+    deployment.cli.assert_failure(&arguments, "unknown, used or expired").await;
+    for (node, inviter) in [
+        ("alpha-2", "alpha-1"),
+        ("alpha-3", "alpha-0"),
+        ("alpha-4", "alpha-0"),
+        ("beta-1", "beta-0"),
+    ] {
+        deployment.add_node(node, &format!("--config {inviter}")).await;
+    }
+    deployment.wait_for_voters("alpha-0", &[0, 1, 2, 3, 4]).await;
+
+    deployment
+        .cli
+        .assert_failure("node invite --replace 2 --config alpha-0", "node 2 is running")
+        .await;
+    deployment.kill_server("alpha-2").await;
+    writer.wait_for_progress().await;
+    deployment.add_node("alpha-2-new", "--replace 2 --config alpha-0").await;
+
+    // Beta was configured with node 0's address only, so it must have learned the others.
+    deployment.cli.run_json("node remove 0 --config alpha-1").await;
+    deployment.kill_server("alpha-0").await;
+    deployment.wait_for_voters("alpha-1", &[1, 2, 3, 4]).await;
+    writer.wait_for_progress().await;
+
+    writer.finish_and_verify(&bob).await;
+    let operators: Vec<_> =
+        deployment.servers.keys().map(|node| deployment.connect_operator(node)).collect();
+    wait_for_equal_heads(&operators, realm).await;
+    assert_eq!(
+        deployment.cli.run_json("consortium list --config alpha-4").await[1]["name"],
+        "beta"
+    );
+}
+
+#[tokio::test]
+async fn offline_keys_are_protected_and_never_replaced() {
+    let mut deployment = Deployment::create().await;
+    let init_arguments = deployment.initialize_organization("alpha").await;
+    deployment.initialize_organization("beta").await;
+    let cli = &deployment.cli;
+    cli.assert_failure(&init_arguments.replace("alpha-0", "other"), "root.key already exists")
+        .await;
+    cli.assert_failure(
+        "consortium create --directory-file other.json",
+        "consortium.key already exists",
+    )
+    .await;
+    let mut create =
+        cli.build_command("consortium create --key-file new.key --directory-file new.json");
+    assert_failure(create.env("REALMLOG_PASSPHRASE", "short"), "the minimum is 12").await;
+
+    let admit = "consortium admit alpha/membership-request.json --name alpha";
+    assert_failure(
+        cli.build_command(admit).env("REALMLOG_PASSPHRASE", "another passphrase"),
+        "passphrase is wrong",
+    )
+    .await;
+    cli.run_json(admit).await;
+    cli.assert_failure(&admit.replace("alpha/", "beta/"), "name alpha belongs to organization")
+        .await;
+    cli.assert_failure(&format!("{admit}<b>"), "must be 1 to 63 characters").await;
+}
+
+#[tokio::test]
+async fn clients_use_the_operators_certificate_and_then_its_renewal() {
+    let mut deployment = Deployment::create().await;
+    deployment.initialize_organization("alpha").await;
+    let directory = deployment.cli.directory().join("alpha-0");
+    let config = fs::read_to_string(directory.join("node.toml")).unwrap();
+    fs::write(
+        directory.join("node.toml"),
+        config + "[tls]\ncertificate_file = 'tls.pem'\nprivate_key_file = 'tls.key'\n",
+    )
+    .unwrap();
+    let url = format!("https://{}", deployment.load_config("alpha-0").client_listen_address);
+    for is_renewal in [false, true] {
+        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        fs::write(directory.join("tls.key"), certified.signing_key.serialize_pem()).unwrap();
+        fs::write(directory.join("tls.pem"), certified.cert.pem()).unwrap();
+        if !is_renewal {
+            deployment.spawn_server("alpha-0");
+        }
+        let mut options = ConnectionOptions::new([&url]);
+        options.ca_certificate_pem = Some(certified.cert.pem());
+        let connection = Connection::new(options).unwrap();
+        retry_until_ok(TIMEOUT, || async { Ok(connection.get_node_info().await?) }).await.unwrap();
+    }
+}

@@ -1,0 +1,71 @@
+# Alert rules for nodes scraped under the job name "realmlog".
+# `realmlog doctor` on the alerting instance names the cause.
+groups:
+  - name: realmlog
+    rules:
+      - alert: RealmlogNodeDown
+        expr: up{job="realmlog"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node does not answer scrapes.
+      - alert: RealmlogNodeNotReady
+        expr: realmlog_node_is_ready == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The node has no leader or may not sign, so it refuses clients.
+      - alert: RealmlogRecoveryNeedsRootKey
+        expr: realmlog_raft_needs_forced_recovery == 1 or realmlog_station_is_halted == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The station may have lost data and waits for a recovery with the root key.
+      - alert: RealmlogSiblingUnreachable
+        expr: realmlog_transport_disconnected_siblings > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A sibling is unreachable, so the station tolerates fewer failures.
+      - alert: RealmlogFrequentElections
+        expr: delta(realmlog_raft_term[10m]) > 5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Leadership changes often; check disk latency and the network between the nodes.
+      - alert: RealmlogOrganizationUnreachable
+        expr: realmlog_transport_disconnected_organizations > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: An organization that shares a realm is unreachable.
+      - alert: RealmlogRealmStopped
+        expr: realmlog_federation_stopped_realms > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A realm is quarantined, has diverged, exceeds a quota or needs an upgrade.
+      - alert: RealmlogMirrorLagging
+        expr: realmlog_federation_lag_commits > 1000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Mirrors stay more than 1,000 commits behind their stations.
+      - alert: RealmlogOverloaded
+        expr: rate(realmlog_station_events_shed_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The submission queue is full, so clients get `overloaded`.
+      - alert: RealmlogDiskAlmostFull
+        expr: realmlog_disk_available_bytes / realmlog_disk_size_bytes < 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Less than 10% of the data disk is available.
+      - alert: RealmlogDiskFull
+        expr: realmlog_disk_is_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The data disk is full; only revocations and key rotations can use its reserve.
