@@ -54,9 +54,6 @@ impl PeerServices for FederationAdapter {
         self.0.check_realm(realm)
     }
 
-    /// Members fetch new head certificates when the directory shows them the new epoch.
-    fn announce_key_rotation(&self) {}
-
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool> {
         let federation = self.0.clone();
         async move { federation.complete_bodies(realm).await.is_ok() }.boxed()

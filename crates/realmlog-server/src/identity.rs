@@ -10,6 +10,7 @@ use realmlog_crypto::sha256;
 use realmlog_protocol::{
     OrganizationId, PublicKey, SigningKey, StationIdentity, VerifyingKey, decode, encode,
 };
+use realmlog_station::StationKeys;
 use realmlog_transport::DirectoryEntry;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,10 @@ impl StationSecret {
 
     pub fn to_signing_key(&self) -> SigningKey {
         SigningKey::from_seed(self.secret_key)
+    }
+
+    pub fn to_station_keys(&self) -> StationKeys {
+        StationKeys { signing_key: self.to_signing_key(), identity: self.identity.clone() }
     }
 
     pub fn compute_organization_id(&self) -> OrganizationId {

@@ -3,6 +3,7 @@
 //! `docs/operations.md` is the operator's manual.
 
 mod adapters;
+pub mod backup;
 mod client_tls;
 pub mod config;
 pub mod data_lock;

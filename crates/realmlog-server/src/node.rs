@@ -10,7 +10,7 @@ use realmlog_consensus::{Clock, ConsensusConfig};
 use realmlog_core::EvidenceCache;
 use realmlog_federation::Federation;
 use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions, Ledgers};
-use realmlog_station::{Station, StationConfig, StationKeys, StationParts};
+use realmlog_station::{Station, StationConfig, StationParts};
 use realmlog_store::disk::Disk;
 use realmlog_transport::{DEFAULT_MAX_FLUSH_INTERVAL, Transport, TransportConfig};
 use tokio::sync::Notify;
@@ -25,6 +25,7 @@ use crate::tasks;
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
 const DRAIN_DURATION: Duration = Duration::from_millis(300);
+pub(crate) const GOVERNED_DIRECTORY_NAME: &str = "governed";
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The settings of one run that are not in the configuration file.
@@ -110,7 +111,7 @@ impl Node {
         }
         let evidence = Arc::new(EvidenceCache::default());
         let open = |name, kind| open_ledger(&config, name, kind, &evidence, &disk);
-        let (governed, governed_corruption) = open("governed", LedgerKind::Governed)?;
+        let (governed, governed_corruption) = open(GOVERNED_DIRECTORY_NAME, LedgerKind::Governed)?;
         let ledgers = Ledgers { governed, mirror: open("mirror", LedgerKind::Mirror)?.0 };
         let mirror_failed = watch_mirror(&ledgers.mirror);
         let federation = Federation::new(
@@ -122,10 +123,7 @@ impl Node {
         let station = Station::start(StationParts {
             config: StationConfig::default(),
             consensus: build_consensus_config(&config, options, &disk, &clock),
-            keys: StationKeys {
-                signing_key: secret.to_signing_key(),
-                identity: secret.identity.clone(),
-            },
+            keys: secret.to_station_keys(),
             governed_corruption,
             ledgers: ledgers.clone(),
             transport: transport.clone(),

@@ -25,9 +25,6 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Fails if this organization has stopped following `realm` because its station misbehaved.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
-    /// Certifies every governed head again. Called after a new key epoch has committed.
-    fn announce_key_rotation(&self);
-
     /// Returns true once the mirror ledger holds every body of a realm transferred to this station.
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool>;
 

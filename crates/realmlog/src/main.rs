@@ -8,6 +8,7 @@ mod output;
 mod runtime;
 mod server;
 mod setup;
+mod station;
 mod user;
 
 use std::process::ExitCode;
@@ -56,6 +57,9 @@ enum Command {
     /// Add, replace, remove or inspect the nodes of an organization
     #[command(subcommand)]
     Node(setup::node::Command),
+    /// Rotate keys, accept a realm, back up, restore or recover a station
+    #[command(subcommand)]
+    Station(station::Command),
     /// Check a node's keys, disk, station, peers and clocks
     Doctor(setup::ConfigArgument),
 }
@@ -92,6 +96,7 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
             run_until_interrupted(setup::consortium::run(command, json))
         }
         Command::Node(command) => run_until_interrupted(setup::node::run(command, json)),
+        Command::Station(command) => run_until_interrupted(station::run(command, json)),
         Command::Doctor(config) => run_until_interrupted(setup::doctor::run(config, json)),
     }
 }

@@ -102,9 +102,14 @@ impl OperatorClient {
 
     /// Opens the stream of applied commits. The node writes at most once per `interval`.
     pub async fn open_feed(&self, interval: Duration) -> Result<Feed> {
-        let url = format!("{}/operator/feed?interval_ms={}", self.url, interval.as_millis());
-        let response = tokio::time::timeout(self.timeout, self.send(self.http.get(url))).await??;
-        Ok(Feed { response, buffer: Vec::new() })
+        let path = format!("/operator/feed?interval_ms={}", interval.as_millis());
+        Ok(Feed { response: self.open_stream(&path).await?, buffer: Vec::new() })
+    }
+
+    /// Calls a route whose body has no time limit.
+    pub async fn open_stream(&self, path: &str) -> Result<Response> {
+        let request = self.http.get(format!("{}{path}", self.url));
+        tokio::time::timeout(self.timeout, self.send(request)).await?
     }
 
     /// Calls a route that answers with JSON.

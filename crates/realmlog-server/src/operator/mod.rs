@@ -5,8 +5,10 @@ mod diagnostics;
 mod feed;
 mod membership;
 mod routes;
+mod station;
 mod types;
 
 pub use client::{Feed, OperatorClient};
+pub use realmlog_station::StationStatus;
 pub(crate) use routes::build_router;
 pub use types::*;

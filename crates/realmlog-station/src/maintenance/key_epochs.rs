@@ -24,13 +24,12 @@ pub(super) async fn reconcile_keys(node: Arc<Node>) -> Result<(), Rejection> {
     } else if node.is_leader() {
         node.replicate_command(Command::CommitIdentity(Box::new(identity)), Priority::High).await?;
         tracing::info!(key_epoch = %installed_epoch, "a key epoch has committed");
-        node.announce_heads();
     }
     Ok(())
 }
 
 impl Node {
-    /// Checks that `keys` could commit now, or are the current ones.
+    /// Checks `keys` by themselves and, on the leader, that they could commit now.
     pub fn check_new_keys(&self, keys: &StationKeys) -> Result<(), Rejection> {
         let certificate = &keys.identity.certificate;
         require!(
@@ -47,6 +46,17 @@ impl Node {
             certificate.key_epoch,
             installed.certificate.key_epoch
         );
+        let organization = keys.identity.verify()?.organization;
+        require!(
+            organization == self.organization,
+            InvalidRequest,
+            "the key belongs to organization {organization}, not {}",
+            self.organization
+        );
+        if !self.is_leader() {
+            // This replica may lack the revocations that the certificate names.
+            return Ok(());
+        }
         let mut control = self.read_state().control.clone();
         control
             .commit_identity(0, &keys.identity, &self.evidence)
@@ -64,12 +74,5 @@ impl Node {
             self.maintenance.request_work();
         }
         Ok(())
-    }
-
-    /// Has every governed head certified under the current key and sent to its members.
-    pub(super) fn announce_heads(&self) {
-        if let Some(peers) = self.peers.get() {
-            peers.announce_key_rotation();
-        }
     }
 }

@@ -37,15 +37,18 @@ pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
 
 /// Asks every organization in the directory, because the lost data may have added partners.
 pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection> {
-    let Some(organizations) = node.list_unreported_organizations().filter(|_| node.is_leader())
-    else {
-        return Ok(());
-    };
-    let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
-    let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
-    results.into_iter().collect::<Result<(), _>>()?;
-    node.advance_recovery(RecoveryProgress::Completed).await?;
-    tracing::info!("the station has recovered from all its peers");
+    // The restored directory may be old, and grows as peers connect.
+    while let Some(organizations) =
+        node.list_unreported_organizations().filter(|_| node.is_leader())
+    {
+        if organizations.is_empty() {
+            tracing::info!("the station has recovered from all its peers");
+            return node.advance_recovery(RecoveryProgress::Completed).await;
+        }
+        let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
+        let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
+        results.into_iter().collect::<Result<(), _>>()?;
+    }
     Ok(())
 }
 
@@ -72,11 +75,7 @@ impl Node {
     }
 
     pub async fn advance_recovery(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
-        self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await?;
-        if self.shared_state.mode.borrow().is_operational {
-            self.announce_heads();
-        }
-        Ok(())
+        self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await.map(drop)
     }
 
     async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use realmlog_protocol::{EvidenceId, OrganizationId, decode, reject};
+use realmlog_protocol::{
+    Action, Event, EvidenceId, OrganizationId, Signed, Transfer, decode, reject,
+};
 use realmlog_transport::{Frame, Session};
 use tokio::time::Instant;
 
@@ -50,7 +52,7 @@ pub(super) fn defer_requests_without_evidence(
 ) -> Vec<Request> {
     let mut availability = HashMap::<EvidenceId, bool>::default();
     let keep_if_ready = |request: Request| {
-        let Sender::Peer(peer) = request.sender else { return Some(request) };
+        let Some(peer) = find_evidence_source(node, &request) else { return Some(request) };
         let mut missing_ids: Vec<_> = list_evidence_ids(&request)
             .filter(|id| {
                 !*availability.entry(*id).or_insert_with(|| node.is_evidence_available(id))
@@ -67,12 +69,37 @@ pub(super) fn defer_requests_without_evidence(
     requests.into_iter().filter_map(keep_if_ready).collect()
 }
 
+/// A client's own evidence is always here, but not the certificate of a transfer's new station.
+fn find_evidence_source(node: &Node, request: &Request) -> Option<OrganizationId> {
+    match request.sender {
+        Sender::Peer(peer) => Some(peer),
+        Sender::Signer(_) => {
+            let station = request.jobs.iter().find_map(|job| get_bare_transfer(&job.item))?.station;
+            node.transport.directory().get_organization(&station).map(|record| record.id)
+        }
+    }
+}
+
+fn get_bare_transfer(work: &Work) -> Option<&Transfer> {
+    match work {
+        Work::Bare(Signed {
+            content: Event { action: Action::RealmTransfer(transfer), .. },
+            ..
+        }) => Some(transfer),
+        _ => None,
+    }
+}
+
 fn list_evidence_ids(request: &Request) -> impl Iterator<Item = EvidenceId> {
     let entries = request.jobs.iter().filter_map(|job| match &job.item {
         Work::Admitted(entry) => Some(entry),
         _ => None,
     });
-    entries.flat_map(|entry| entry.list_evidence_ids())
+    let transfers = request.jobs.iter().filter_map(|job| get_bare_transfer(&job.item));
+    let certificate_ids = transfers.map(|transfer| transfer.acceptance.station_certificate);
+    entries
+        .flat_map(|entry| entry.list_evidence_ids())
+        .chain(certificate_ids.filter(|id| *id != EvidenceId::ZERO))
 }
 
 async fn fetch_and_requeue(

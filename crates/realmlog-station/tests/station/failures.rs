@@ -83,6 +83,11 @@ async fn revocation_works_on_full_disks_and_content_resumes_afterwards() {
             .for_each(|node| node.disk.set_faults(DiskFaults { is_full, ..DiskFaults::default() }))
     };
     set_disks_full(true);
+    let has_noticed = |node: &TestNode| node.station.get_consensus().get_status().is_disk_full;
+    wait_for("the replicas to notice", async || {
+        cluster.nodes.iter().all(has_noticed).then_some(())
+    })
+    .await;
     let post = build_post(&owner, &genesis);
     let outcome = node.station.submit(vec![post.clone()]).await.remove(0);
     assert!(

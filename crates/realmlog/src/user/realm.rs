@@ -1,7 +1,10 @@
 //! `realmlog realm`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use realmlog_client::files::read_json_file;
 use realmlog_client::{Client, OrganizationView, RealmView};
 use realmlog_protocol::{Action, OrganizationId, Predecessor, require};
 use serde_json::json;
@@ -9,6 +12,7 @@ use serde_json::json;
 use super::Session;
 use super::circle::check_name;
 use crate::output::{format_fields, format_name, format_table, format_time, shorten_id};
+use crate::station::TransferAcceptance;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -26,6 +30,11 @@ pub enum Command {
         realm: RealmReference,
         /// The new rules version
         rules_version: u32,
+    },
+    /// Move a realm to the station that has accepted it
+    Transfer {
+        /// The file that the new station's operator wrote with `station accept-transfer`
+        acceptance: PathBuf,
     },
     /// Remove every member of one organization
     RemoveOrganization {
@@ -63,6 +72,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Close(reference) => (reference, Action::RealmClose),
         Command::Upgrade { realm, rules_version } => {
             (realm, Action::RealmUpgrade { rules_version })
+        }
+        Command::Transfer { acceptance } => {
+            let TransferAcceptance { realm, transfer } = read_json_file(&acceptance)?;
+            (RealmReference { realm: realm.to_string() }, Action::RealmTransfer(Box::new(transfer)))
         }
         Command::RemoveOrganization { realm, organization } => {
             let organization = client.resolve_organization(&organization).await?;

@@ -1,0 +1,128 @@
+//! The routes under `/operator/station`: keys, transfers, backup and recovery.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use realmlog_protocol::{RealmId, Resume, Signed, StationIdentity, Transfer, reject};
+use tokio::sync::mpsc;
+
+use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
+use crate::backup::write_backup;
+use crate::identity::StationSecret;
+use crate::node::Node;
+
+/// Chunks of a backup that wait for a slow client.
+const MAX_BUFFERED_CHUNKS: usize = 4;
+
+pub(super) fn build_routes() -> Router<Arc<Node>> {
+    Router::new()
+        .route("/status", get(async |State(node): NodeState| Json(node.station.get_status())))
+        .route("/identity", get(get_identity))
+        .route("/key", post(install_key))
+        .route("/key-check", post(check_key))
+        .route("/resume", post(submit_resume))
+        .route("/transfer-acceptance", post(accept_transfer))
+        .route("/backup", get(stream_backup))
+        .route("/data-loss", post(declare_data_loss))
+        .route("/recovery-skip", post(skip_unreachable_organizations))
+}
+
+async fn get_identity(State(node): NodeState) -> Json<StationIdentity> {
+    let installed = node.station.get_installed_identity();
+    let committed = node.station.read_control_state(|control| control.get_identity().cloned());
+    let is_newer = |committed: &StationIdentity| {
+        committed.certificate.key_epoch > installed.certificate.key_epoch
+    };
+    Json(committed.filter(is_newer).unwrap_or(installed))
+}
+
+async fn check_key(State(node): NodeState, Json(secret): Json<StationSecret>) -> RouteResult<()> {
+    Ok(Json(node.station.check_new_keys(&secret.to_station_keys())?))
+}
+
+async fn install_key(State(node): NodeState, Json(secret): Json<StationSecret>) -> RouteResult<()> {
+    // Keeps the key file equal to the key in memory when two installations overlap.
+    static INSTALLATION: Mutex<()> = Mutex::new(());
+    let install = move || {
+        let (_guard, keys) = (INSTALLATION.lock(), secret.to_station_keys());
+        if let Err(rejection) = node.station.check_new_keys(&keys) {
+            return Ok(Err(rejection));
+        }
+        node.config.identity().save_station_secret(&secret)?;
+        tracing::info!(key_epoch = %secret.identity.certificate.key_epoch, "installed a station key");
+        Ok(node.station.install_keys(keys))
+    };
+    Ok(Json(run_blocking(install).await??))
+}
+
+async fn submit_resume(
+    State(node): NodeState,
+    Json(resume): Json<Signed<Resume>>,
+) -> RouteResult<()> {
+    Ok(Json(
+        node.federation
+            .submit_resume(resume)
+            .map_err(|error| reject!(InvalidRequest, "{error}"))?,
+    ))
+}
+
+async fn accept_transfer(
+    State(node): NodeState,
+    Json(realm): Json<RealmId>,
+) -> RouteResult<Transfer> {
+    Ok(Json(node.station.accept_transfer(realm).await?))
+}
+
+async fn declare_data_loss(State(node): NodeState) -> RouteResult<()> {
+    let record = node.transport.directory().get_own_organization();
+    let voters: Vec<_> = record.nodes.iter().map(|address| address.index).collect();
+    tracing::warn!("an operator has declared that the station lost data");
+    Ok(Json(node.station.declare_data_loss(&voters).await?))
+}
+
+async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {
+    Ok(Json(node.station.skip_unreachable_organizations().await?))
+}
+
+async fn stream_backup(State(node): NodeState) -> Result<Body, RouteError> {
+    let consensus = node.station.get_consensus();
+    let write_checkpoint = async {
+        let barrier = consensus.wait_for_read_barrier().await?;
+        consensus.compact_log().await.map(|()| barrier.time_ms)
+    };
+    let time = write_checkpoint
+        .await
+        .map_err(|error| reject!(StationUnavailable, "cannot write a checkpoint: {error}"))?;
+    let (organization, ledger) = (node.station.get_organization(), node.ledgers.governed.clone());
+    let files = run_blocking(move || Ok(ledger.export_checkpoint()?)).await?;
+    let (sender, mut receiver) = mpsc::channel(MAX_BUFFERED_CHUNKS);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = write_backup(ChunkWriter(sender.clone()), organization, time, files) {
+            // This fails only if the client has gone.
+            let _ = sender.blocking_send(Err(error));
+        }
+    });
+    Ok(Body::from_stream(futures::stream::poll_fn(move |context| receiver.poll_recv(context))))
+}
+
+/// Sends what a blocking thread writes to a response body.
+struct ChunkWriter(mpsc::Sender<io::Result<Bytes>>);
+
+impl Write for ChunkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0
+            .blocking_send(Ok(Bytes::copy_from_slice(bytes)))
+            .map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

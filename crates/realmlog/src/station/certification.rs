@@ -1,0 +1,192 @@
+//! Creates a station key where the root key is, from a request made on a server.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_protocol::{
+    AuthorityCheckpoint, KeyEpoch, RealmId, Resume, RootRotation, Signable, Signed, SigningKey,
+    StationCertificate, StationIdentity, hash_root_key,
+};
+use realmlog_server::identity::StationSecret;
+use realmlog_server::operator::HeadView;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::nodes::get_station_status;
+use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
+use crate::output::Output;
+use crate::setup::ConfigArgument;
+
+#[derive(Args)]
+pub struct RequestArguments {
+    /// Receives the request, which holds no secret
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Also lift the members' quarantine of this realm, from the station's head
+    #[arg(long, value_name = "REALM_ID")]
+    resume: Vec<RealmId>,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+#[derive(Args)]
+pub struct CertifyArguments {
+    /// The file that `station request-key` wrote
+    request: PathBuf,
+    /// The root key; with --rotate-root, the next root key
+    #[arg(long, value_name = "FILE")]
+    root_key: PathBuf,
+    /// Make --root-key the root, and write the key that will follow it to this new file
+    #[arg(long, value_name = "FILE")]
+    rotate_root: Option<PathBuf>,
+    /// The key epoch's counter [default: one above the request's]
+    #[arg(long)]
+    counter: Option<u32>,
+    /// Receives the new private station key; delete it once it is installed
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyRequest {
+    identity: StationIdentity,
+    checkpoint: AuthorityCheckpoint,
+    resumed_heads: Vec<HeadView>,
+}
+
+/// The file that `station certify` writes.
+#[derive(Serialize, Deserialize)]
+pub struct CertifiedKey {
+    pub station: StationSecret,
+    pub resumes: Vec<Signed<Resume>>,
+}
+
+impl CertifiedKey {
+    pub fn get_key_epoch(&self) -> KeyEpoch {
+        self.station.identity.certificate.key_epoch
+    }
+}
+
+pub async fn write_request(arguments: RequestArguments, output: Output) -> Result<()> {
+    let node = arguments.config.connect()?;
+    let checkpoint = get_station_status(&node).await?.checkpoint;
+    let mut resumed_heads = Vec::new();
+    for realm in arguments.resume {
+        let head =
+            node.get_head(realm).await?.filter(|head| head.station == checkpoint.organization);
+        resumed_heads.push(
+            head.with_context(|| format!("this organization is not the station of realm {realm}"))?,
+        );
+    }
+    let request = KeyRequest {
+        identity: node.get("/operator/station/identity").await?,
+        checkpoint,
+        resumed_heads,
+    };
+    write_json_file(&arguments.output, &request)?;
+    let path = arguments.output.display();
+    output.print(&request, format!("wrote {path}; where the root key is, run: realmlog station certify {path} --root-key FILE --output FILE"))
+}
+
+pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()> {
+    check_path_is_unused(&arguments.output)?;
+    ensure!(
+        arguments.rotate_root.as_ref() != Some(&arguments.output),
+        "--rotate-root and --output name the same file"
+    );
+    let KeyRequest { mut identity, checkpoint, resumed_heads } =
+        read_json_file(&arguments.request)?;
+    let previous = identity.verify()?;
+    let root_key = load_offline_key(&arguments.root_key)?;
+    let next_root = arguments.rotate_root.as_ref().map(|path| (path, SigningKey::generate()));
+    select_root(
+        &mut identity,
+        &root_key,
+        &arguments.root_key,
+        next_root.as_ref().map(|(_, key)| key),
+    )?;
+
+    let (root, station_key) = (identity.verify_root()?, SigningKey::generate());
+    let default_counter =
+        if next_root.is_some() { 0 } else { previous.key_epoch.counter.saturating_add(1) };
+    let key_epoch = KeyEpoch {
+        root_generation: root.get_generation(),
+        counter: arguments.counter.unwrap_or(default_counter),
+    };
+    ensure!(
+        key_epoch > previous.key_epoch,
+        "key epoch {key_epoch} is not above the request's {}",
+        previous.key_epoch
+    );
+    let AuthorityCheckpoint { revocation_count, revocation_hash, .. } = checkpoint;
+    let certificate = StationCertificate {
+        root: root.get_evidence_id(),
+        station_key: station_key.public_key(),
+        key_epoch,
+        revocation_count,
+        revocation_hash,
+    };
+    identity.certificate = certificate.sign(&root_key);
+    let station_certificate = identity.verify()?.certificate_id;
+    let sign_resume = |&HeadView { realm, commit_number, commit_hash, .. }: &HeadView| {
+        Resume { realm, commit_number, commit_hash, station_certificate }.sign(&root_key)
+    };
+    let key = CertifiedKey {
+        station: StationSecret::new(identity, &station_key),
+        resumes: resumed_heads.iter().map(sign_resume).collect(),
+    };
+
+    // A rotation must never exist without the key that it commits to.
+    next_root.map(|(path, key)| save_offline_key(path, &key)).transpose()?;
+    write_json_file(&arguments.output, &key)?;
+    let (organization, path) = (previous.organization, arguments.output.display());
+    let resumed: String = resumed_heads
+        .iter()
+        .map(|head| format!("resumes realm {} after commit {}\n", head.realm, head.commit_number))
+        .collect();
+    output.print(
+        &json!({ "organization": organization, "key_epoch": key_epoch, "revocation_count": revocation_count, "resumed_heads": resumed_heads }),
+        format!("certified key epoch {key_epoch} of organization {organization} with {revocation_count} revocations\n{resumed}on a node, run: realmlog station install-key {path}"),
+    )
+}
+
+/// Checks that `key` is the root of `identity` or, given a `next_root_key`, makes it the root.
+fn select_root(
+    identity: &mut StationIdentity,
+    key: &SigningKey,
+    key_path: &Path,
+    next_root_key: Option<&SigningKey>,
+) -> Result<()> {
+    let (root, public_key, path) = (identity.verify_root()?, key.public_key(), key_path.display());
+    let (is_current, is_next) = (
+        root.key.public_key() == public_key,
+        root.next_root_key_hash == hash_root_key(&public_key),
+    );
+    match next_root_key {
+        None if is_current => {}
+        Some(next_root_key) if is_next => {
+            let next_root_key_hash = hash_root_key(&next_root_key.public_key());
+            identity.rotations.push(
+                RootRotation {
+                    predecessor: root.get_evidence_id(),
+                    root_key: public_key,
+                    next_root_key_hash,
+                }
+                .sign(key),
+            );
+        }
+        None if is_next => {
+            bail!("{path} is the next root key; add --rotate-root FILE to make it the root")
+        }
+        Some(_) if is_current => {
+            bail!("{path} is the current root key; --rotate-root needs the next one")
+        }
+        _ => bail!(
+            "{path} is neither the current nor the next root key of organization {}",
+            root.organization
+        ),
+    }
+    Ok(())
+}

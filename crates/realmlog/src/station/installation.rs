@@ -1,0 +1,85 @@
+//! `realmlog station install-key`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use realmlog_client::files::read_json_file;
+use realmlog_server::config::NodeConfig;
+use realmlog_server::data_lock::DataLock;
+use realmlog_server::operator::OperatorClient;
+use serde_json::json;
+
+use super::certification::CertifiedKey;
+use super::nodes::StationNodes;
+use crate::output::Output;
+use crate::setup::ConfigArgument;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The file that `station certify` wrote
+    key: PathBuf,
+    /// Install on this node only, running or stopped. The key becomes current once the leader has it
+    #[arg(long)]
+    local: bool,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub async fn install_key(arguments: Arguments, output: Output) -> Result<()> {
+    let (key, config) = (read_json_file::<CertifiedKey>(&arguments.key)?, arguments.config.load()?);
+    let key_epoch = key.get_key_epoch();
+    if arguments.local {
+        install_locally(&key, &config).await?;
+        return output.print(
+            &json!({ "key_epoch": key_epoch }),
+            format!("this node has the key of epoch {key_epoch}"),
+        );
+    }
+    let nodes = StationNodes::connect(&config).await?;
+    nodes.check_key(&key).await?;
+    nodes.distribute_key(&key).await?;
+    nodes.wait_until_key_is_current(&key).await?;
+    nodes.submit_resumes(&key).await?;
+    output.print(
+        &json!({ "key_epoch": key_epoch }),
+        format!(
+            "key epoch {key_epoch} is current on every node; delete {}",
+            arguments.key.display()
+        ),
+    )
+}
+
+async fn install_locally(key: &CertifiedKey, config: &NodeConfig) -> Result<()> {
+    if DataLock::find_owner(&config.data_directory)?.is_some() {
+        return OperatorClient::from_config(config)?
+            .post("/operator/station/key", &key.station)
+            .await;
+    }
+    let _data_lock = DataLock::acquire(&config.data_directory)?;
+    let (files, new) = (config.identity(), key.station.identity.verify()?);
+    ensure!(
+        new.station_key.public_key() == key.station.to_signing_key().public_key(),
+        "the private key does not match its certificate"
+    );
+    // The present key file may be the one that was lost.
+    let present = match files.load_secrets() {
+        Ok(secrets) => secrets.station.identity.verify()?,
+        Err(_) => {
+            files.load_directory()?.find_entry(new.organization)?.addresses.identity.verify()?
+        }
+    };
+    ensure!(
+        new.organization == present.organization,
+        "the key belongs to organization {}, not {}",
+        new.organization,
+        present.organization
+    );
+    ensure!(
+        new.key_epoch > present.key_epoch || new.certificate_id == present.certificate_id,
+        "key epoch {} is not above the installed {}",
+        new.key_epoch,
+        present.key_epoch
+    );
+    files.save_station_secret(&key.station)
+}

@@ -1,0 +1,79 @@
+//! `realmlog station`: the operator's commands for keys, transfers, backup and recovery.
+
+mod backup;
+mod certification;
+mod installation;
+mod nodes;
+mod recovery;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use realmlog_client::files::write_json_file;
+use realmlog_protocol::{RealmId, Transfer};
+use serde::{Deserialize, Serialize};
+
+use crate::output::Output;
+use crate::setup::ConfigArgument;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Key rotation, step 1: write what the holder of the root key needs
+    RequestKey(certification::RequestArguments),
+    /// Key rotation, step 2, offline: create and certify a station key; can rotate the root key
+    Certify(certification::CertifyArguments),
+    /// Key rotation, step 3: give the new key to every node and make it current
+    InstallKey(installation::Arguments),
+    /// Agree to become the station of a realm
+    AcceptTransfer(AcceptArguments),
+    /// Copy the realms, grants and revocations of a running station to a file
+    Backup(backup::Arguments),
+    /// Unpack a backup into the empty data directory of a stopped node
+    Restore(backup::Arguments),
+    /// Restart a station that has lost data, with a new key and the copies of its peers
+    Recover(recovery::Arguments),
+}
+
+#[derive(Args)]
+pub struct AcceptArguments {
+    /// The realm's id
+    realm: RealmId,
+    /// Receives the acceptance, for an owner's `realmlog realm transfer`
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+/// The file that `station accept-transfer` writes and `realm transfer` reads.
+#[derive(Serialize, Deserialize)]
+pub struct TransferAcceptance {
+    pub realm: RealmId,
+    pub transfer: Transfer,
+}
+
+pub async fn run(command: Command, json: bool) -> Result<()> {
+    let output = Output { json };
+    match command {
+        Command::RequestKey(arguments) => certification::write_request(arguments, output).await,
+        Command::Certify(arguments) => certification::certify_new_key(arguments, output),
+        Command::InstallKey(arguments) => installation::install_key(arguments, output).await,
+        Command::AcceptTransfer(arguments) => accept_transfer(arguments, output).await,
+        Command::Backup(arguments) => backup::create_backup(arguments, output).await,
+        Command::Restore(arguments) => backup::restore_node(arguments, output),
+        Command::Recover(arguments) => recovery::recover_station(arguments, output).await,
+    }
+}
+
+async fn accept_transfer(arguments: AcceptArguments, output: Output) -> Result<()> {
+    let AcceptArguments { realm, output: path, config } = arguments;
+    let transfer = config.connect()?.post("/operator/station/transfer-acceptance", &realm).await?;
+    let acceptance = TransferAcceptance { realm, transfer };
+    write_json_file(&path, &acceptance)?;
+    let path = path.display();
+    output.print(
+        &acceptance,
+        format!("wrote {path}; an owner of the realm now runs: realmlog realm transfer {path}"),
+    )
+}

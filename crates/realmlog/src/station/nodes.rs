@@ -1,0 +1,95 @@
+//! Reaches every node of an organization from one of them.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use realmlog_server::config::NodeConfig;
+use realmlog_server::operator::{OperatorClient, StationStatus};
+use realmlog_testkit::retry_until_ok;
+use realmlog_transport::NodeIndex;
+
+use super::certification::CertifiedKey;
+
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn get_station_status(node: &OperatorClient) -> Result<StationStatus> {
+    node.get("/operator/station/status").await
+}
+
+/// All nodes of a station, each with its status at the time of connection. The leader is last.
+pub struct StationNodes(Vec<(NodeIndex, OperatorClient, StationStatus)>);
+
+impl StationNodes {
+    /// Fails unless every node answers.
+    pub async fn connect(config: &NodeConfig) -> Result<Self> {
+        let (local_node, secrets) =
+            (OperatorClient::from_config(config)?, config.identity().load_secrets()?);
+        let mut nodes = Vec::new();
+        for address in local_node.get_status().await?.nodes {
+            let client = match address.index == config.node_index {
+                true => local_node.clone(),
+                false => OperatorClient::new(
+                    &address.client_url,
+                    &secrets.operator_token,
+                    Some(&secrets.client_authority_certificate_pem),
+                )?,
+            };
+            let status = get_station_status(&client).await;
+            let status = status.with_context(|| {
+                format!("node {} must be running, or be removed first", address.index)
+            })?;
+            nodes.push((address.index, client, status));
+        }
+        ensure!(!nodes.is_empty(), "the directory lists no node of this organization");
+        nodes.sort_by_key(|(_, _, status)| status.is_leader);
+        Ok(Self(nodes))
+    }
+
+    /// Returns the leader or, without one, any node.
+    pub fn get_primary_node(&self) -> (&OperatorClient, &StationStatus) {
+        let (_, client, status) = &self.0[self.0.len() - 1];
+        (client, status)
+    }
+
+    pub async fn check_key(&self, key: &CertifiedKey) -> Result<()> {
+        self.post_key("/operator/station/key-check", key).await
+    }
+
+    /// The leader gets the key last, because it then commits it and disconnects nodes without it.
+    pub async fn distribute_key(&self, key: &CertifiedKey) -> Result<()> {
+        self.post_key("/operator/station/key", key).await
+    }
+
+    async fn post_key(&self, path: &str, key: &CertifiedKey) -> Result<()> {
+        for (index, client, _) in &self.0 {
+            client
+                .post::<()>(path, &key.station)
+                .await
+                .with_context(|| format!("node {index} did not accept the key"))?;
+        }
+        Ok(())
+    }
+
+    pub async fn wait_until_key_is_current(&self, key: &CertifiedKey) -> Result<()> {
+        let key_epoch = key.get_key_epoch();
+        let check_nodes = || async {
+            for (index, client, _) in &self.0 {
+                ensure!(
+                    get_station_status(client).await?.key_epoch == Some(key_epoch),
+                    "node {index} has not committed key epoch {key_epoch}; see its log"
+                );
+            }
+            Ok(())
+        };
+        retry_until_ok(ACTIVATION_TIMEOUT, check_nodes).await
+    }
+
+    pub async fn submit_resumes(&self, key: &CertifiedKey) -> Result<()> {
+        for resume in &key.resumes {
+            let result =
+                self.get_primary_node().0.post::<()>("/operator/station/resume", resume).await;
+            result.with_context(|| format!("cannot resume realm {}", resume.realm))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! `realmlog station recover`. Running it again with the same key continues where it stopped.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use realmlog_client::files::read_json_file;
+use realmlog_protocol::OrganizationId;
+use realmlog_server::operator::{MemberView, OperatorClient};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::certification::CertifiedKey;
+use super::nodes::{StationNodes, get_station_status};
+use crate::output::{Output, escape_text};
+use crate::setup::ConfigArgument;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// A new key from `station certify`
+    key: PathBuf,
+    /// How long to wait for the other organizations
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+    /// Then sign without those that have not reported. Their realms take no commits, and
+    /// revocations known only to them are not in force, until they do
+    #[arg(long)]
+    skip_unreachable: bool,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()> {
+    let key: CertifiedKey = read_json_file(&arguments.key)?;
+    let nodes = StationNodes::connect(&arguments.config.load()?).await?;
+    let (node, status) = nodes.get_primary_node();
+    let key_epoch = key.get_key_epoch();
+    let is_new_key = status.key_epoch < Some(key_epoch);
+    ensure!(
+        is_new_key || (status.is_leader && !status.is_halted),
+        "key epoch {key_epoch} has already been used; run `station request-key` and `station certify` again"
+    );
+    nodes.check_key(&key).await?;
+    if is_new_key {
+        // A leader commits its newest key at once, and that starts a recovery only after the halt.
+        if !status.is_leader {
+            nodes.distribute_key(&key).await?;
+        }
+        node.post::<()>("/operator/station/data-loss", &()).await?;
+        nodes.distribute_key(&key).await?;
+    }
+    nodes.wait_until_key_is_current(&key).await?;
+
+    let unreported = wait_for_reports(node, Duration::from_secs(arguments.wait.into())).await?;
+    let names = format_organizations(node, &unreported).await?;
+    let mut text = format!("the station signs again in key epoch {key_epoch}");
+    if !unreported.is_empty() {
+        ensure!(
+            arguments.skip_unreachable,
+            "the station signs nothing until these organizations have reported: {names}; it keeps trying, or add --skip-unreachable"
+        );
+        node.post::<()>("/operator/station/recovery-skip", &()).await?;
+        text += &format!("; realms shared with these organizations wait for them: {names}");
+    }
+    nodes.submit_resumes(&key).await?;
+    output.print(&json!({ "key_epoch": key_epoch, "unreported_organizations": unreported }), text)
+}
+
+/// Returns the organizations that have not reported after `timeout`.
+async fn wait_for_reports(node: &OperatorClient, timeout: Duration) -> Result<Vec<OrganizationId>> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let status = get_station_status(node).await?;
+        ensure!(
+            !status.is_halted,
+            "the station halted after this key committed; repeat the recovery with a new key"
+        );
+        let Some(recovery) = status.recovery else { return Ok(Vec::new()) };
+        if Instant::now() >= deadline && !recovery.unreported_organizations.is_empty() {
+            return Ok(recovery.unreported_organizations);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn format_organizations(node: &OperatorClient, ids: &[OrganizationId]) -> Result<String> {
+    let members: Vec<MemberView> = node.get("/operator/directory").await?;
+    let find_name = |id: &OrganizationId| {
+        members.iter().find(|member| member.id == *id)?.name.as_deref().map(escape_text)
+    };
+    Ok(ids
+        .iter()
+        .map(|id| find_name(id).unwrap_or_else(|| id.to_string()))
+        .collect::<Vec<_>>()
+        .join(", "))
+}
