@@ -48,7 +48,7 @@ impl VerifiedBundle {
     }
 
     /// Rule V5: no revocable link satisfies `is_revoked` or has expired at `time`.
-    pub(crate) fn check_liveness(
+    pub fn check_liveness(
         &self,
         time: Timestamp,
         is_revoked: impl Fn(&GrantId) -> bool,

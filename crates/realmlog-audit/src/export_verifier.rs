@@ -1,0 +1,140 @@
+//! Verifies an export file with the same check and reducer that servers run.
+
+use std::io::Read;
+use std::thread;
+
+use realmlog_core::{EvidenceCache, RealmState, SignaturePolicy, VerifiedRun, Verifier};
+use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, Timestamp};
+use serde::Serialize;
+
+use crate::container::{FileKind, FrameReader};
+use crate::error::AuditError;
+use crate::export::AuditPage;
+use crate::window_history::WindowHistory;
+
+/// Pages whose signatures are verified at once, one thread each.
+const PARALLEL_PAGE_COUNT: usize = 8;
+
+/// What a verified export establishes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ExportReport {
+    /// The realm.
+    pub realm: RealmId,
+    /// The number of the last commit. The realm may have later ones.
+    pub commit_number: u64,
+    /// The state digest after the last commit.
+    pub state_digest: Hash,
+    /// The timestamp of the last commit.
+    pub timestamp: Timestamp,
+    /// The organization that certified the last commit.
+    pub station: OrganizationId,
+    /// The epoch of the key that certified the last commit.
+    pub key_epoch: KeyEpoch,
+    /// The number of events.
+    pub event_count: u64,
+    /// The number of bodies in the file, each of which matches its event.
+    pub body_count: u64,
+}
+
+/// Verifies every signature, rule, state digest and body of the export of `realm` in `input`.
+pub fn verify_export(realm: RealmId, input: impl Read) -> Result<ExportReport, AuditError> {
+    let mut reader = FrameReader::open(input, FileKind::Export)?;
+    let mut verifier = ExportVerifier {
+        evidence: EvidenceCache::with_capacity(usize::MAX),
+        state: RealmState::new(realm),
+        history: WindowHistory::default(),
+        report: ExportReport { realm, ..ExportReport::default() },
+    };
+    let mut pages = Vec::new();
+    loop {
+        let offset = reader.offset;
+        let frame = reader.read_frame()?;
+        if frame.is_empty() || pages.len() == PARALLEL_PAGE_COUNT {
+            verifier.verify_pages(std::mem::take(&mut pages))?;
+        }
+        if frame.is_empty() {
+            if verifier.report.event_count == 0 {
+                return Err(AuditError::invalid(offset, "the export has no commit"));
+            }
+            return reader.expect_end().map(|()| verifier.report);
+        }
+        let page = verifier.accept_page(&frame);
+        pages.push((offset, page.map_err(|reason| AuditError::invalid(offset, reason))?));
+    }
+}
+
+struct ExportVerifier {
+    evidence: EvidenceCache,
+    state: RealmState,
+    history: WindowHistory,
+    report: ExportReport,
+}
+
+impl ExportVerifier {
+    /// Decodes a page and verifies its evidence.
+    fn accept_page(&mut self, frame: &[u8]) -> Result<AuditPage, String> {
+        let page = AuditPage::decode_frame(frame).map_err(|error| error.to_string())?;
+        for (id, verdict) in self.evidence.verify_and_insert(&page.evidence) {
+            verdict.map_err(|error| format!("evidence {id}: {error}"))?;
+        }
+        self.report.body_count += page.bodies.iter().flatten().count() as u64;
+        Ok(page)
+    }
+
+    /// Verifies consecutive pages, each given with its offset.
+    fn verify_pages(&mut self, pages: Vec<(u64, AuditPage)>) -> Result<(), AuditError> {
+        let evidence = &self.evidence;
+        let results: Vec<_> = thread::scope(|scope| {
+            let spawn = |(offset, page)| scope.spawn(move || (offset, verify_page(evidence, page)));
+            let threads: Vec<_> = pages.into_iter().map(spawn).collect();
+            threads
+                .into_iter()
+                .map(|thread| thread.join().expect("the check does not panic"))
+                .collect()
+        });
+        results.into_iter().try_for_each(|(offset, run)| {
+            run.and_then(|run| self.apply_run(&run))
+                .map_err(|reason| AuditError::invalid(offset, reason))
+        })
+    }
+
+    fn apply_run(&mut self, run: &VerifiedRun) -> Result<(), String> {
+        for commit in &run.commits {
+            let header = commit.get_header();
+            let verdict = self.state.apply_commit(commit, &self.history);
+            verdict.map_err(|error| format!("commit {}: {error}", header.number))?;
+            let head = self.state.get_head().expect("a commit was applied");
+            self.history.append_commit(commit, head);
+            self.report = ExportReport {
+                commit_number: header.number,
+                state_digest: header.state_digest,
+                timestamp: header.timestamp,
+                station: run.certifier.organization,
+                key_epoch: run.certifier.key_epoch,
+                event_count: head.event_count,
+                ..self.report
+            };
+        }
+        Ok(())
+    }
+}
+
+/// Runs stage 1 of the check on a page, and checks its bodies.
+fn verify_page(evidence: &EvidenceCache, page: AuditPage) -> Result<VerifiedRun, String> {
+    let (first, last) = (page.commits.run.first_number, page.get_next_number().saturating_sub(1));
+    let mut bodies = page.bodies.iter();
+    for (number, commit) in (first..=last).zip(&page.commits.run.commits) {
+        for (index, (entry, body)) in commit.entries.iter().zip(&mut bodies).enumerate() {
+            if body.is_some() {
+                let verdict = entry.event.check_body(body.as_ref());
+                verdict.map_err(|error| format!("commit {number}: entry {index}: {error}"))?;
+            }
+        }
+    }
+    if bodies.next().is_some() {
+        return Err(format!("commits {first} to {last} have more bodies than entries"));
+    }
+    let verifier = Verifier::new(evidence, SignaturePolicy::Verify);
+    let result = verifier.verify_runs(vec![page.commits]).swap_remove(0);
+    result.map_err(|unverified| format!("commits {first} to {last}: {}", unverified.error))
+}

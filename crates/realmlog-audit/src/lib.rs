@@ -1,0 +1,21 @@
+//! Offline audit: a whole realm, or one event, verified from the realm's id alone.
+//!
+//! A node serves pages and proofs through an [`AuditSource`]. Verification trusts nothing that the
+//! node says. `docs/audit.md` describes the commands and the file formats.
+
+mod container;
+mod encoded;
+mod error;
+mod export;
+mod export_verifier;
+mod proof;
+mod source;
+mod window_history;
+
+pub use container::FileKind;
+pub use encoded::Encoded;
+pub use error::AuditError;
+pub use export::{AuditPage, AuditPageRequest, ExportWriter};
+pub use export_verifier::{ExportReport, verify_export};
+pub use proof::{EventProof, GrantLink, ProofReport};
+pub use source::AuditSource;
