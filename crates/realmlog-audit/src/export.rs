@@ -4,19 +4,24 @@ use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use realmlog_protocol::{Body, CertifiedRun, Commit, EvidenceId, EvidenceObject};
+use realmlog_protocol::{
+    Body, CertifiedRun, CircleId, Commit, EvidenceId, EvidenceObject, RealmId,
+};
 use realmlog_store::codec::{self, CodecError, StreamCapacity, StreamDecoder, StreamEncoder};
 use serde::{Deserialize, Serialize};
 
 use crate::container::{FileKind, write_frame};
 
 /// Selects one page of a realm's log.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AuditPageRequest {
+    /// The realm.
+    pub realm: RealmId,
     /// The page's first commit.
     pub first_commit: u64,
     /// Whether to include the bodies that the caller may read.
+    #[serde(default)]
     pub include_bodies: bool,
     /// If present, the page includes its evidence, except these objects and their dependencies.
     pub known_evidence: Option<Vec<EvidenceId>>,
@@ -39,6 +44,14 @@ impl AuditPage {
     /// Returns the number of the commit after this page.
     pub fn get_next_number(&self) -> u64 {
         self.commits.run.first_number.saturating_add(self.commits.run.commits.len() as u64)
+    }
+
+    /// Removes the bodies of the circles for which `is_readable` returns `false`.
+    pub fn retain_bodies(&mut self, is_readable: impl Fn(&CircleId) -> bool) {
+        let entries = self.commits.run.commits.iter().flat_map(|commit| &commit.entries);
+        for (entry, body) in entries.zip(&mut self.bodies) {
+            body.take_if(|_| !is_readable(&entry.event.get_body_circle(entry.event.compute_id())));
+        }
     }
 
     pub(crate) fn list_evidence_ids(&self) -> impl Iterator<Item = EvidenceId> {

@@ -17,5 +17,5 @@ pub use encoded::Encoded;
 pub use error::AuditError;
 pub use export::{AuditPage, AuditPageRequest, ExportWriter};
 pub use export_verifier::{ExportReport, verify_export};
-pub use proof::{EventProof, GrantLink, ProofReport};
+pub use proof::{EventProof, GrantLink, ProofReport, ProofRequest};
 pub use source::AuditSource;

@@ -13,10 +13,23 @@ use realmlog_protocol::{
     EvidenceObject, Grant, GrantId, Hash, KeyEpoch, OrganizationId, RealmId, Receipt, StateSummary,
     Timestamp, decode, encode, hash_entry, reject, require,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::container::{FileKind, FrameReader, write_frame};
 use crate::error::AuditError;
+
+/// Selects the event to prove.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProofRequest {
+    /// The realm.
+    pub realm: RealmId,
+    /// The event.
+    pub event_id: EventId,
+    /// Whether the proof discloses the body.
+    #[serde(default)]
+    pub include_body: bool,
+}
 
 /// The links from a realm's id to one event, and from its signer's root key to its signature.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

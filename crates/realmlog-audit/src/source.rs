@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use realmlog_core::Head;
 use realmlog_ledger::{BodyStatus, HistoryRequest, Ledger, LedgerError, Ledgers, StoredCommit};
 use realmlog_protocol::{
-    CertifiedRun, CircleId, CommitCertificate, Event, EventId, EvidenceId, EvidenceObject, Hash,
+    CertifiedRun, CommitCertificate, Event, EventId, EvidenceId, EvidenceObject, Hash,
     OrganizationId, RealmId, Receipt, Rejection, reject,
 };
 
@@ -26,12 +26,8 @@ pub struct AuditSource<'a> {
 }
 
 impl AuditSource<'_> {
-    /// Reads a page. It has the bodies only of circles for which `is_readable` returns `true`.
-    pub fn read_page(
-        &self,
-        request: &AuditPageRequest,
-        is_readable: impl Fn(&CircleId) -> bool,
-    ) -> Result<AuditPage, Rejection> {
+    /// Reads a page of this realm, with the bodies of every circle.
+    pub fn read_page(&self, request: &AuditPageRequest) -> Result<AuditPage, Rejection> {
         let AuditPageRequest { first_commit: first_number, include_bodies, .. } = *request;
         let history = HistoryRequest {
             first_number,
@@ -41,16 +37,12 @@ impl AuditSource<'_> {
         };
         let ledger = self.select_ledger()?;
         let stored = ledger.read_history_page(&self.realm, &history).map_err(reject_storage)?;
-        let mut stored = stored.ok_or_else(|| reject_uncertified(first_number))?;
+        let stored = stored.ok_or_else(|| reject_uncertified(first_number))?;
         let last_number = stored.last_header.number;
         let certificate = match stored.certificate {
             Some(certificate) => certificate,
             None => self.obtain_certificate(last_number, stored.last_commit_hash)?,
         };
-        let entries = stored.run.commits.iter().flat_map(|commit| &commit.entries);
-        for (entry, body) in entries.zip(&mut stored.bodies) {
-            body.take_if(|_| !is_readable(&entry.event.get_body_circle(entry.event.compute_id())));
-        }
         let mut page = AuditPage {
             evidence: Vec::new(),
             commits: CertifiedRun { run: stored.run, certificate },
@@ -68,8 +60,12 @@ impl AuditSource<'_> {
         Ok(page)
     }
 
-    /// Proves an event under the node's head, with its body if that is stored.
-    pub fn prove_event(&self, event_id: &EventId) -> Result<EventProof, Rejection> {
+    /// Proves an event under the node's head. A body that is not stored is left out.
+    pub fn prove_event(
+        &self,
+        event_id: &EventId,
+        include_body: bool,
+    ) -> Result<EventProof, Rejection> {
         let (ledger, realm) = (self.select_ledger()?, &self.realm);
         let event = ledger.read_event(realm, event_id).map_err(reject_storage)?;
         let event =
@@ -110,7 +106,10 @@ impl AuditSource<'_> {
             entry_index,
             entry_path,
             entry: event.entry,
-            body: if let BodyStatus::Present(body) = event.body { Some(body) } else { None },
+            body: match event.body {
+                BodyStatus::Present(body) if include_body => Some(body),
+                _ => None,
+            },
             evidence: evidence.into_iter().map(|(_, object)| object).collect(),
         })
     }

@@ -3,8 +3,10 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use jiff::{Span, SpanRelativeTo};
 use realmlog_federation::FederationConfig;
 use realmlog_transport::NodeIndex;
 use serde::de::Error;
@@ -84,7 +86,24 @@ pub struct StorageConfig {
     pub checkpoint_log_bytes: Option<Bounded<4096, { 1 << 40 }>>,
     pub checkpoint_interval_seconds: Option<Bounded<1, 86_400>>,
     pub reserved_disk_bytes: Option<u64>,
-    pub message_retention_days: Option<Bounded<1, 36_500>>,
+    pub message_retention: Option<Period>,
+}
+
+/// A positive duration with a unit, such as `"90d"` or `"12h"`.
+#[derive(Clone, Copy, Debug)]
+pub struct Period(pub Duration);
+
+impl<'de> Deserialize<'de> for Period {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let convert = |span: Span| span.to_duration(SpanRelativeTo::days_are_24_hours());
+        match text.parse().and_then(convert) {
+            Ok(duration) if duration.is_positive() => Ok(Self(duration.unsigned_abs())),
+            _ => Err(D::Error::custom(format!(
+                "{text:?} is not a positive duration such as \"90d\""
+            ))),
+        }
+    }
 }
 
 /// An integer that is checked while the file is parsed, so that the error names its line.
@@ -160,6 +179,7 @@ mod tests {
             ("[log]\nlevel = \"loud\"", "level", 5),
             ("[tls]\ncertificate_file = \"a.pem\"", "private_key_file", 4),
             ("node_index = 1", "node_index", 4),
+            ("[storage]\nmessage_retention = \"90\"", "message_retention", 5),
         ] {
             let text = format!("{REQUIRED_KEYS}{extra_lines}");
             let message = NodeConfig::parse(&text, Path::new("")).unwrap_err().to_string();

@@ -229,9 +229,12 @@ fn open_ledger(
     disk: &Disk,
 ) -> Result<(Arc<Ledger>, Option<String>)> {
     let directory = config.data_directory.join(name);
-    let message_retention =
-        config.storage.message_retention_days.map(|days| Duration::from_hours(24 * days.0));
-    let options = LedgerOptions { message_retention, ..LedgerOptions::default() };
+    let message_retention = config.storage.message_retention.map(|period| period.0);
+    let mut options = LedgerOptions { message_retention, ..LedgerOptions::default() };
+    if let Some(seconds) = config.storage.checkpoint_interval_seconds {
+        options.mirror_checkpoint_interval =
+            options.mirror_checkpoint_interval.min(Duration::from_secs(seconds.0));
+    }
     let (ledger, corruption) =
         Ledger::open_or_reset(&directory, kind, evidence.clone(), disk.clone(), options)
             .with_context(|| format!("cannot open the ledger in {}", directory.display()))?;

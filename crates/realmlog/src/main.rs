@@ -1,7 +1,9 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
+mod audit;
 mod demo;
 mod dev;
+mod disk;
 mod exit_status;
 mod offline_key;
 mod output;
@@ -62,6 +64,11 @@ enum Command {
     Station(station::Command),
     /// Check a node's keys, disk, station, peers and clocks
     Doctor(setup::ConfigArgument),
+    /// Show a node's disk use by realm
+    Disk(disk::Arguments),
+    /// Export a realm or prove an event, and verify either offline
+    #[command(subcommand)]
+    Audit(Box<audit::Command>),
 }
 
 fn main() -> ExitCode {
@@ -97,6 +104,8 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
         }
         Command::Node(command) => run_until_interrupted(setup::node::run(command, json)),
         Command::Station(command) => run_until_interrupted(station::run(command, json)),
+        Command::Disk(arguments) => run_until_interrupted(disk::run(arguments, json)),
+        Command::Audit(command) => audit::run(*command, json),
         Command::Doctor(config) => run_until_interrupted(setup::doctor::run(config, json)),
     }
 }

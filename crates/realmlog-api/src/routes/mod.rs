@@ -1,5 +1,6 @@
 //! The routes, and the OpenAPI document that is generated from the same declarations.
 
+mod audit;
 mod control;
 mod enrolment;
 mod events;
@@ -41,6 +42,7 @@ struct Document;
 
 pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router {
     let (router, document) = Routes::with_openapi(Document::openapi())
+        .merge(audit::list_routes())
         .merge(control::list_routes())
         .merge(enrolment::list_routes())
         .merge(events::list_routes())

@@ -9,9 +9,13 @@ use crate::fixture::Fixture;
 fn read_new_page(fixture: &mut Fixture) -> AuditPage {
     let first_commit = fixture.realm.run.first_number;
     fixture.mirror_commits();
-    let request =
-        AuditPageRequest { first_commit, include_bodies: true, known_evidence: Some(Vec::new()) };
-    fixture.get_source().read_page(&request, |_| true).unwrap()
+    let request = AuditPageRequest {
+        realm: fixture.realm.id,
+        first_commit,
+        include_bodies: true,
+        known_evidence: Some(Vec::new()),
+    };
+    fixture.get_source().read_page(&request).unwrap()
 }
 
 fn write_export(pages: impl IntoIterator<Item = AuditPage>) -> Vec<u8> {

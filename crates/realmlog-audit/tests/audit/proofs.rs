@@ -19,7 +19,8 @@ fn proof_of_any_event_is_small_and_names_its_chain_and_position() {
 
     for (event_ids, commit_number) in commits {
         for (entry_index, event_id) in (0..).zip(event_ids) {
-            let bytes = fixture.get_source().prove_event(&event_id).unwrap().encode_file().unwrap();
+            let bytes =
+                fixture.get_source().prove_event(&event_id, true).unwrap().encode_file().unwrap();
             assert!(bytes.len() < 5000, "the proof has {} bytes", bytes.len());
             let (_, report) = EventProof::verify_file(fixture.realm.id, &bytes[..]).unwrap();
             assert_eq!(
@@ -40,7 +41,8 @@ fn every_byte_of_a_proof_is_covered_by_a_hash_or_signature() {
     fixture.transfer_realm();
     fixture.commit_posts(1);
     fixture.mirror_commits();
-    let (realm, proof) = (fixture.realm.id, fixture.get_source().prove_event(&event_id).unwrap());
+    let (realm, proof) =
+        (fixture.realm.id, fixture.get_source().prove_event(&event_id, true).unwrap());
     assert!(proof.verify(realm).is_ok() && proof.verify(RealmId::ZERO).is_err());
     assert!(EventProof { transfers: Vec::new(), ..proof.clone() }.verify(realm).is_err());
     let certificate = fixture.first_station.sign_leaf(fixture.realm.get_head().hash);

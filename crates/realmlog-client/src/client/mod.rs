@@ -95,6 +95,15 @@ impl Client {
         self.connection.fetch_json(&request).await
     }
 
+    /// Posts a read-only `query` to a route that has no method of its own, such as an audit route.
+    pub async fn post_query<T: DeserializeOwned>(
+        &self,
+        path: &'static str,
+        query: &impl Serialize,
+    ) -> Result<T> {
+        self.fetch_json(Request::post_json(path, query)).await
+    }
+
     async fn get_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
         self.fetch_json(Request::get(path, query)?).await
     }

@@ -1,7 +1,9 @@
 //! The operator interface: routes under `/operator` on the client listener, and their client.
 
+mod audit;
 mod client;
 mod diagnostics;
+mod disk;
 mod feed;
 mod membership;
 mod routes;
@@ -9,6 +11,7 @@ mod station;
 mod types;
 
 pub use client::{Feed, OperatorClient};
+pub use disk::{DiskUsage, RealmDiskUsage};
 pub use realmlog_station::StationStatus;
 pub(crate) use routes::build_router;
 pub use types::*;

@@ -15,8 +15,8 @@ use realmlog_ledger::{BodyStatus, EntryAccess, EntryRequest, Ledger, RealmHead};
 use realmlog_protocol::{Cursor, Hash, RealmId, Rejection, reject, require};
 
 use super::{
-    BodyCounts, Counters, Faults, HeadView, NodeStatus, derive_metrics_token, diagnostics, feed,
-    membership,
+    BodyCounts, Counters, Faults, HeadView, NodeStatus, audit, derive_metrics_token, diagnostics,
+    disk, feed, membership,
 };
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -35,6 +35,9 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/realms/{realm}/head", get(get_head))
         .route("/realms/{realm}/bodies", get(get_body_counts))
         .route("/feed", get(feed::open_feed).layer(axum::Extension(feed::FeedHub::attach(node))))
+        .route("/audit/pages", post(audit::read_page))
+        .route("/audit/proofs", post(audit::prove_event))
+        .route("/disk", get(disk::get_disk_usage))
         .route("/diagnostics", get(diagnostics::run_diagnostics))
         .route("/directory", get(membership::list_members).post(membership::import_directory))
         .route("/invitations", post(membership::create_invitation).layer(invitations.clone()))

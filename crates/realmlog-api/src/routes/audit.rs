@@ -1,0 +1,98 @@
+//! Pages of a realm's log and proofs of single events, for offline verification.
+
+use axum::Json;
+use realmlog_audit::{AuditPage, AuditPageRequest, AuditSource, Encoded, EventProof, ProofRequest};
+use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_protocol::{Permission, Rejection, Role, require};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::access::{check_realm, select_readable_circles};
+use crate::error::Result;
+use crate::extract::{JsonBody, State};
+use crate::reader::{Reader, RealmSource};
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(read_audit_page)).routes(routes!(prove_event))
+}
+
+/// Returns certified commits with their evidence, in Borsh and base64. Needs the admin role.
+#[utoipa::path(post, path = "/v1/audit/pages", request_body = Object,
+    responses((status = OK, body = String, content_type = "application/json")))]
+async fn read_audit_page(
+    state: State,
+    reader: Reader,
+    JsonBody(request): JsonBody<AuditPageRequest>,
+) -> Result<Json<Encoded<AuditPage>>> {
+    let read = |source: &RealmSource<'_>| {
+        let authorize = || {
+            source.read_state(|state| {
+                check_export(state, &reader.bundle)?;
+                Ok(select_readable_circles(state, &reader.bundle, None)?)
+            })
+        };
+        authorize()?;
+        let mut page = query_source(source, |source| source.read_page(&request))?;
+        // Judged again at a head that is not before the page's last commit.
+        let circles = authorize()?;
+        page.retain_bodies(|circle| circles.contains(circle));
+        Ok(Json(Encoded(page)))
+    };
+    reader
+        .read_realm(&state, request.realm, Some(request.first_commit).filter(|n| *n > 0), read)
+        .await
+}
+
+/// Returns the proof of an event that the reader may read, in Borsh and base64.
+#[utoipa::path(post, path = "/v1/audit/proofs", request_body = Object,
+    responses((status = OK, body = String, content_type = "application/json")))]
+async fn prove_event(
+    state: State,
+    reader: Reader,
+    JsonBody(request): JsonBody<ProofRequest>,
+) -> Result<Json<Encoded<EventProof>>> {
+    let read = |source: &RealmSource<'_>| {
+        source.read_state(|state| Ok(check_realm(state, &reader.bundle)?))?;
+        let proof = query_source(source, |source| {
+            source.prove_event(&request.event_id, request.include_body)
+        })?;
+        let circle = proof.entry.event.get_body_circle(request.event_id);
+        let is_readable =
+            source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle).is_ok()))?;
+        require!(
+            is_readable,
+            NotFound,
+            "realm {} has no event {}",
+            request.realm,
+            request.event_id
+        );
+        Ok(Json(Encoded(proof)))
+    };
+    reader.read_realm(&state, request.realm, None, read).await
+}
+
+/// An export shows the event headers of every circle, so the scope must cover them all.
+fn check_export(state: &RealmState, bundle: &VerifiedBundle) -> Result<(), Rejection> {
+    let role = check_realm(state, bundle)?;
+    require!(
+        role >= Role::Admin,
+        Forbidden,
+        "an export needs the admin role in the realm, and the reader is a {role}"
+    );
+    state
+        .list_circles()
+        .try_for_each(|(circle, _)| state.check_scope(bundle, circle, Permission::Read))
+}
+
+fn query_source<T>(
+    source: &RealmSource<'_>,
+    query: impl FnOnce(&AuditSource<'_>) -> Result<T, Rejection>,
+) -> Result<T, Rejection> {
+    let api = source.api;
+    query(&AuditSource {
+        ledgers: &api.ledgers,
+        realm: source.realm,
+        organization: api.organization,
+        certify: &|commit_hash| api.station.certify_commits(&[commit_hash])?.pop(),
+    })
+}

@@ -1,0 +1,247 @@
+//! `realmlog audit`: exports a realm, proves one event, and verifies either file offline.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use realmlog_audit::{
+    AuditPage, AuditPageRequest, Encoded, EventProof, ExportReport, ExportWriter, FileKind,
+    GrantLink, ProofReport, ProofRequest, verify_export,
+};
+use realmlog_client::{BodyStatus, Client, Content};
+use realmlog_protocol::{Body, EventId, RealmId};
+use realmlog_server::config::NodeConfig;
+use realmlog_server::operator::OperatorClient;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::output::{Output, create_progress_bar, format_content, format_fields, format_time};
+use crate::runtime::run_until_interrupted;
+use crate::user::{Session, SessionArguments};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write a realm's whole log and evidence to a file
+    Export {
+        /// Include the bodies that you may read
+        #[arg(long)]
+        bodies: bool,
+        #[command(flatten)]
+        download: DownloadArguments,
+    },
+    /// Write a proof of who authorized an event and which commit holds it
+    Prove {
+        /// The event's full id
+        event: EventId,
+        /// Include the event's body
+        #[arg(long)]
+        body: bool,
+        #[command(flatten)]
+        download: DownloadArguments,
+    },
+    /// Verify an export or a proof offline
+    Verify {
+        /// The export or proof
+        file: PathBuf,
+        /// The realm's full id, which is the only input that is trusted
+        #[arg(long, value_name = "ID")]
+        realm: RealmId,
+    },
+}
+
+#[derive(Args)]
+pub struct DownloadArguments {
+    /// The realm's name or id
+    #[arg(long)]
+    realm: String,
+    /// The file to create; it must not exist
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+    /// Ask the node with this configuration as its operator, instead of using a credential
+    #[arg(long, value_name = "PATH")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    session: SessionArguments,
+}
+
+pub fn run(command: Command, json: bool) -> Result<()> {
+    let output = Output { json };
+    match command {
+        Command::Export { bodies, download } => {
+            run_until_interrupted(export_realm(download, bodies, output))
+        }
+        Command::Prove { event, body, download } => {
+            run_until_interrupted(prove_event(download, event, body, output))
+        }
+        Command::Verify { file, realm } => verify_file(&file, realm, output)
+            .with_context(|| format!("cannot verify {}", file.display())),
+    }
+}
+
+enum Source {
+    Member(Client),
+    Operator(OperatorClient),
+}
+
+/// A source, and a private temporary file that gets its final name only when it is complete.
+struct Download {
+    source: Source,
+    realm: RealmId,
+    file: NamedTempFile,
+    output_path: PathBuf,
+}
+
+impl Download {
+    async fn start(arguments: DownloadArguments) -> Result<Self> {
+        let DownloadArguments { realm, output: output_path, config, session } = arguments;
+        ensure!(!output_path.try_exists()?, "{} already exists", output_path.display());
+        let (realm, source) = match config {
+            Some(path) => (
+                realm.parse().context("with --config, --realm must be a full id")?,
+                Source::Operator(OperatorClient::from_config(&NodeConfig::load(&path)?)?),
+            ),
+            None => {
+                let client = Session::new(session, false).create_client()?;
+                (client.resolve_realm(&realm).await?, Source::Member(client))
+            }
+        };
+        let file = NamedTempFile::new_in(output_path.parent().unwrap_or(Path::new(".")))?;
+        Ok(Self { source, realm, file, output_path })
+    }
+
+    /// Posts to `path` of the client API, or to the operator route of the same name.
+    async fn fetch<T>(&self, path: &'static str, request: &impl Serialize) -> Result<T>
+    where
+        Encoded<T>: DeserializeOwned,
+    {
+        let Encoded(value) = match &self.source {
+            Source::Member(client) => client.post_query(path, request).await?,
+            Source::Operator(client) => {
+                client.post(&path.replace("/v1", "/operator"), request).await?
+            }
+        };
+        Ok(value)
+    }
+
+    fn finish(self) -> Result<()> {
+        self.file.as_file().sync_all()?;
+        self.file.persist_noclobber(&self.output_path)?;
+        Ok(())
+    }
+}
+
+/// Exports at least the commits that the node had when the first page was read.
+async fn export_realm(
+    arguments: DownloadArguments,
+    include_bodies: bool,
+    output: Output,
+) -> Result<()> {
+    let download = Download::start(arguments).await?;
+    let realm = download.realm;
+    let mut writer = ExportWriter::create(BufWriter::new(download.file.as_file()))?;
+    let progress = create_progress_bar(0);
+    let (mut first_commit, mut target_number) = (0, None);
+    while target_number.is_none_or(|target| first_commit <= target) {
+        let mut request =
+            AuditPageRequest { realm, first_commit, include_bodies, known_evidence: None };
+        let mut page: AuditPage = download.fetch("/v1/audit/pages", &request).await?;
+        request.known_evidence = writer.plan_evidence_request(&page);
+        if request.known_evidence.is_some() {
+            page = download.fetch("/v1/audit/pages", &request).await?;
+        }
+        ensure!(
+            page.get_next_number() > first_commit,
+            "the node sent an empty page at commit {first_commit}"
+        );
+        first_commit = page.get_next_number();
+        progress.set_length(*target_number.get_or_insert(page.head_number));
+        progress.set_position(first_commit - 1);
+        writer.write_page(page)?;
+    }
+    writer.finish()?;
+    drop(progress);
+    let commit_number = first_commit - 1;
+    let text = format!(
+        "wrote commits 0 to {commit_number} of realm {realm} to {}",
+        download.output_path.display()
+    );
+    download.finish()?;
+    output.print(&json!({ "realm": realm, "commit_number": commit_number }), text)
+}
+
+async fn prove_event(
+    arguments: DownloadArguments,
+    event_id: EventId,
+    include_body: bool,
+    output: Output,
+) -> Result<()> {
+    let mut download = Download::start(arguments).await?;
+    let request = ProofRequest { realm: download.realm, event_id, include_body };
+    let proof: EventProof = download.fetch("/v1/audit/proofs", &request).await?;
+    let report = proof.verify(download.realm).context("the node sent an invalid proof")?;
+    ensure!(report.event_id == event_id, "the node sent a proof of event {}", report.event_id);
+    download.file.write_all(&proof.encode_file()?)?;
+    download.finish()?;
+    print_proof_report(&report, proof.body, output)
+}
+
+fn verify_file(path: &Path, realm: RealmId, output: Output) -> Result<()> {
+    let mut input = BufReader::new(File::open(path)?);
+    if FileKind::detect(input.fill_buf()?) == FileKind::Proof {
+        let (proof, report) = EventProof::verify_file(realm, input)?;
+        return print_proof_report(&report, proof.body, output);
+    }
+    let progress = create_progress_bar(input.get_ref().metadata()?.len() as usize);
+    let report = verify_export(realm, progress.wrap_read(input))?;
+    drop(progress);
+    print_export_report(&report, output)
+}
+
+fn print_export_report(report: &ExportReport, output: Output) -> Result<()> {
+    let fields = [
+        ("verified realm", report.realm.to_string()),
+        ("last commit", format!("{} at {}", report.commit_number, format_time(report.timestamp))),
+        ("state digest", report.state_digest.to_string()),
+        ("certified by", format!("{} with key epoch {}", report.station, report.key_epoch)),
+        ("events", report.event_count.to_string()),
+        ("bodies", report.body_count.to_string()),
+    ];
+    output.print(report, format_fields(fields))
+}
+
+fn print_proof_report(report: &ProofReport, body: Option<Body>, output: Output) -> Result<()> {
+    let ProofReport { commit_number, entry_index, event, .. } = report;
+    let mut fields = vec![
+        ("verified event", report.event_id.to_string()),
+        ("action", format!("{} in circle {}", event.action.get_permission(), event.circle)),
+        (
+            "committed",
+            format!("{commit_number}.{entry_index} at {}", format_time(report.timestamp)),
+        ),
+        ("certified by", format!("{} with key epoch {}", report.station, report.key_epoch)),
+        ("organization", report.signer.identity.organization.to_string()),
+    ];
+    fields.extend(report.chain.iter().map(|link| ("  authorized", format_grant_link(link))));
+    let content = body.map(|body| Content(body.content));
+    if content.is_some() {
+        fields.push(("body", format_content(&content, BodyStatus::Available)));
+    }
+    let mut value = serde_json::to_value(report)?;
+    value["content"] = json!(content);
+    output.print(&value, format_fields(fields))
+}
+
+fn format_grant_link(link: &GrantLink) -> String {
+    use realmlog_protocol::GrantKind::{Administrator, Agent, Person};
+    let subject = match link.grant.kind {
+        Administrator => format!("administrator key {}", link.grant.subject_key),
+        Person => format!("person {}", link.grant.person),
+        Agent => format!("agent {}", link.grant.agent),
+    };
+    let time = format_time(link.control_timestamp);
+    format!("{subject} in control commit {} at {time}", link.control_commit_number)
+}

@@ -1,0 +1,119 @@
+//! Erasure, retention, disk reports and full disks on a running federation.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use realmlog_client::BodyStatus;
+use realmlog_protocol::{ErrorCode, MessageReference};
+use realmlog_testkit::{FederationOptions, LocalFederation, OrganizationSpec, retry_until_ok};
+
+use crate::support::*;
+
+/// Starts two organizations that make a checkpoint every second.
+async fn start_with_storage_config(node_count: usize, storage_lines: &str) -> LocalFederation {
+    let mut specs = OrganizationSpec::list_uniform(2, node_count);
+    for node in specs.iter_mut().flat_map(|spec| &mut spec.nodes) {
+        node.extra_config = format!("[storage]\ncheckpoint_interval_seconds = 1\n{storage_lines}");
+    }
+    let federation = LocalFederation::provision(FederationOptions::new(BINARY), specs).unwrap();
+    federation.start_organizations(0..2).await.unwrap();
+    federation
+}
+
+/// Lists the files at or below `path` that contain `text`. Files may vanish meanwhile.
+fn find_files_with_text(path: &Path, text: &str) -> Vec<PathBuf> {
+    if let Ok(entries) = fs::read_dir(path) {
+        return entries
+            .flatten()
+            .flat_map(|entry| find_files_with_text(&entry.path(), text))
+            .collect();
+    }
+    let has_text = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(text);
+    Vec::from_iter(has_text.then(|| path.to_owned()))
+}
+
+async fn wait_for_text_on_every_node(federation: &LocalFederation, text: &str, is_expected: bool) {
+    for node in federation.list_local_nodes() {
+        let search = retry_until_ok(TIMEOUT, || async {
+            let files = find_files_with_text(node.directory(), text);
+            ensure!(files.is_empty() != is_expected, "{node} has {text:?} in {files:?}");
+            Ok(())
+        });
+        search.await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn redacted_bodies_leave_every_file_of_every_node() {
+    let federation = start_with_storage_config(3, "").await;
+    let owner = federation.organization(0).enroll_person("alice").await.unwrap();
+    let member = federation.organization(1).enroll_person("bob").await.unwrap();
+    let mut writer = BackgroundWriter::start(&member, create_shared_realm(&owner, &member).await);
+    let realm = create_shared_realm(&owner, &member).await;
+    let root = realm.get_root_circle();
+    let post = member.post_message(realm, root, "classified post").await.unwrap();
+    let message = MessageReference { author: member.credential().identity(), post: post.event_id };
+    let edit = member.edit_message(realm, root, message, "classified edit").await.unwrap();
+    wait_for_text_on_every_node(&federation, "classified edit", true).await;
+
+    member.redact_message(realm, root, message).await.unwrap();
+
+    wait_for_text_on_every_node(&federation, "classified", false).await;
+    for (client, event_id) in [(&owner, post.event_id), (&member, edit.event_id)] {
+        let detail = client.get_event(realm, event_id).await.unwrap();
+        assert_eq!(detail.event.body_status, BodyStatus::Redacted);
+    }
+    writer.wait_for_progress().await;
+    writer.finish_and_verify(&owner).await;
+}
+
+#[tokio::test]
+async fn retention_returns_the_space_of_old_messages_while_running() {
+    let federation = start_with_storage_config(1, "message_retention = \"1s\"").await;
+    let owner = federation.organization(0).enroll_person("alice").await.unwrap();
+    let member = federation.organization(1).enroll_person("bob").await.unwrap();
+    let realm = create_shared_realm(&owner, &member).await;
+    let content = "perishable".repeat(100_000);
+    let post = member.post_message(realm, realm.get_root_circle(), content).await.unwrap();
+    wait_for_text_on_every_node(&federation, "perishable", true).await;
+
+    wait_for_text_on_every_node(&federation, "perishable", false).await;
+
+    let detail = member.get_event(realm, post.event_id).await.unwrap();
+    assert_eq!(detail.event.body_status, BodyStatus::Unavailable);
+    for (node, ledger_field) in
+        federation.list_local_nodes().iter().zip(["governed_bytes", "mirror_bytes"])
+    {
+        let usage =
+            Cli::new().run_json(&format!("disk --config {}", node.directory().display())).await;
+        assert!((1..500_000).contains(&usage[ledger_field].as_u64().unwrap()), "{usage}");
+        assert_eq!(usage["realms"][0]["realm"], realm.to_string());
+        assert_eq!(usage["realms"][0]["event_count"], 3);
+    }
+}
+
+#[tokio::test]
+async fn revocation_commits_on_full_disks_and_survives_a_power_loss() {
+    let federation = start_federation(1, 3).await;
+    let organization = federation.organization(0);
+    let administrator = organization.connect_administrator().await.unwrap();
+    let person = organization.enroll_person("alice").await.unwrap();
+    let realm = person.create_realm("notes", organization.id()).await.unwrap();
+    for node in organization.nodes() {
+        node.update_faults(|faults| faults.disk.is_full = true).await.unwrap();
+    }
+
+    administrator.revoke_grant(person.credential().grant_id()).await.unwrap();
+
+    let assert_revoked = async || {
+        let error = person.get_head(realm).await.unwrap_err();
+        assert_eq!(error.to_rejection().code, ErrorCode::GrantRevoked);
+    };
+    assert_revoked().await;
+    for node in organization.nodes() {
+        node.cut_power().await.unwrap();
+    }
+    organization.start().await.unwrap();
+    assert_revoked().await;
+}
