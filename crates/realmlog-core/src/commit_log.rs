@@ -72,13 +72,31 @@ impl CommitLog {
         entry_count: usize,
         map_root: Hash,
     ) -> Head {
+        self.build_next_head(
+            timestamp,
+            entries_hash,
+            entry_count,
+            map_root,
+            CommitHeader::compute_hash,
+        )
+    }
+
+    /// Like [`Self::compute_next_head`], for a caller that may already know the header's hash.
+    pub fn build_next_head(
+        &self,
+        timestamp: Timestamp,
+        entries_hash: Hash,
+        entry_count: usize,
+        map_root: Hash,
+        hash_header: impl FnOnce(&CommitHeader) -> Hash,
+    ) -> Head {
         let (realm, number) = (self.realm, self.get_next_number());
         let history_root = self.commit_hashes.root();
         let summary =
             StateSummary { realm, number, history_root, timestamp, entries_hash, map_root };
         let header = summary.compute_header(self.get_head_hash());
         let event_count = self.get_event_count() + entry_count as u64;
-        Head { header, hash: header.compute_hash(), history_root, map_root, event_count }
+        Head { header, hash: hash_header(&header), history_root, map_root, event_count }
     }
 
     pub fn append_head(&mut self, head: Head) {

@@ -45,16 +45,18 @@ impl<'a> SignatureBatch<'a> {
     }
 
     /// Queues a station signature. Leaves that share one signature share one slot.
+    ///
+    /// `compute_message` returns the signed batch root, or `None` if the path is malformed.
     pub fn add_batch_signature(
         &mut self,
         key: &'a VerifyingKey,
-        compute_leaf: impl FnOnce() -> Hash,
+        compute_message: impl FnOnce() -> Option<Hash>,
         batch: &'a BatchSignature,
     ) -> SignatureSlot {
         if self.policy == SignaturePolicy::Trusted {
             return SignatureSlot::Decided(true);
         }
-        let Some(message) = batch.compute_message(compute_leaf()) else {
+        let Some(message) = compute_message() else {
             return SignatureSlot::Decided(false);
         };
         let index = *self.station_items.entry(message).or_insert(self.items.len());

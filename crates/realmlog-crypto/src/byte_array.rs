@@ -18,7 +18,7 @@ pub(crate) fn parse_hex<const LENGTH: usize>(text: &str) -> Result<[u8; LENGTH],
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
 
@@ -35,6 +35,16 @@ macro_rules! define_byte_array {
         impl Default for $name {
             fn default() -> Self {
                 Self::ZERO
+            }
+        }
+
+        /// Hashers process integers inline, but a byte slice through a length-generic function.
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+                for chunk in self.0.as_chunks().0 {
+                    hasher.write_u128(u128::from_le_bytes(*chunk));
+                }
             }
         }
 

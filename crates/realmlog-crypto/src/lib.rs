@@ -12,7 +12,7 @@ mod prefetch;
 mod verify;
 
 pub use byte_array::ParseHexError;
-pub use hash::{Hash, hash_tagged, sha256};
+pub use hash::{Hash, hash_tagged, hash_tagged_batch, sha256};
 pub use keys::{KeyError, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use merkle::{
     MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree, MountainProof,

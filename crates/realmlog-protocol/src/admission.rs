@@ -33,17 +33,27 @@ impl Admission {
         time: Timestamp,
         event_ids: &[EventId],
     ) -> Vec<Self> {
-        let leaves: Vec<_> = event_ids.iter().map(|id| hash_leaf(id, &checkpoint, time)).collect();
+        let preimages = event_ids.iter().map(|id| build_leaf_preimage(*id, &checkpoint, time));
+        let leaves = Domain::Admission.hash_batch(preimages);
         let batches = BatchSignature::sign_leaves(station_key, &leaves);
         batches.into_iter().map(|batch| Self { checkpoint, time, batch }).collect()
     }
 
     /// Returns the leaf that `batch` must cover for this to admit `event_id`.
     pub fn compute_leaf(&self, event_id: &EventId) -> Hash {
-        hash_leaf(event_id, &self.checkpoint, self.time)
+        Domain::Admission.hash(&self.get_leaf_preimage(*event_id))
+    }
+
+    /// Returns the value that is hashed under [`Domain::Admission`].
+    pub fn get_leaf_preimage(&self, event_id: EventId) -> impl BorshSerialize {
+        build_leaf_preimage(event_id, &self.checkpoint, self.time)
     }
 }
 
-fn hash_leaf(event_id: &EventId, checkpoint: &AuthorityCheckpoint, time: Timestamp) -> Hash {
-    Domain::Admission.hash(&(event_id, checkpoint, time))
+fn build_leaf_preimage(
+    event_id: EventId,
+    checkpoint: &AuthorityCheckpoint,
+    time: Timestamp,
+) -> impl BorshSerialize {
+    (event_id, checkpoint, time)
 }

@@ -24,7 +24,12 @@ pub struct Entry {
 impl Entry {
     /// Hashes every byte of this entry that the event id does not cover.
     pub fn compute_attestation_hash(&self) -> Hash {
-        Domain::Attestation.hash(&(&self.event.signature, &self.admission))
+        Domain::Attestation.hash(&self.get_attestation_preimage())
+    }
+
+    /// Returns the value that is hashed under [`Domain::Attestation`].
+    pub fn get_attestation_preimage(&self) -> impl BorshSerialize {
+        (&self.event.signature, &self.admission)
     }
 
     /// Returns the evidence that this entry names. Its verdict needs the closure of these ids.

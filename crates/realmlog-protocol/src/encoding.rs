@@ -1,7 +1,7 @@
 //! The canonical encoding and domain-separated hashing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_crypto::{Hash, hash_tagged};
+use realmlog_crypto::{Hash, hash_tagged, hash_tagged_batch};
 
 use crate::{Rejection, reject};
 
@@ -52,6 +52,11 @@ impl Domain {
     #[inline]
     pub fn hash(self, value: &impl BorshSerialize) -> Hash {
         hash_tagged(self as u8, &(FORMAT_VERSION, value))
+    }
+
+    /// Returns [`Self::hash`] of each of `values`, computed in parallel lanes where the CPU allows.
+    pub fn hash_batch(self, values: impl ExactSizeIterator<Item: BorshSerialize>) -> Vec<Hash> {
+        hash_tagged_batch(self as u8, values.map(|value| (FORMAT_VERSION, value)))
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use realmlog_core::{
-    CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, Verifier,
+    CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, VerifiedCommit,
+    Verifier,
 };
 use realmlog_protocol::{ErrorCode, decode};
 use rustix::time::{ClockId, clock_gettime};
@@ -66,6 +67,7 @@ impl Checker {
             .try_for_each(|(_, verdict)| verdict)?;
         self.finish_stage("evidence");
 
+        let event_count = bodies.len();
         let mut bodies = bodies.into_iter();
         for entry in runs.iter().flat_map(|run| &run.run.commits).flat_map(|commit| &commit.entries)
         {
@@ -76,11 +78,15 @@ impl Checker {
         let results = Verifier::new(&self.evidence, SignaturePolicy::Verify).verify_runs(runs);
         self.finish_stage("stateless_rules");
 
+        let mut commits = Vec::with_capacity(event_count);
         for result in results {
-            for commit in &result.map_err(|unverified| unverified.error)?.commits {
-                self.state.apply_commit(commit, &self.applied)?;
-                self.applied.append_commit(commit);
-            }
+            commits.extend(result.map_err(|unverified| unverified.error)?.commits);
+        }
+        let mut commits = commits.into_iter();
+        while let Some(commit) = commits.next() {
+            VerifiedCommit::prefetch_commits(commits.as_slice());
+            self.state.apply_commit(&commit, &self.applied)?;
+            self.applied.append_commit(&commit);
         }
         self.finish_stage("apply");
         Ok(())

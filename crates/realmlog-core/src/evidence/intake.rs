@@ -186,7 +186,12 @@ impl EvidenceCache {
                 batch.add_signature(issuer_key, bundle.grant_id.0, &part.grant.signature),
                 batch.add_batch_signature(
                     &certifier.station_key,
-                    || part.proof.compute_commit_hash(),
+                    || {
+                        part.proof
+                            .certificate
+                            .batch
+                            .compute_message(part.proof.compute_commit_hash())
+                    },
                     &part.proof.certificate.batch,
                 ),
             ));

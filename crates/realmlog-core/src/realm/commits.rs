@@ -258,11 +258,12 @@ impl RealmState {
             });
         }
         let map_root = self.map.compute_root();
-        let head = self.log.compute_next_head(
+        let head = self.log.build_next_head(
             open.timestamp,
             commit.header.entries_hash,
             commit.entry_count,
             map_root,
+            |header| if *header == commit.header { commit.hash } else { header.compute_hash() },
         );
         if head.hash != commit.hash {
             let rejection = reject!(

@@ -8,7 +8,10 @@ use realmlog_protocol::{
     Transfer, require,
 };
 
-use super::{EventFacts, Unverified, VerifiedEntry, VerifiedEvent, Verifier};
+use super::{
+    EventFacts, Unverified, VerifiedEntry, VerifiedEvent, Verifier,
+    entry_hashes::{EntryHashes, hash_entries},
+};
 use crate::{
     CheckError, VerifiedCheckpoint,
     signature_batch::{SignatureBatch, SignatureResults, SignatureSlot},
@@ -18,6 +21,7 @@ use crate::{
 pub(super) struct ResolvedEntry {
     pub event_id: EventId,
     pub attestation_hash: Hash,
+    admission_message: Option<Hash>,
     facts: Result<EventFacts, CheckError>,
     checkpoint: Result<VerifiedCheckpoint, CheckError>,
 }
@@ -57,8 +61,9 @@ impl Verifier<'_> {
         &self,
         entries: Vec<Entry>,
     ) -> Vec<Result<VerifiedEntry, Box<Unverified<Entry>>>> {
+        let inputs = entries.iter().zip(hash_entries(entries.iter(), self.policy));
         let resolved: Vec<_> =
-            entries.iter().map(|entry| self.resolve_entry(entry, None)).collect();
+            inputs.map(|(entry, hashes)| self.resolve_entry(entry, hashes, None)).collect();
         let mut batch = SignatureBatch::new(self.policy);
         let slots: Vec<_> = entries
             .iter()
@@ -71,11 +76,17 @@ impl Verifier<'_> {
     }
 
     /// `realm` is the realm in whose log the entry appears, if any.
-    pub(super) fn resolve_entry(&self, entry: &Entry, realm: Option<&RealmId>) -> ResolvedEntry {
-        let event_id = entry.event.compute_id();
+    pub(super) fn resolve_entry(
+        &self,
+        entry: &Entry,
+        hashes: EntryHashes,
+        realm: Option<&RealmId>,
+    ) -> ResolvedEntry {
+        let EntryHashes { event_id, attestation_hash, admission_message } = hashes;
         ResolvedEntry {
             event_id,
-            attestation_hash: entry.compute_attestation_hash(),
+            attestation_hash,
+            admission_message,
             facts: self.resolve_event(&entry.event, event_id, realm),
             checkpoint: self.evidence.resolve_checkpoint(&entry.admission.checkpoint),
         }
@@ -140,12 +151,11 @@ impl ResolvedEntry {
         let producer_slot = queue_producer_signature(batch, &entry.event, &self.facts);
         let admission_slot = match (&self.facts, &self.checkpoint) {
             (Ok(facts), Ok(checkpoint))
-                if facts.bundle.get_organization() == entry.admission.checkpoint.organization =>
+                if facts.bundle.get_organization() == checkpoint.get_checkpoint().organization =>
             {
-                let compute_leaf = || entry.admission.compute_leaf(&facts.id);
                 batch.add_batch_signature(
                     &checkpoint.get_station().station_key,
-                    compute_leaf,
+                    || self.admission_message,
                     &entry.admission.batch,
                 )
             }
@@ -161,7 +171,7 @@ impl ResolvedEntry {
         [producer_slot, admission_slot]: EntrySlots,
         results: &SignatureResults,
     ) -> Result<VerifiedEntry, Box<Unverified<Entry>>> {
-        let Self { event_id, attestation_hash, facts, checkpoint } = self;
+        let Self { event_id, attestation_hash, facts, checkpoint, .. } = self;
         let verdict = conclude_event(facts, producer_slot, results).and_then(|facts| {
             let checkpoint = checkpoint?;
             require!(

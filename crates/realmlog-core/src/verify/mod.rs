@@ -1,5 +1,6 @@
 //! Stage 1 of the check: everything that needs no realm state.
 
+mod entry_hashes;
 mod events;
 mod runs;
 mod verified;

@@ -9,6 +9,7 @@ use realmlog_protocol::{
 
 use super::{
     Unverified, VerifiedCommit, Verifier,
+    entry_hashes::{EntryHashes, hash_entries},
     events::{EntrySlots, ResolvedEntry},
 };
 use crate::{
@@ -72,9 +73,11 @@ type RunResult = Result<VerifiedRun, Box<Unverified<CertifiedRun, RunError>>>;
 impl Verifier<'_> {
     /// Verifies runs of any realms and returns one result per run, in order.
     pub fn verify_runs(&self, runs: Vec<CertifiedRun>) -> Vec<RunResult> {
-        let resolve = |input: &CertifiedRun| {
+        let mut hashes =
+            hash_entries(runs.iter().flat_map(|input| list_entries(&input.run)), self.policy);
+        let resolve = move |input: &CertifiedRun| {
             (
-                self.resolve_run(&input.run),
+                self.resolve_run(&input.run, &mut hashes),
                 self.evidence.get_station(&input.certificate.station_certificate),
             )
         };
@@ -86,7 +89,7 @@ impl Verifier<'_> {
                 (Ok(certifier), Some(last)) => RunSlots {
                     certificate: batch.add_batch_signature(
                         &certifier.station_key,
-                        || last.hash,
+                        || input.certificate.batch.compute_message(last.hash),
                         &input.certificate.batch,
                     ),
                     entries: resolved.queue_signatures(&input.run, &mut batch),
@@ -110,7 +113,9 @@ impl Verifier<'_> {
         evidence: &EvidenceCache,
         run: CommitRun,
     ) -> Result<Vec<VerifiedCommit>, Unverified<CommitRun, Vec<EvidenceId>>> {
-        let resolved = Verifier::new(evidence, SignaturePolicy::Trusted).resolve_run(&run);
+        let verifier = Verifier::new(evidence, SignaturePolicy::Trusted);
+        let resolved =
+            verifier.resolve_run(&run, hash_entries(list_entries(&run), verifier.policy));
         if !resolved.missing_ids.is_empty() {
             return Err(Unverified { input: run, error: resolved.missing_ids });
         }
@@ -120,7 +125,12 @@ impl Verifier<'_> {
         Ok(resolved.into_commits(run, slots, &results))
     }
 
-    fn resolve_run(&self, run: &CommitRun) -> ResolvedRun {
+    /// Takes one item of `hashes` per entry of `run`.
+    fn resolve_run(
+        &self,
+        run: &CommitRun,
+        mut hashes: impl Iterator<Item = EntryHashes>,
+    ) -> ResolvedRun {
         let mut resolved = ResolvedRun {
             commits: Vec::with_capacity(run.commits.len()),
             entries: Vec::with_capacity(
@@ -133,8 +143,9 @@ impl Verifier<'_> {
         let mut entry_hashes = Vec::new();
         for commit in &run.commits {
             let first_index = resolved.entries.len();
+            let inputs = commit.entries.iter().zip(&mut hashes);
             resolved.entries.extend(
-                commit.entries.iter().map(|entry| self.resolve_entry(entry, Some(&run.realm))),
+                inputs.map(|(entry, hashes)| self.resolve_entry(entry, hashes, Some(&run.realm))),
             );
             let entries = &resolved.entries[first_index..];
             entry_hashes.clear();
@@ -194,7 +205,7 @@ impl ResolvedRun {
             return Vec::new();
         }
         let mut slots = Vec::with_capacity(self.entries.len());
-        let inputs = run.commits.iter().flat_map(|commit| &commit.entries).zip(&self.entries);
+        let inputs = list_entries(run).zip(&self.entries);
         slots.extend(inputs.map(|(entry, resolved)| resolved.queue_signatures(entry, batch)));
         slots
     }
@@ -279,6 +290,10 @@ fn move_entries(
             }
         }
     }
+}
+
+fn list_entries(run: &CommitRun) -> impl Iterator<Item = &Entry> {
+    run.commits.iter().flat_map(|commit| &commit.entries)
 }
 
 fn get_missing_id(error: &CheckError) -> Option<EvidenceId> {

@@ -9,7 +9,7 @@ use super::vector::{LANE_COUNT, Vector, gather_lanes, transpose};
 const SQRT_MINUS_ONE: [u64; 4] =
     [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 /// The number of vectors whose exponentiations are interleaved to hide instruction latency.
-const MAX_INTERLEAVED: usize = 4;
+const MAX_INTERLEAVED: usize = 3;
 
 /// Decodes each encoding, giving `None` if no curve point has its y coordinate.
 #[target_feature(enable = "avx512dq,avx512ifma")]
@@ -19,7 +19,6 @@ pub fn decompress_points(encodings: &[[u8; 32]]) -> Vec<Option<AffinePoint>> {
         match chunk.len().div_ceil(LANE_COUNT) {
             1 => decompress_vectors::<1>(chunk, &mut points),
             2 => decompress_vectors::<2>(chunk, &mut points),
-            3 => decompress_vectors::<3>(chunk, &mut points),
             _ => decompress_vectors::<MAX_INTERLEAVED>(chunk, &mut points),
         }
     }

@@ -3,6 +3,7 @@
 //! It handles only public data and runs in variable time. From the bottom up: `vector` wraps the
 //! intrinsics, `field` states the limb bounds, `point` and `packed_point` hold the curve formulas,
 //! and `decompress`, `multiscalar`, `per_lane` and `sha512` implement the backend's operations.
+//! `sha256` is independent of them and serves batch hashing.
 
 mod decompress;
 mod digits;
@@ -11,12 +12,13 @@ mod multiscalar;
 mod packed_point;
 mod per_lane;
 mod point;
+mod sha256;
 mod sha512;
 #[cfg(test)]
 mod tests;
 mod vector;
 
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
@@ -25,6 +27,16 @@ pub(crate) use self::point::AffinePoint;
 use self::vector::LANE_COUNT;
 use crate::verify::{Backend, Equation, KeyPoint, Term};
 use crate::{PublicKey, VerifyingKey};
+
+/// The IFMA backend, if this process uses it.
+///
+/// `REALMLOG_PORTABLE_VERIFIER=1` restricts verification to `curve25519-dalek` arithmetic. It is off
+/// by default because large batches then take about ten times as long. Set it to measure the
+/// portable backend or to rule out a fault in the IFMA one. See `journal/signature-verification.md`.
+pub(crate) static IFMA_BACKEND: LazyLock<Option<Ifma>> = LazyLock::new(|| {
+    let setting = std::env::var_os("REALMLOG_PORTABLE_VERIFIER");
+    Ifma::detect().filter(|_| setting.is_none_or(|value| value != "1"))
+});
 
 /// The backend. A value of this type proves that the CPU has AVX-512 F, DQ and IFMA.
 #[derive(Clone, Copy)]
@@ -36,6 +48,13 @@ impl Ifma {
             && is_x86_feature_detected!("avx512dq")
             && is_x86_feature_detected!("avx512ifma");
         is_supported.then_some(Self(()))
+    }
+
+    /// Compresses `blocks[i]` into the SHA-256 state `states[i]` for each `i`.
+    #[allow(unsafe_code)]
+    pub fn compress_sha256(self, states: &mut [[u32; 8]; 16], blocks: &[&[[u8; 64]]; 16]) {
+        // SAFETY: `self` proves that the CPU has the target features.
+        unsafe { sha256::compress_lanes(states, blocks) }
     }
 }
 

@@ -16,7 +16,7 @@ pub(super) const MAX_BATCH_LENGTH: usize = 16_384;
 /// The number of signatures per linear combination after a batch has failed.
 const RETRY_GROUP_LENGTH: usize = 32;
 /// The number of signatures that are decoded together while the next ones are prefetched.
-const DECODE_GROUP_LENGTH: usize = 32;
+const DECODE_GROUP_LENGTH: usize = 24;
 /// A combination that includes an invalid signature passes with probability at most 2^-126.
 /// Signed-digit recoding needs the other two bits of a 128-bit coefficient.
 const COEFFICIENT_BITS: u32 = 126;

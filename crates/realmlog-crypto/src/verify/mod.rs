@@ -16,7 +16,7 @@ pub(crate) use self::batch::{Backend, Equation, Term};
 use self::portable::Portable;
 pub(crate) use self::scalar::is_less_than;
 #[cfg(target_arch = "x86_64")]
-use crate::ifma::{AffinePoint, Ifma};
+use crate::ifma::{AffinePoint, IFMA_BACKEND};
 use crate::{Hash, PublicKey, Signature, VerifyingKey};
 
 /// One signature to verify.
@@ -37,17 +37,6 @@ pub(crate) enum KeyPoint {
     #[cfg(target_arch = "x86_64")]
     Ifma(AffinePoint),
 }
-
-/// The IFMA backend, if this process uses it.
-///
-/// `REALMLOG_PORTABLE_VERIFIER=1` restricts verification to `curve25519-dalek` arithmetic. It is off
-/// by default because large batches then take about ten times as long. Set it to measure the
-/// portable backend or to rule out a fault in the IFMA one. See `journal/signature-verification.md`.
-#[cfg(target_arch = "x86_64")]
-static IFMA_BACKEND: std::sync::LazyLock<Option<Ifma>> = std::sync::LazyLock::new(|| {
-    let setting = std::env::var_os("REALMLOG_PORTABLE_VERIFIER");
-    Ifma::detect().filter(|_| setting.is_none_or(|value| value != "1"))
-});
 
 /// Returns whether each item's signature is valid, in the order of `items`.
 ///

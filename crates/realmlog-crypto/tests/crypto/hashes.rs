@@ -1,6 +1,6 @@
 //! Tagged hashing and the text form of hashes.
 
-use realmlog_crypto::{Hash, hash_tagged, sha256};
+use realmlog_crypto::{Hash, hash_tagged, hash_tagged_batch, sha256};
 
 #[test]
 fn tagged_hash_matches_plain_sha256_at_every_length() {
@@ -25,5 +25,18 @@ fn hashes_are_hexadecimal_in_text_and_json() {
     for invalid in ["", &text[1..], &text.replace('b', "g"), &"é".repeat(32)] {
         let message = invalid.parse::<Hash>().unwrap_err().to_string();
         assert!(message.starts_with("expected 64 hexadecimal digits"), "{message}");
+    }
+}
+
+#[test]
+fn batch_hashes_match_single_hashes_for_mixed_lengths() {
+    let bytes: Vec<u8> = (0..1300).map(|index| (index % 251 + 1) as u8).collect();
+    let values: Vec<_> =
+        (0..bytes.len()).map(|index| &bytes[index * 137 % bytes.len()..]).collect();
+    for batch_length in [1, 7, 8, 16, 17, 25, 1300] {
+        for batch in values.chunks(batch_length) {
+            let expected: Vec<_> = batch.iter().map(|value| hash_tagged(0x42, value)).collect();
+            assert_eq!(hash_tagged_batch(0x42, batch.iter()), expected);
+        }
     }
 }
