@@ -168,6 +168,7 @@ impl LinkDialer {
     async fn receive_result(&mut self, deadline: Instant) -> Option<NodeIndex> {
         let (index, result) =
             tokio::time::timeout_at(deadline, self.results.recv()).await.ok()??;
+        self.in_flight.remove(&index);
         match result {
             Ok(DialOutcome::Connected(_)) => self.gateway_hint = Some(index),
             Ok(DialOutcome::Redirected(Some(gateway))) => self.gateway_hint = Some(gateway),

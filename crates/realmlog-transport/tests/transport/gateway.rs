@@ -77,3 +77,15 @@ async fn frames_of_a_flush_hook_leave_on_the_same_tick() {
     wait_until("both frames arrive", || recorders[0].list_payloads().len() == 2).await;
     assert_eq!(alpha[0].get_counters().flush_ticks, tick_count + 1);
 }
+
+#[tokio::test]
+async fn node_is_dialed_again_after_a_failed_attempt() {
+    let network = TestNetwork::new();
+    let (alpha, _) = start_organization(&network, "alpha", 1);
+    let (beta, _) = start_organization(&network, "beta", 1);
+    beta[0].set_gateway(None, 2);
+    alpha[0].maintain_link(beta[0].local_node().organization);
+    wait_until("the first attempt fails", || alpha[0].list_links()[0].last_error.is_some()).await;
+    beta[0].set_gateway(Some(0), 2);
+    connect_stable(&alpha[0], get_organization_link(&beta[0])).await;
+}
