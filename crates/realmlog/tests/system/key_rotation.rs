@@ -1,0 +1,108 @@
+//! Station and root key rotation through the operator's commands, under load.
+
+use std::fs;
+
+use anyhow::ensure;
+use realmlog_client::files::save_key;
+use realmlog_testkit::retry_until_ok;
+use serde_json::json;
+
+use crate::partners::*;
+use crate::support::*;
+
+#[tokio::test]
+async fn rotations_fail_no_write_and_the_history_still_verifies_from_the_start() {
+    let partners = Partners::start(3).await;
+    let (cli, realm) = (&partners.cli, partners.realm);
+    let mut writer = BackgroundWriter::start(&partners.persons[1], realm);
+    // Organization 0 certifies the writer's events, and organization 1 admits them.
+    for index in [0, 1] {
+        let organization = &partners.organizations[index];
+        let leaver = organization.enroll_person("leaver").await.unwrap();
+        leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+        partners.certify_key(index, &format!("first{index}.json")).await;
+        partners.run_station_command(index, &format!("install-key first{index}.json")).await;
+        writer.wait_for_progress().await;
+
+        save_key(cli.directory().join(format!("next{index}.key")), organization.next_root_key())
+            .unwrap();
+        let resume = if index == 0 { format!("--resume {realm}") } else { String::new() };
+        partners
+            .run_station_command(index, &format!("request-key --output request.json {resume}"))
+            .await;
+        let certify =
+            format!("station certify request.json --output second{index}.json --root-key");
+        cli.assert_failure(
+            &format!("{certify} root2.key"),
+            "neither the current nor the next root key",
+        )
+        .await;
+        cli.assert_failure(&format!("{certify} next{index}.key"), "add --rotate-root").await;
+        cli.run_json(&format!("{certify} next{index}.key --rotate-root third{index}.key")).await;
+        let installed =
+            partners.run_station_command(index, &format!("install-key second{index}.json")).await;
+        assert_eq!(installed["key_epoch"], json!({ "root_generation": 1, "counter": 0 }));
+        writer.wait_for_progress().await;
+        organization.enroll_person("newcomer").await.unwrap().list_realms().await.unwrap();
+    }
+    cli.assert_failure(
+        &partners.format_station_command(0, "install-key first0.json"),
+        "is not above",
+    )
+    .await;
+    cli.assert_failure(
+        &partners.format_station_command(2, "install-key second0.json"),
+        "belongs to organization",
+    )
+    .await;
+
+    for node in partners.organizations[2].nodes() {
+        node.stop().await.unwrap();
+        fs::remove_dir_all(node.data_directory().join("mirror")).unwrap();
+    }
+    partners.organizations[2].start().await.unwrap();
+    writer.finish_and_verify(&partners.persons[2]).await;
+    partners.wait_for_equal_heads().await;
+}
+
+#[tokio::test]
+async fn node_with_the_retired_key_is_excluded_until_it_gets_the_new_one() {
+    let partners = Partners::start(3).await;
+    let (cli, nodes) = (&partners.cli, partners.organizations[0].nodes());
+    let mut writer = BackgroundWriter::start(&partners.persons[1], partners.realm);
+    let install_key = async |index: usize| {
+        cli.run_json(&format!(
+            "station install-key key.json --local --config {}",
+            nodes[index].directory().display()
+        ))
+        .await
+    };
+    nodes[2].stop().await.unwrap();
+    partners.certify_key(0, "key.json").await;
+    cli.assert_failure(
+        &partners.format_station_command(0, "install-key key.json"),
+        "node 2 must be running",
+    )
+    .await;
+    install_key(0).await;
+    install_key(1).await;
+    writer.wait_for_progress().await;
+
+    nodes[2].start().unwrap();
+    let is_refused = || async {
+        let status = nodes[2].get_status().await?;
+        let siblings: Vec<_> = status.links.iter().filter(|link| link.is_sibling).collect();
+        ensure!(
+            status.uptime_seconds >= 2 && siblings.len() == 2,
+            "the node has not tried its siblings"
+        );
+        Ok(!status.is_ready && siblings.iter().all(|link| !link.is_connected))
+    };
+    assert!(retry_until_ok(TIMEOUT, is_refused).await.unwrap());
+    nodes[2].stop().await.unwrap();
+    install_key(2).await;
+    nodes[2].start().unwrap();
+    nodes[2].wait_until_ready().await.unwrap();
+    writer.finish_and_verify(&partners.persons[2]).await;
+    partners.wait_for_equal_heads().await;
+}

@@ -1,0 +1,120 @@
+//! Backup, restore, and the recovery of a whole station from its peers.
+
+use std::fs;
+
+use realmlog_client::Client;
+use realmlog_protocol::{ErrorCode, Outcome, Role};
+use realmlog_testkit::{Organization, retry_until_ok};
+use serde_json::json;
+
+use crate::partners::*;
+use crate::support::*;
+
+async fn start_without_quorum(organization: &Organization) {
+    for node in organization.nodes() {
+        node.start().unwrap();
+        assert!(!retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap().is_ready);
+    }
+}
+
+#[tokio::test]
+async fn restored_station_recovers_later_commits_realms_and_revocations_before_it_signs() {
+    let partners = Partners::start(3).await;
+    let (cli, station, owner, realm) =
+        (&partners.cli, &partners.organizations[0], &partners.persons[0], partners.realm);
+    let leaver = station.enroll_person("leaver").await.unwrap();
+    owner
+        .add_member(realm, realm.get_root_circle(), leaver.credential().identity(), Role::Writer)
+        .await
+        .unwrap();
+    let leaver_post = [partners.sign_post(&leaver).await];
+    let mut writer = BackgroundWriter::start(&partners.persons[1], realm);
+    writer.wait_for_progress().await;
+    partners.run_station_command(0, "backup backup.bin").await;
+
+    writer.wait_for_progress().await;
+    writer.finish_and_verify(&partners.persons[2]).await;
+    let later_realm = create_shared_realm(owner, &partners.persons[1]).await;
+    let revocation = leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+    assert_eq!(
+        owner.wait_for_revocation(revocation.revocation_count).await.unwrap().stored.len(),
+        2
+    );
+    let head = owner.get_head(realm).await.unwrap();
+
+    partners.organizations[2].nodes().iter().for_each(|node| node.kill().unwrap());
+    for node in station.nodes() {
+        node.kill().unwrap();
+        node.wipe_disk().unwrap();
+    }
+    let mut damaged = fs::read(cli.directory().join("backup.bin")).unwrap();
+    let middle = damaged.len() / 2;
+    damaged[middle] ^= 1;
+    fs::write(cli.directory().join("damaged.bin"), damaged).unwrap();
+    cli.assert_failure(
+        &partners.format_station_command(0, "restore damaged.bin"),
+        "does not match its hash",
+    )
+    .await;
+    cli.assert_failure(&partners.format_station_command(2, "restore backup.bin"), "is not empty")
+        .await;
+    partners.run_station_command(0, "restore backup.bin").await;
+    start_without_quorum(station).await;
+    partners.certify_key(0, "key.json").await;
+    cli.assert_failure(
+        &partners.format_station_command(0, "recover key.json --wait 1"),
+        partners.organizations[2].name(),
+    )
+    .await;
+    assert!(matches!(
+        leaver.connection().submit_once(&leaver_post).await.as_deref(),
+        Ok([Outcome::Unknown(_)]) | Err(_)
+    ));
+
+    partners.run_station_command(0, "recover key.json --wait 0 --skip-unreachable").await;
+    let post = async |client: &Client, realm: realmlog_protocol::RealmId| {
+        client.post_message(realm, realm.get_root_circle(), "after").await.unwrap()
+    };
+    assert_eq!(post(&partners.persons[1], later_realm).await.commit_number, 2);
+    let held_post = [partners.sign_post(owner).await];
+    assert!(matches!(
+        owner.connection().submit_once(&held_post).await.unwrap()[..],
+        [Outcome::Unknown(_)]
+    ));
+
+    partners.organizations[2].start().await.unwrap();
+    assert_eq!(
+        partners.run_station_command(0, "recover key.json").await["unreported_organizations"],
+        json!([])
+    );
+    assert_eq!(post(owner, realm).await.commit_number, head.commit_number + 1);
+    let outcomes = leaver.connection().submit(&leaver_post).await;
+    assert!(
+        matches!(&outcomes[..], [Outcome::Refused(rejection)] if rejection.code == ErrorCode::GrantRevoked),
+        "{outcomes:?}"
+    );
+    partners.wait_for_equal_heads().await;
+    assert_eq!(station.node(1).operator().count_bodies(realm).await.unwrap().unavailable, 0);
+}
+
+#[tokio::test]
+async fn station_restored_from_a_copy_of_its_disk_continues_after_its_lost_commit() {
+    let partners = Partners::start(1).await;
+    let (station, owner, realm) =
+        (&partners.organizations[0], &partners.persons[0], partners.realm);
+    let (node, copy) = (station.node(0), partners.cli.directory().join("copy"));
+    node.stop().await.unwrap();
+    node.copy_disk(&copy).unwrap();
+    station.start().await.unwrap();
+    let lost = owner.post_message(realm, realm.get_root_circle(), "lost").await.unwrap();
+    partners.wait_for_equal_heads().await;
+    node.kill().unwrap();
+    node.restore_disk(&copy).unwrap();
+    start_without_quorum(station).await;
+
+    partners.certify_key(0, "key.json").await;
+    partners.run_station_command(0, "recover key.json").await;
+    let next = owner.post_message(realm, realm.get_root_circle(), "next").await.unwrap();
+    assert_eq!(next.receipt.header.previous_hash, lost.receipt.header.compute_hash());
+    partners.wait_for_equal_heads().await;
+}
