@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{
-    Action, OrganizationId, Rejection, SigningKey, Timestamp, reject, require,
+    Action, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject, require,
 };
 use tokio::time::Instant;
 
@@ -102,10 +102,11 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
                 routed_jobs.push((Route { organization: *organization, class }, job))
             }
             Ok(None) if job.slot.get_age(now) < UNKNOWN_REALM_TIMEOUT => waiting_jobs.push(job),
-            Ok(None) => job.slot.send_rejection(reject!(
+            // The mirror may have been lost or be behind, and an earlier copy may have committed.
+            Ok(None) => job.slot.send_outcome(Outcome::Unknown(reject!(
                 UnknownRealm,
-                "this organization does not take part in realm {realm}"
-            )),
+                "this organization has received no commit of realm {realm}"
+            ))),
             Err(rejection) => job.slot.send_rejection(rejection.clone()),
         }
     }

@@ -47,7 +47,6 @@ async fn bad_input_is_refused_with_its_code_and_takes_no_log_position() {
             ErrorCode::UnknownEvidence,
         ),
         (edit_event(|event| event.evidence_id = EvidenceId::ZERO), ErrorCode::InvalidEvidence),
-        (edit_event(|event| event.realm = RealmId(Hash([1; 32]))), ErrorCode::UnknownRealm),
         (edit_event(|event| event.basis.state_digest = Hash::ZERO), ErrorCode::WrongBasisDigest),
         (edit_event(|event| event.basis.commit_number = u64::MAX), ErrorCode::UnknownBasis),
         (build_post(&outsider, &genesis), ErrorCode::NotRealmMember),
@@ -62,6 +61,11 @@ async fn bad_input_is_refused_with_its_code_and_takes_no_log_position() {
     assert_eq!(
         node.ledgers.governed.list_heads().iter().map(|head| head.event_count).sum::<u64>(),
         1
+    );
+    let outcomes =
+        node.station.submit(vec![edit_event(|event| event.realm = RealmId(Hash([1; 32])))]).await;
+    assert!(
+        matches!(&outcomes[0], Outcome::Unknown(rejection) if rejection.code == ErrorCode::UnknownRealm)
     );
     assert_eq!(node.station.submit(Vec::new()).await, []);
 }
