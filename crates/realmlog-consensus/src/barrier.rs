@@ -106,7 +106,7 @@ pub(crate) fn handle_read_index(replica: &Replica, requester: Requester, ballot:
 }
 
 fn answer_sibling(replica: &Replica, requester: Requester, barrier: ReadBarrier) {
-    replica.commit_notifications.expedite_through(replica, requester.raft_id, barrier.log_index);
+    replica.deferred_appends.expedite_through(replica, requester.raft_id, barrier.log_index);
     replica.send_response(requester, Response::ReadIndex(barrier));
 }
 

@@ -81,6 +81,10 @@ pub(crate) struct AppendRequest {
 }
 
 impl AppendRequest {
+    pub fn get_last(&self) -> Option<LogId> {
+        self.entries.last().map(|entry| entry.log_id).or(self.previous)
+    }
+
     pub fn estimate_bytes(&self) -> usize {
         self.entries.iter().map(Entry::estimate_bytes).sum()
     }

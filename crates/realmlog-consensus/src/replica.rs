@@ -16,7 +16,7 @@ use crate::node::{Node, run_blocking};
 use crate::peers::{CONTACT_TIMEOUT, PeerTable};
 use crate::planted_bug::PlantedBug;
 use crate::proposals::{self, ProposalQueue};
-use crate::raft::{self, CommitNotifications, Raft, RequestQueue};
+use crate::raft::{self, DeferredAppends, Raft, RequestQueue};
 use crate::records::{Ballot, Lineage, Membership, RaftId, get_next_index, get_node_index};
 use crate::recovery::{self, Doubt};
 use crate::snapshot::{self, IncomingStep};
@@ -39,7 +39,7 @@ pub(crate) struct Replica {
     pub peers: Arc<PeerTable>,
     pub proposals: ProposalQueue,
     pub barriers: BarrierQueue,
-    pub commit_notifications: CommitNotifications,
+    pub deferred_appends: DeferredAppends,
     /// The highest commit index that this replica has passed to its state machine or to a sibling.
     pub visible_index: AtomicU64,
     /// The payload bytes applied since the last checkpoint began.
@@ -76,7 +76,7 @@ impl Replica {
             peers,
             proposals: ProposalQueue::new(),
             barriers: BarrierQueue::default(),
-            commit_notifications: CommitNotifications::default(),
+            deferred_appends: DeferredAppends::default(),
             visible_index: AtomicU64::new(0),
             uncheckpointed_bytes: AtomicU64::new(0),
             is_halted: AtomicBool::new(false),

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures::stream::{Fuse, Stream, StreamExt};
 use openraft::errors::RPCError;
@@ -13,6 +12,7 @@ use tokio::time::{Instant, Sleep};
 
 use super::Types;
 use super::client::create_unreachable_error;
+use super::send_policy::SendPolicy;
 use crate::message::{AppendRequest, Body, NO_RESPONSE, RaftRequest, Response};
 use crate::planted_bug::PlantedBug;
 use crate::records::{LogId, RaftId, get_index_or_zero};
@@ -20,38 +20,20 @@ use crate::replica::Replica;
 use crate::responses::{MAX_QUEUED_RESPONSES, ResponseQueue};
 
 const MAX_UNACKNOWLEDGED_BYTES: usize = 8 << 20;
-/// While entries follow one another within this time, a commit notification waits this long.
-const COMMIT_NOTIFICATION_DELAY: Duration = Duration::from_millis(20);
 
 pub(super) type StreamItem = Result<AppendResult<Types>, RPCError<Types>>;
 
-/// A timer that is allocated on first use and is cheap to move forward.
 #[derive(Default)]
-struct Timer {
-    sleep: Option<Pin<Box<Sleep>>>,
-    is_running: bool,
-}
+struct Timer(Option<Pin<Box<Sleep>>>);
 
 impl Timer {
-    /// Has no effect on a running timer.
-    fn start(&mut self, duration: Duration) {
-        match &mut self.sleep {
-            _ if self.is_running => {}
-            Some(sleep) => sleep.as_mut().reset(Instant::now() + duration),
-            None => self.sleep = Some(Box::pin(tokio::time::sleep(duration))),
+    /// Returns whether `deadline` has passed, and otherwise schedules a wake-up for it.
+    fn poll_deadline(&mut self, deadline: Option<Instant>, context: &mut Context<'_>) -> bool {
+        // `Sleep::reset` to a later time would still wake the runtime at the earlier one.
+        if self.0.as_ref().map(|sleep| sleep.deadline()) != deadline {
+            self.0 = deadline.map(|deadline| Box::pin(tokio::time::sleep_until(deadline)));
         }
-        self.is_running = true;
-    }
-
-    fn stop(&mut self) {
-        self.is_running = false;
-    }
-
-    fn poll_expired(&mut self, context: &mut Context<'_>) -> bool {
-        let is_expired = self.is_running
-            && self.sleep.as_mut().is_some_and(|sleep| sleep.as_mut().poll(context).is_ready());
-        self.is_running &= !is_expired;
-        is_expired
+        self.0.as_mut().is_some_and(|sleep| sleep.as_mut().poll(context).is_ready())
     }
 }
 
@@ -59,14 +41,14 @@ pub(super) struct AppendStream<'a, S> {
     replica: &'a Replica,
     target: RaftId,
     requests: Fuse<S>,
+    has_sent_request: bool,
     responses: ResponseQueue,
     /// The last log id and the size of each request that awaits its response.
     unacknowledged: VecDeque<(Option<LogId>, usize)>,
     unacknowledged_bytes: usize,
-    response_timer: Timer,
-    notification_timer: Timer,
-    last_sent_at: Option<Instant>,
-    is_busy: bool,
+    response_deadline: Option<Instant>,
+    policy: SendPolicy,
+    timer: Timer,
 }
 
 impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a, S> {
@@ -75,52 +57,45 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
             replica,
             target,
             requests: requests.fuse(),
+            has_sent_request: false,
             responses: replica.node.responses.open_queue(),
             unacknowledged: VecDeque::new(),
             unacknowledged_bytes: 0,
-            response_timer: Timer::default(),
-            notification_timer: Timer::default(),
-            last_sent_at: None,
-            is_busy: false,
+            response_deadline: None,
+            policy: SendPolicy::default(),
+            timer: Timer::default(),
         }
     }
 
-    /// Returns the request's result if it is known at once.
-    fn send_request(&mut self, request: AppendRequest) -> Option<StreamItem> {
+    /// Sends or defers `request`, and returns its result if that is known at once.
+    fn submit_request(&mut self, request: AppendRequest) -> Option<StreamItem> {
         let (replica, target) = (self.replica, self.target);
         replica.visible_index.fetch_max(get_index_or_zero(request.committed), Ordering::SeqCst);
-        let has_entries = !request.entries.is_empty();
-        // A stream's first request is a heartbeat or a probe even if it has no entries.
-        if !has_entries && self.last_sent_at.is_some() {
-            self.notify_commit(request);
-            return None;
-        }
-        let last = request.entries.last().map(|entry| entry.log_id).or(request.previous);
-        if has_entries {
-            replica
-                .commit_notifications
-                .discard_deferred(target, get_index_or_zero(request.committed.min(last)));
-            self.notification_timer.stop();
-        }
-        let byte_count = request.estimate_bytes();
-        let body = Body::Raft(RaftRequest::Append(request));
-        if PlantedBug::AnswerBeforeReplication.is_enabled() && self.last_sent_at.is_some() {
-            replica.send_message(target, NO_RESPONSE, body);
+        let is_first = !std::mem::replace(&mut self.has_sent_request, true);
+        let (last, byte_count, has_entries) =
+            (request.get_last(), request.estimate_bytes(), !request.entries.is_empty());
+        if PlantedBug::AnswerBeforeReplication.is_enabled() && !is_first {
+            replica.send_message(target, NO_RESPONSE, Body::Raft(RaftRequest::Append(request)));
             return Some(Ok(Ok(last.map(Into::into))));
         }
-        if !self.may_send(has_entries)
-            || !replica.send_message(target, self.responses.request_id, body)
-        {
-            return Some(Err(create_unreachable_error(target)));
+        if !self.may_send(has_entries) {
+            return Some(self.fail_stream());
         }
-        let now = Instant::now();
-        self.is_busy = self
-            .last_sent_at
-            .replace(now)
-            .is_some_and(|previous| now - previous < COMMIT_NOTIFICATION_DELAY);
-        self.unacknowledged.push_back((last, byte_count));
-        self.unacknowledged_bytes += byte_count;
-        None
+        // A stream's first request is a heartbeat or a probe, and always needs a prompt response.
+        let is_accepted = if is_first {
+            replica.send_message(
+                target,
+                self.responses.request_id,
+                Body::Raft(RaftRequest::Append(request)),
+            )
+        } else {
+            self.send_or_defer(request)
+        };
+        if is_first || has_entries {
+            self.unacknowledged.push_back((last, byte_count));
+            self.unacknowledged_bytes += byte_count;
+        }
+        (!is_accepted).then(|| self.fail_stream())
     }
 
     /// A silent follower gets no heartbeats, so that a leader that can send but not receive is
@@ -132,23 +107,62 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
                 && !(has_entries && self.replica.has_writable_quorum()))
     }
 
-    fn notify_commit(&mut self, request: AppendRequest) {
-        self.replica.commit_notifications.defer_request(self.replica, self.target, request);
-        if self.is_busy {
-            self.notification_timer.start(COMMIT_NOTIFICATION_DELAY);
-        } else {
-            self.replica.commit_notifications.send_deferred(self.replica, self.target);
+    fn send_or_defer(&mut self, request: AppendRequest) -> bool {
+        let now = Instant::now();
+        let is_acknowledged =
+            self.unacknowledged.front().is_none_or(|(last, _)| *last > request.committed);
+        let mut may_wait =
+            self.policy.record_commit(get_index_or_zero(request.committed), is_acknowledged, now);
+        if let Some(entry) = request.entries.last() {
+            may_wait = self.policy.record_entries(entry.log_id.index, now);
         }
+        let is_accepted = self.replica.deferred_appends.merge_request(
+            self.replica,
+            self.target,
+            self.responses.request_id,
+            request,
+        );
+        self.policy.record_deferral(now);
+        is_accepted && (may_wait || self.send_deferred(now))
     }
 
-    /// An acknowledgement covers all earlier requests, whose responses may have been lost.
+    fn send_deferred(&mut self, now: Instant) -> bool {
+        self.policy.record_send(now);
+        self.replica.deferred_appends.send_deferred(self.replica, self.target)
+    }
+
+    /// Stops waiting for responses, because openraft drains a closed stream even after an error.
+    fn fail_stream(&mut self) -> StreamItem {
+        self.acknowledge_through(self.unacknowledged.back().and_then(|(last, _)| *last));
+        Err(create_unreachable_error(self.target))
+    }
+
+    /// An acknowledgement covers all earlier requests, which were merged or whose responses were lost.
     fn acknowledge_through(&mut self, acknowledged: Option<LogId>) {
         while let Some((_, byte_count)) =
             self.unacknowledged.pop_front_if(|(last, _)| *last <= acknowledged)
         {
             self.unacknowledged_bytes -= byte_count;
         }
-        self.response_timer.stop();
+        self.response_deadline = None;
+    }
+
+    /// Sends the deferred request when it is due, and fails when a response is overdue.
+    fn poll_deadlines(&mut self, context: &mut Context<'_>) -> Poll<StreamItem> {
+        if !self.unacknowledged.is_empty() {
+            self.response_deadline
+                .get_or_insert_with(|| Instant::now() + self.replica.node.config.leader_timeout);
+        }
+        loop {
+            let deadline =
+                self.policy.get_deadline().into_iter().chain(self.response_deadline).min();
+            if !self.timer.poll_deadline(deadline, context) {
+                return Poll::Pending;
+            }
+            if deadline == self.response_deadline || !self.send_deferred(Instant::now()) {
+                return Poll::Ready(self.fail_stream());
+            }
+        }
     }
 }
 
@@ -162,32 +176,20 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Stream for AppendStr
                 stream.acknowledge_through(last);
             }
             return Poll::Ready(Some(
-                response
-                    .into_append_result()
-                    .ok_or_else(|| create_unreachable_error(stream.target)),
+                response.into_append_result().map_or_else(|| stream.fail_stream(), Ok),
             ));
         }
         while stream.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES
             && stream.unacknowledged.len() < MAX_QUEUED_RESPONSES
             && let Poll::Ready(Some(request)) = stream.requests.poll_next_unpin(context)
         {
-            if let Some(result) = stream.send_request(request.into()) {
+            if let Some(result) = stream.submit_request(request.into()) {
                 return Poll::Ready(Some(result));
             }
         }
-        if stream.notification_timer.poll_expired(context) {
-            stream.replica.commit_notifications.send_deferred(stream.replica, stream.target);
+        if stream.requests.is_done() && stream.unacknowledged.is_empty() {
+            return Poll::Ready(None);
         }
-        if stream.unacknowledged.is_empty() {
-            return if stream.requests.is_done() { Poll::Ready(None) } else { Poll::Pending };
-        }
-        stream.response_timer.start(stream.replica.node.config.leader_timeout);
-        if stream.response_timer.poll_expired(context) {
-            // openraft drains a closed stream to its end, even after an error.
-            stream.unacknowledged.clear();
-            stream.unacknowledged_bytes = 0;
-            return Poll::Ready(Some(Err(create_unreachable_error(stream.target))));
-        }
-        Poll::Pending
+        stream.poll_deadlines(context).map(Some)
     }
 }

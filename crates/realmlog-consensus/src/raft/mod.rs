@@ -2,10 +2,11 @@
 
 mod append_stream;
 mod client;
-mod commit_notifications;
 mod conversions;
+mod deferred_appends;
 mod log_storage;
 mod machine;
+mod send_policy;
 mod server;
 
 use std::io;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use openraft::raft::ClientWriteResult;
 use openraft::raft::responder::Responder;
 
-pub(crate) use self::commit_notifications::CommitNotifications;
+pub(crate) use self::deferred_appends::DeferredAppends;
 pub(crate) use self::machine::create_snapshot;
 pub(crate) use self::server::RequestQueue;
 use crate::records::{Proposal, RaftId};

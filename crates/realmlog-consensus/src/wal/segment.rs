@@ -13,7 +13,7 @@ use crate::records::Entry;
 
 const MAGIC: [u8; 8] = *b"RLRAFTWL";
 const EXTENSION: &str = "wal";
-/// Larger writes make the kernel use larger page cache folios, which slow each later small write.
+
 const ZERO_FILL_BYTES: usize = 32 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
