@@ -6,10 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use crate::machine_host::MachineHost;
-use crate::raft::Raft;
-use crate::records::get_next_index;
+use crate::raft::{Raft, get_matched_index};
+use crate::records::{RaftId, get_next_index};
 use crate::replica::Replica;
 
+/// The log's size limits, as multiples of `checkpoint_log_bytes`.
+const RETENTION_FACTOR: u64 = 2;
+const CATCH_UP_RETENTION_FACTOR: u64 = 32;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -27,15 +30,31 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
         {
             checkpoint_current_at = now;
         }
-        // Entries outlive their checkpoint, so that a briefly absent sibling needs no snapshot.
-        let expired_end = replica.wal.find_expired_end(
-            config.checkpoint_interval,
-            config.checkpoint_log_bytes.saturating_mul(2),
-        );
+        let expired_end = find_expired_end(&replica, &raft);
         if let Err(error) = purge_below(&replica, &raft, expired_end).await {
             tracing::warn!(%error, "cannot purge the log");
         }
     }
+}
+
+/// Entries outlive their checkpoint, so that a briefly absent sibling needs no snapshot. A leader
+/// keeps more for a sibling that is catching up, which would otherwise need snapshot after snapshot.
+fn find_expired_end(replica: &Replica, raft: &Raft) -> u64 {
+    let config = &replica.node.config;
+    let find_end = |factor| {
+        replica.wal.find_expired_end(
+            config.checkpoint_interval,
+            config.checkpoint_log_bytes.saturating_mul(factor),
+        )
+    };
+    let end_index = find_end(RETENTION_FACTOR);
+    let is_catching_up = |id: &RaftId| {
+        replica.peers.is_writable(*id) && get_matched_index(raft, *id) < end_index.checked_sub(1)
+    };
+    let keeps_more = replica.node.get_health().is_leader()
+        && !replica.node.is_disk_full()
+        && replica.get_membership().members.iter().any(is_catching_up);
+    if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index }
 }
 
 /// Writes a checkpoint and purges all that it covers.

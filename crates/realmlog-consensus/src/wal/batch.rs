@@ -106,10 +106,10 @@ impl BatchHeader {
 
     /// Decodes the batch at the start of `bytes`. Returns `None` if it is torn or damaged.
     pub fn decode_body(&self, bytes: &[u8]) -> Option<(HardState, Vec<(Entry, Extent)>)> {
-        let batch =
-            &bytes.get(..self.get_batch_bytes())?[..HEADER_BYTES + self.body_bytes as usize];
+        let (batch, padding) =
+            bytes.get(..self.get_batch_bytes())?.split_at(HEADER_BYTES + self.body_bytes as usize);
         let mut remainder = &batch[HEADER_BYTES..];
-        if crc32fast::hash(remainder) != self.body_checksum {
+        if crc32fast::hash(remainder) != self.body_checksum || !is_zero(padding) {
             return None;
         }
         let state = HardState::deserialize(&mut remainder).ok()?;

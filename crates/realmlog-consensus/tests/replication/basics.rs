@@ -98,6 +98,16 @@ async fn deposed_leader_passes_no_barrier_and_commits_nothing() {
 }
 
 #[tokio::test]
+async fn leader_confirms_nothing_that_only_it_has_stored() {
+    let station = Station::start(3).await;
+    station.commit_payload("replicated").await;
+    let leader = station.wait_for_leader().await;
+    station.isolate_node(leader);
+
+    assert!(station.get_node(leader).propose("unreplicated", Priority::High).await.is_err());
+}
+
+#[tokio::test]
 async fn leader_that_cannot_receive_is_replaced() {
     let station = Station::start(3).await;
     let [leader, second, third] = station.wait_for_roles().await;

@@ -4,6 +4,7 @@ mod audit;
 mod demo;
 mod dev;
 mod disk;
+mod disk_recovery;
 mod key_rotation;
 mod node_faults;
 mod operator_routes;
