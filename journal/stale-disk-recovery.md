@@ -1,0 +1,39 @@
+# Recovery from stale, empty and damaged disks
+
+## Problem
+
+Raft assumes that a voter never forgets. If A and B commit, B loses its disk and A is unreachable, then B and C elect a leader without that commit.
+The planted bug `vote_with_empty_disk` reproduces it. `docs/replication.md` describes the result; this entry records the choices.
+
+## A torn write or damage?
+
+After a power loss every node may have a torn last batch, so treating that as doubt would stop the station. Treating damage as a torn write loses an acknowledged entry.
+
+| Option | Verdict |
+|---|---|
+| Fsync a second file after each batch | Doubles the most expensive step of a round |
+| A second copy under the same fsync | The copy can reach the disk before the batch, so a plain power loss looks like damage |
+| An unsynced second copy, written after the fsync | Never ahead of the log, and exact unless power is lost |
+| Zero-filled segments, with the count of zero sectors in each batch's header | A torn write adds zero sectors and a bit flip does not, also after a power loss |
+
+The last two are used together. The tests try every subset of lost sectors of a batch.
+
+## The staleness counter
+
+A plain counter fails once the restored node counts past the value that a sibling remembers. So it jumps by a random amount at each start, and a remembered value inside the jump proves staleness.
+
+That was still wrong, and `voter_with_a_rolled_back_disk_does_not_vote` elected a leader without a commit. The restored node spoke first, and its jumped counter replaced the sibling's evidence before the sibling answered.
+Each message now carries the skipped range, and a sibling never replaces a value inside it.
+
+Followers exchange no Raft messages, so at first only the leader, the node that is unreachable in the schedule above, would have held evidence. Followers now exchange a report about every 2 s.
+
+## Creating a station
+
+Writing an initial log on every node would make a copy of that directory a voter with an empty log. So `initialize` only writes a marker, which has no effect once any node that answers has data.
+Creation, recovery of a majority and forced recovery are then one mechanism: one node writes a membership of unused ids into its log, and the others join empty. The price is that all voters must run at the first start.
+
+A test of a restore from a checkpoint alone picked an older log as the seed, because only the log recorded the lineage's generation. Checkpoints record it too now.
+
+## Discarding data
+
+A recovering node always discards its state machine, although a committed prefix would be valid. Keeping it would save a snapshot transfer, but after a forced recovery the prefix may belong to an abandoned history.
