@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use realmlog_client::Connection;
 use realmlog_protocol::{ErrorCode, EventId, Outcome, Receipt, Rejection};
 
 use super::retry::Retry;
@@ -30,16 +31,20 @@ impl Worker {
     /// answer until each has one. If the future is dropped, the remaining events count as unanswered.
     pub async fn submit_events(&self, events: Vec<PendingEvent>) -> Vec<EventResult> {
         self.tally.lock().submitted_count += events.len() as u64;
+        let (connections, retry_limiter) = match events.first().map(|event| event.context.class) {
+            Some(EventClass::Backlog) => (&self.backlog_connections, &self.backlog_retry_limiter),
+            _ => (&self.connections, &self.retry_limiter),
+        };
         let mut request =
             Request { worker: self, events: events.into_iter().map(EventState::new).collect() };
         let (mut retry, mut is_retry) = (Retry::default(), false);
         while let Some(path) = request.find_unanswered_path() {
             if std::mem::replace(&mut is_retry, true) {
                 // Boxed to keep the task small: most requests never wait.
-                Box::pin(retry.wait_for_turn(&self.retry_limiter, path)).await;
+                Box::pin(retry.wait_for_turn(retry_limiter, path)).await;
                 self.tally.lock().retry_count += 1;
             }
-            request.send_unanswered(path.0).await;
+            request.send_unanswered(&connections[path.0]).await;
         }
         request.events.iter().filter_map(|state| state.result.clone()).collect()
     }
@@ -96,10 +101,10 @@ impl Request<'_> {
         Some((context.signer.organization, context.realm.station))
     }
 
-    async fn send_unanswered(&mut self, organization: usize) {
+    async fn send_unanswered(&mut self, connection: &Connection) {
         let unanswered = self.events.iter().filter(|state| state.result.is_none());
         let submissions: Vec<_> = unanswered.map(|state| state.event.submission.clone()).collect();
-        let outcomes = self.worker.connections[organization].submit_once(&submissions).await;
+        let outcomes = connection.submit_once(&submissions).await;
         let outcomes = outcomes.unwrap_or_else(|error| {
             let create_outcome =
                 if error.is_retryable() { Outcome::Unknown } else { Outcome::Refused };

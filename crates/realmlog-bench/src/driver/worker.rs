@@ -33,6 +33,9 @@ pub struct Worker {
     pub(super) tally: Mutex<Tally>,
     pub(super) verifier: Mutex<ReceiptVerifier>,
     pub(super) retry_limiter: RetryLimiter,
+    /// A backlog comes from other clients than the live traffic, so it shares no connection or retry queue with it.
+    pub(super) backlog_connections: Vec<Connection>,
+    pub(super) backlog_retry_limiter: RetryLimiter,
     pub(super) body_samples: Mutex<BodyReservoir>,
     pub(super) presigned_events: Mutex<Vec<ContentEvent>>,
     runtime: Handle,
@@ -73,6 +76,12 @@ impl Generator {
             workers.push(Arc::new(Worker {
                 driver: driver.clone(),
                 connections: driver.organizations.iter().map(connect).collect::<Result<_, _>>()?,
+                backlog_connections: driver
+                    .organizations
+                    .iter()
+                    .map(connect)
+                    .collect::<Result<_, _>>()?,
+                backlog_retry_limiter: RetryLimiter::default(),
                 index,
                 tally: Mutex::default(),
                 verifier: Mutex::default(),

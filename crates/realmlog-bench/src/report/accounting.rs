@@ -161,20 +161,20 @@ impl Accounting<'_> {
         self.result.delivery_latencies_by_receiver.insert(receiver, latencies);
     }
 
-    /// Catch-up lasts until every event that was scheduled before a fault ended has been delivered on the paths through it.
+    /// Catch-up lasts until every event that was scheduled before a fault ended has been delivered on
+    /// the paths through it. If several faults delayed a delivery, the last one to end counts.
     fn add_catch_up(&mut self, path: &[usize], scheduled_time: Micros, apply_time: Micros) {
-        for fault in self
-            .schedule
-            .faults
-            .iter()
-            .filter(|fault| (scheduled_time..apply_time).contains(&fault.interval.end))
-        {
-            if fault.is_outage()
+        let has_delayed = |fault: &&ScheduledFault| {
+            fault.interval.start < apply_time
+                && scheduled_time < fault.interval.end
+                && fault.is_outage()
                 && path.iter().any(|organization| fault.organizations.contains(organization))
-            {
-                self.result.catch_up_duration =
-                    self.result.catch_up_duration.max(apply_time - fault.interval.end);
-            }
+        };
+        if let Some(end) =
+            self.schedule.faults.iter().filter(has_delayed).map(|fault| fault.interval.end).max()
+        {
+            self.result.catch_up_duration =
+                self.result.catch_up_duration.max(apply_time.saturating_sub(end));
         }
     }
 

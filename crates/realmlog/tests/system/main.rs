@@ -1,6 +1,7 @@
 //! Tests of the `realmlog` binary, on federations of real node processes.
 
 mod audit;
+mod bench;
 mod demo;
 mod dev;
 mod disk;
