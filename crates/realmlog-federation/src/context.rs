@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub missing_bodies: bodies::MissingBodies,
     pub early_bodies: bodies::EarlyBodies,
     pub incidents: misbehaviour::Incidents,
+    /// Asks for an fsync of the mirror.
+    pub sync_request: tokio::sync::Notify,
     /// Shared by recoveries, during which the mirror holds parts of governed realms.
     pub recovery_lock: tokio::sync::RwLock<()>,
 }

@@ -76,6 +76,7 @@ impl Federation {
             missing_bodies: Default::default(),
             early_bodies: Default::default(),
             incidents: Default::default(),
+            sync_request: Default::default(),
             recovery_lock: Default::default(),
         });
         context.load_incidents()?;
@@ -89,6 +90,7 @@ impl Federation {
         context.spawn_task(context.clone().run_live_intake());
         context.spawn_task(context.clone().run_maintenance());
         context.spawn_task(context.clone().watch_directory());
+        context.spawn_task(context.clone().sync_mirror_on_request());
         Ok(Self(context))
     }
 

@@ -1,4 +1,4 @@
-//! The node's one periodic task: cursors, head comparison, quotas, and reactions to changes that
+//! Background tasks: cursors, head comparison, quotas, and reactions to changes that
 //! no listener reports.
 
 use std::sync::Arc;
@@ -16,6 +16,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Idle realms are compared again after this many intervals, and after a new session.
 const FULL_COMPARISON_INTERVALS: u64 = 50 * RESYNCHRONIZATION_INTERVALS;
 const RESYNCHRONIZATION_INTERVALS: u64 = 3;
+const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Context {
@@ -75,6 +76,18 @@ impl Context {
             if updates.changed().await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Makes new realms and proofs durable: after a power loss, their sources may be unreachable.
+    pub async fn sync_mirror_on_request(self: Arc<Self>) {
+        loop {
+            self.sync_request.notified().await;
+            let mirror = self.ledgers.mirror.clone();
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mirror.sync()).await {
+                tracing::warn!(%error, "cannot sync the mirror ledger");
+            }
+            sleep(MIN_SYNC_INTERVAL).await;
         }
     }
 

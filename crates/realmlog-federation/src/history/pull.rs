@@ -23,6 +23,10 @@ const TOTAL_BUDGET_BYTES: usize = 64 << 20;
 const BUDGET_BYTES_PER_ORGANIZATION: usize = 24 << 20;
 const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
 const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
+/// Bounds how long one page holds its realm's write lock.
+const MAX_COMMITS_PER_PAGE: u64 = 1_024;
+/// A source counts an entry as about this much more than its compact encoding.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
 const SMALL_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -205,7 +209,8 @@ impl Pull {
 
     /// Aims at half the byte limit, so that few pages end early.
     fn plan_request(&self) -> PageRequest {
-        let target_count = (u64::from(MAX_PAGE_BYTES) / 2 / self.bytes_per_commit).max(1);
+        let target_count =
+            (u64::from(MAX_PAGE_BYTES) / 2 / self.bytes_per_commit).clamp(1, MAX_COMMITS_PER_PAGE);
         let last_number = self.last_number.min(self.next_number + target_count - 1);
         let expected_bytes = (last_number - self.next_number + 1) * self.bytes_per_commit;
         let max_bytes = (2 * expected_bytes).clamp(MIN_PAGE_LIMIT_BYTES, MAX_PAGE_BYTES.into());
@@ -230,8 +235,9 @@ impl Pull {
         };
         let page = task.await.map_err(|_| FederationError::ShuttingDown)??;
         let last_number = page.delivery.get_last_number();
-        self.bytes_per_commit = page.byte_count.div_ceil(last_number - request.first_number + 1);
-        self.window = (2 * self.window).min(2 * self.context.workers.get_thread_count() + 4);
+        let byte_count = page.byte_count + page.delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
+        self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
+        self.window = (2 * self.window).min(4 * self.context.workers.get_thread_count() + 8);
         self.context.apply_page(page.delivery).await?;
 
         let first_number = self.context.get_next_number(&self.realm);

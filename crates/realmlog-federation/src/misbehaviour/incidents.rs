@@ -160,6 +160,7 @@ impl Context {
         }
         let (context, record) = (self.clone(), record.clone());
         let result = batch.set_realm_metadata(&realm, METADATA_NAME, Some(encode(&record).into()));
+        self.sync_request.notify_one();
         self.spawn_task(async move { context.spread_record(&realm, &record) });
         Ok(result?)
     }
