@@ -1,6 +1,7 @@
 //! The routes, and the OpenAPI document that is generated from the same declarations.
 
 mod audit;
+mod console;
 mod control;
 mod enrolment;
 mod events;
@@ -58,6 +59,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
             get(([(CONTENT_TYPE, "application/json")], render_document(document))),
         )
         .with_state(state)
+        .merge(console::build_router())
         .merge(extra_routes)
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
