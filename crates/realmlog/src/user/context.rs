@@ -50,7 +50,9 @@ pub fn run(command: Command, session: &Session) -> Result<()> {
         }
     }
     contexts.save()?;
-    print_contexts(&contexts, session)
+    let current = contexts.get_current_name();
+    let text = format!("saved; the current context is {}", current.unwrap_or("not set"));
+    session.output.print(&json!({ "current": current }), text)
 }
 
 /// Checks the credential file and makes the paths independent of the working directory.

@@ -1,4 +1,4 @@
-//! `realmlog whoami`, `status` and `console`.
+//! `realmlog whoami` and `realmlog console`.
 
 use std::time::Duration;
 
@@ -6,12 +6,11 @@ use anyhow::Result;
 use clap::Args;
 use realmlog_client::MAX_TOKEN_LIFETIME;
 use realmlog_protocol::{GrantKind, require};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::Session;
 use super::grant::format_grants;
 use super::input::parse_duration;
-use crate::output::{format_expiry, format_fields};
 
 #[derive(Args)]
 pub struct ConsoleArguments {
@@ -32,33 +31,6 @@ pub async fn print_identity(session: &Session) -> Result<()> {
     let heading = identity.clone().unwrap_or_else(|| format!("an administrator of {organization}"));
     let value = json!({ "identity": identity, "organization": node.organization, "grant_id": credential.grant_id(), "chain": chain });
     session.output.print(&value, format!("{heading}\n\n{}", format_grants(&chain)))
-}
-
-pub async fn print_status(session: &Session) -> Result<()> {
-    let client = session.create_client()?;
-    let (status, credential) = (client.get_status().await?, client.credential());
-    let expires_at = credential.find_expiry();
-    let mut fields = vec![("credential expires".to_owned(), format_expiry(expires_at))];
-    flatten_value("", &status, &mut fields);
-    session.output.print(
-        &json!({ "credential_expires_at": expires_at, "node": status }),
-        format_fields(fields),
-    )
-}
-
-/// Appends one field per scalar in `value`, labelled with its dotted path.
-fn flatten_value(path: &str, value: &Value, fields: &mut Vec<(String, String)>) {
-    let children: Vec<_> = match value {
-        Value::Object(members) => members.iter().map(|(key, child)| (key.clone(), child)).collect(),
-        Value::Array(items) => (0..).map(|index: usize| index.to_string()).zip(items).collect(),
-        scalar => {
-            let text = scalar.as_str().map_or_else(|| scalar.to_string(), str::to_owned);
-            return fields.push((path.trim_start_matches('.').to_owned(), text));
-        }
-    };
-    for (key, child) in children {
-        flatten_value(&format!("{path}.{key}"), child, fields);
-    }
 }
 
 pub fn print_console_link(

@@ -17,6 +17,7 @@ mod person;
 mod realm;
 mod record;
 mod session;
+mod status;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -87,7 +88,7 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
     let open = |arguments| Session::new(arguments, json);
     match command {
         Command::Whoami(session) => identity::print_identity(&open(session)).await,
-        Command::Status(session) => identity::print_status(&open(session)).await,
+        Command::Status(session) => status::print_status(&open(session)).await,
         Command::Realm(group) => realm::run(group.command, &open(group.session)).await,
         Command::Circle(group) => circle::run(group.command, &open(group.session)).await,
         Command::Invite(single) => {

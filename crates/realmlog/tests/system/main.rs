@@ -15,3 +15,4 @@ mod revocation;
 mod setup;
 mod support;
 mod transfer;
+mod user;

@@ -1,0 +1,100 @@
+//! A person's life cycle: import, redemption, approval, a new key and offboarding.
+
+use std::fs;
+
+use realmlog_client::files::save_key;
+use realmlog_client::{EnrolmentCode, EnrolmentOffer};
+use serde_json::json;
+
+use super::Project;
+use super::commands::{assert_exit_status, assert_private_file};
+use crate::support::Cli;
+
+/// Returns a command runner with an `admin` context, granted by the root key.
+async fn create_administrator_cli(project: &Project) -> Cli {
+    let cli = project.create_cli();
+    save_key(cli.directory().join("root.json"), project.federation.organization(0).root_key())
+        .unwrap();
+    cli.run_json("grant issue second-admin --root-key root.json --output admin.json").await;
+    cli.run_json("context add admin --credential admin.json").await;
+    cli
+}
+
+/// Imports `rows` and returns the unredeemed codes.
+async fn import_people(cli: &Cli, rows: &str, lifetime: &str) -> Vec<String> {
+    fs::write(cli.directory().join("people.csv"), format!("Name;E-mail\r\n{rows}")).unwrap();
+    cli.run_json(&format!(
+        "enrolment import people.csv --output codes.csv -c admin --lifetime {lifetime}"
+    ))
+    .await;
+    assert_private_file(cli, "codes.csv");
+    let codes = fs::read_to_string(cli.directory().join("codes.csv")).unwrap();
+    codes.lines().skip(1).map(|line| line.split(',').nth(2).unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn imported_person_redeems_once_and_is_offboarded() {
+    let project = Project::start(1).await;
+    let cli = create_administrator_cli(&project).await;
+    let rows = "Zoë Ito;zoe@example.org\r\nMax Roy;max@example.org\r\n";
+    let codes = import_people(&cli, rows, "1h").await;
+    assert_eq!(import_people(&cli, rows, "1h").await, codes);
+
+    let redeem = format!("enrolment redeem {}", codes[0]);
+    assert_eq!(cli.run_json(&redeem).await["status"], "redeemed");
+    assert_exit_status(&cli, &format!("{redeem} --output other.json"), 3, "forbidden").await;
+    assert_exit_status(&cli, &format!("enrolment redeem {}", "0".repeat(32)), 4, "not_found").await;
+    assert_exit_status(&cli, "enrolment approve", 3, "forbidden").await;
+    assert!(project.alice.offer_enrolments(&[create_offer()]).await.is_err());
+    for expected in [json!(["zoe@example.org"]), json!([])] {
+        assert_eq!(cli.run_json("enrolment approve -c admin").await["approved"], expected);
+    }
+    assert_eq!(cli.run_json(&redeem).await["context"], "zoe@example.org");
+
+    cli.run_json("invite zoe@example.org shared/tasks").await;
+    cli.run_json("grant issue helper --output helper.json -c zoe@example.org").await;
+    assert_private_file(&cli, "helper.json");
+    cli.run_json("post shared/tasks text --credential helper.json").await;
+    cli.run_json("person offboard zoe@example.org -c admin --wait").await;
+    for signer in ["--credential helper.json", "-c zoe@example.org"] {
+        assert_exit_status(&cli, &format!("post shared/tasks text {signer}"), 3, "grant_revoked")
+            .await;
+    }
+    assert_eq!(import_people(&cli, rows, "1h").await, codes[1..]);
+}
+
+fn create_offer() -> EnrolmentOffer {
+    EnrolmentOffer { id: EnrolmentCode::generate().derive_id(), expires_at: u64::MAX }
+}
+
+#[tokio::test]
+async fn expired_code_is_refused_and_replaced() {
+    let project = Project::start(1).await;
+    let cli = create_administrator_cli(&project).await;
+    let expired_codes = import_people(&cli, "Max Roy;max@example.org", "0s").await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_exit_status(&cli, &format!("enrolment redeem {}", expired_codes[0]), 3, "forbidden")
+        .await;
+    let codes = import_people(&cli, "Max Roy;max@example.org", "1h").await;
+    cli.run_json(&format!("enrolment redeem {}", codes[0])).await;
+    assert_eq!(cli.run_json("enrolment list -c admin").await["people"][0]["status"], "redeemed");
+}
+
+#[tokio::test]
+async fn rotated_key_keeps_memberships_and_ends_the_old_key() {
+    let project = Project::start(1).await;
+    let cli = create_administrator_cli(&project).await;
+    let generated = cli.run_json("key generate new.json").await;
+    assert_private_file(&cli, "new.json");
+    let rotate = format!(
+        "person rotate-key alice -c admin --output bundle.json --public-key {}",
+        generated["public_key"].as_str().unwrap()
+    );
+    // Another administrator enrolled Alice.
+    assert_exit_status(&cli, &rotate, 2, "invalid_request").await;
+    cli.run_json(&format!("{rotate} --root-key root.json")).await;
+    assert_exit_status(&cli, "key install bob.json bundle.json", 2, "invalid_request").await;
+    cli.run_json("key install new.json bundle.json").await;
+    cli.run_json("post shared/private text --credential new.json").await;
+    assert_exit_status(&cli, "post shared/private text", 3, "grant_revoked").await;
+}

@@ -1,0 +1,107 @@
+//! The Rust SDK behind a proxy that loses or alters responses.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Method, Uri};
+use realmlog_client::{BATCH_PATH, Client, ClientError, Connection, ConnectionOptions};
+use realmlog_protocol::{ExpectedVersion, Outcome, Receipt, decode, encode};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use super::{Project, create_http_client};
+
+/// Returns Alice's client behind a proxy that passes each response's path and body to `alter`.
+async fn connect_through_proxy(
+    project: &Project,
+    alter: impl Fn(&str, &mut Vec<u8>) + Send + Sync + 'static,
+) -> Client {
+    let (node_url, alter) = (project.list_endpoints(&project.alice).remove(0), Arc::new(alter));
+    let forward = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        let request = create_http_client()
+            .request(method, format!("{node_url}{}", uri.path_and_query().unwrap()));
+        let response = request.headers(headers).body(body).send().await.unwrap();
+        let (status, mut body) = (response.status(), response.bytes().await.unwrap().to_vec());
+        alter(uri.path(), &mut body);
+        (status, body)
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options = ConnectionOptions::new([format!("http://{}", listener.local_addr().unwrap())]);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(forward)).into_future());
+    Client::new(Connection::new(options).unwrap(), project.alice.credential())
+}
+
+#[tokio::test]
+async fn lost_response_is_retried_without_a_duplicate() {
+    let project = Project::start(1).await;
+    let has_lost_response = AtomicBool::new(false);
+    let lose_first_response = move |path: &str, body: &mut Vec<u8>| {
+        if path == BATCH_PATH && !has_lost_response.swap(true, Ordering::Relaxed) {
+            body.clear();
+        }
+    };
+    let client = connect_through_proxy(&project, lose_first_response).await;
+    let head = client.get_head(project.realm).await.unwrap();
+    client.post_message(project.realm, project.tasks, "once").await.unwrap();
+    assert_eq!(client.get_head(project.realm).await.unwrap().event_count, head.event_count + 1);
+}
+
+#[tokio::test]
+async fn altered_receipt_is_not_reported_as_committed() {
+    let project = Project::start(1).await;
+    let alterations: [fn(&mut Receipt); 3] = [
+        |receipt| receipt.header.number += 1,
+        |receipt| receipt.entry_index += 1,
+        |receipt| receipt.certificate.batch.signature.0[40] ^= 1,
+    ];
+    for alter_receipt in alterations {
+        let alter = move |path: &str, body: &mut Vec<u8>| {
+            if path == BATCH_PATH
+                && let Some(Outcome::Committed(mut receipt)) =
+                    decode::<Vec<Outcome>>(body).unwrap().pop()
+            {
+                alter_receipt(&mut receipt);
+                *body = encode(&vec![Outcome::Committed(receipt)]);
+            }
+        };
+        let result = connect_through_proxy(&project, alter)
+            .await
+            .post_message(project.realm, project.tasks, "text")
+            .await;
+        let Err(ClientError::Unknown { submission, .. }) = result else { panic!("{result:?}") };
+        assert!(matches!(
+            project.alice.connection().submit(&[*submission]).await[..],
+            [Outcome::Committed(_)]
+        ));
+    }
+}
+
+#[tokio::test]
+async fn altered_record_fails_its_proof() {
+    let project = Project::start(1).await;
+    project
+        .alice
+        .put_record(project.realm, project.tasks, "key", "value", ExpectedVersion::Any)
+        .await
+        .unwrap();
+    for (pointer, replacement) in [
+        ("/record/value/text", json!("forged")),
+        ("/record/version", json!(1)),
+        ("/record", Value::Null),
+        ("/proof", Value::Null),
+    ] {
+        let alter = move |path: &str, body: &mut Vec<u8>| {
+            if path.ends_with("/record") {
+                let mut response: Value = serde_json::from_slice(body).unwrap();
+                *response.pointer_mut(pointer).unwrap() = replacement.clone();
+                *body = response.to_string().into_bytes();
+            }
+        };
+        let result = connect_through_proxy(&project, alter)
+            .await
+            .get_record(project.realm, project.tasks, "key")
+            .await;
+        assert!(matches!(result, Err(ClientError::InvalidResponse(_))), "{pointer}: {result:?}");
+    }
+}
