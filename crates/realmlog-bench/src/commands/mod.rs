@@ -2,8 +2,10 @@
 
 pub mod load;
 mod plan;
+mod reads;
 mod run;
 mod station;
+mod subscriptions;
 
 use std::fmt::Display;
 use std::io::Write;
@@ -28,6 +30,10 @@ pub enum Command {
     Load(load::Arguments),
     /// Measure one three-node station by itself
     Station(station::Arguments),
+    /// Measure one node that serves many subscriptions
+    Subscriptions(subscriptions::Arguments),
+    /// Measure the latency of reading a page, a record and an event
+    Reads(reads::Arguments),
     /// Measure the check of a realm's history on one core
     Verify(crate::verify::Arguments),
 }
@@ -46,6 +52,14 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Part(arguments) => {
             let summary = run::run_host_part(arguments).await?;
             print_report(&summary, summary.violation_count, json)
+        }
+        Command::Subscriptions(arguments) => {
+            let report = subscriptions::run(arguments).await?;
+            print_report(&report, report.violation_count, json)
+        }
+        Command::Reads(arguments) => {
+            let report = reads::run(arguments).await?;
+            print_report(&report, report.violation_count, json)
         }
         Command::Load(arguments) => {
             let report = load::run(arguments).await?;
