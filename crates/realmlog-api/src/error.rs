@@ -6,7 +6,7 @@ use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use realmlog_client::Problem;
 use realmlog_ledger::LedgerError;
-use realmlog_protocol::{RealmId, Rejection, reject};
+use realmlog_protocol::{ErrorCode, RealmId, Rejection, reject};
 
 pub(crate) type Result<T, E = ApiError> = std::result::Result<T, E>;
 
@@ -16,6 +16,16 @@ pub(crate) struct ApiError(pub Rejection);
 impl ApiError {
     pub fn from_unknown_realm(realm: &RealmId) -> Self {
         Self(reject!(UnknownRealm, "this node does not have realm {realm}"))
+    }
+
+    /// A node loses a realm for a time when it resets its mirror or moves the realm between ledgers.
+    pub fn from_lost_realm(realm: &RealmId) -> Self {
+        Self(reject!(ReplicaBehind, "this node is fetching realm {realm} again"))
+    }
+
+    /// Makes `unknown_realm` retryable, for a realm that this node had a moment ago.
+    pub fn adjust_for_known_realm(self, realm: &RealmId) -> Self {
+        if self.0.code == ErrorCode::UnknownRealm { Self::from_lost_realm(realm) } else { self }
     }
 }
 

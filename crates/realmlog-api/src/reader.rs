@@ -1,5 +1,6 @@
 //! Authenticates read tokens, and orders each read after a check of the reader's grants.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -142,14 +143,19 @@ impl Reader {
         read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
         let wait_result = state.hub.wait_for_commit(realm, min_commit).await;
-        let head_before_barrier = state.hub.get_commit_count(&realm);
+        let count_before_barrier = state.hub.get_commit_count(&realm);
         self.authorize(state).await?;
         wait_result?;
-        let result = read(&RealmSource::open(state, realm)?)?;
-        if state.hub.get_commit_count(&realm) != head_before_barrier {
-            self.authorize(state).await?;
+        let result = RealmSource::open(state, realm).and_then(|source| read(&source));
+        match state.hub.get_commit_count(&realm).cmp(&count_before_barrier) {
+            Ordering::Less => return Err(ApiError::from_lost_realm(&realm)),
+            Ordering::Equal => {}
+            Ordering::Greater => drop(self.authorize(state).await?),
         }
-        Ok(result)
+        match count_before_barrier {
+            0 => result,
+            _ => result.map_err(|error| error.adjust_for_known_realm(&realm)),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Serves one connection. Binary submissions skip the router.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::http::{HeaderValue, Method, Request};
@@ -29,12 +30,23 @@ impl Api {
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) {
-        let service = service_fn(move |request| self.clone().handle_request(request));
+        let has_request = AtomicBool::new(false);
+        let service = service_fn(|request| {
+            has_request.store(true, Ordering::Relaxed);
+            self.clone().handle_request(request)
+        });
+        // hyper starts its timers only once the first bytes have selected the HTTP version.
+        let silence_timeout = async {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            has_request.load(Ordering::Relaxed)
+        };
         let (socket, flusher) = coalescing::wrap_socket(socket);
         let connection =
             create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
-        if let Err(error) = flusher.drive_connection(connection).await {
-            tracing::debug!(%error, "a client connection failed");
+        tokio::select! {
+            biased;
+            result = flusher.drive_connection(connection) => tracing::trace!(?result, "a client connection ended"),
+            false = silence_timeout => {}
         }
     }
 

@@ -85,6 +85,7 @@ impl Subscription {
             b"progress" => {
                 let progress: Progress = parse_data(message)?;
                 self.query.after = progress.cursor;
+                self.query.min_commit = self.query.min_commit.max(Some(progress.min_commit));
                 Ok(Some(SubscriptionItem::Progress(progress)))
             }
             b"close" => Err(ClientError::Api(parse_data(message)?)),

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use axum::body::Body;
 use foldhash::HashSet;
 use realmlog_client::{EventQuery, Problem, Progress};
-use realmlog_protocol::{CircleId, Cursor, RealmId, require};
+use realmlog_protocol::{CircleId, Cursor, RealmId};
 use tokio::sync::watch;
 
 use super::hub::{FeedHandle, Release};
 use super::messages::{Chunk, render_chunk, write_message};
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::reader::{Reader, RealmSource};
 use crate::scan::{find_cursor_before, find_start};
 use crate::{ApiState, access};
@@ -74,8 +74,9 @@ async fn produce_chunk(state: StreamState) -> Option<(Result<Vec<u8>, Infallible
     Some(match subscriber.wait_for_messages().await {
         Ok(bytes) => (Ok(bytes), Some(subscriber)),
         Err(error) => {
+            let problem = Problem::from(error.adjust_for_known_realm(&subscriber.realm).0);
             let mut bytes = Vec::new();
-            write_message(&mut bytes, "close", None, &Problem::from(error.0));
+            write_message(&mut bytes, "close", None, &problem);
             (Ok(bytes), None)
         }
     })
@@ -121,14 +122,10 @@ impl Subscriber {
     /// Judges membership at the head, which is at or after every commit that the stream will read.
     fn check_access(&mut self) -> Result<()> {
         self.reader.check_liveness(self.release.authority.as_ref().map_err(Clone::clone)?)?;
-        let (realm, end_commit) = (self.realm, self.release.end_commit);
-        RealmSource::open(&self.api, realm)?.read_state(|state| {
-            let commit_count = state.get_head().map_or(0, |head| head.header.number + 1);
-            require!(
-                commit_count >= end_commit,
-                ReplicaBehind,
-                "this node is fetching realm {realm} again"
-            );
+        RealmSource::open(&self.api, self.realm)?.read_state(|state| {
+            if state.get_head().map_or(0, |head| head.header.number + 1) < self.release.end_commit {
+                return Err(ApiError::from_lost_realm(&self.realm));
+            }
             let authority_change = Some(state.get_last_authority_change());
             if self.authority_change != authority_change {
                 self.readable_circles =
@@ -156,7 +153,9 @@ impl Subscriber {
     fn render_progress(&mut self) -> Vec<u8> {
         self.reported_heartbeat = Some(self.release.heartbeat_count);
         let (cursor, mut bytes) = (find_cursor_before(self.position), Vec::new());
-        let progress = Progress { cursor, skipped_count: std::mem::take(&mut self.skipped_count) };
+        let min_commit = self.release.end_commit.saturating_sub(1);
+        let progress =
+            Progress { cursor, min_commit, skipped_count: std::mem::take(&mut self.skipped_count) };
         write_message(&mut bytes, "progress", cursor, &progress);
         bytes
     }

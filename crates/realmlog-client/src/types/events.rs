@@ -111,6 +111,8 @@ pub struct Progress {
     #[serde(with = "optional_cursor")]
     #[schema(value_type = Option<String>)]
     pub cursor: Option<Cursor>,
+    /// Pass it when resuming, so that a lagging node does not judge membership at an older commit.
+    pub min_commit: u64,
     /// The number of events of other circles passed over since the last `progress` message.
     pub skipped_count: u64,
 }
