@@ -162,7 +162,10 @@ impl EventState {
             }
             Outcome::Unknown(rejection) => {
                 self.is_in_doubt = true;
-                (rejection, false)
+                // A server cannot tell a realm that does not exist from one that it has not received yet.
+                let is_final = self.event.context.class == EventClass::Invalid
+                    && rejection.code == ErrorCode::UnknownRealm;
+                (rejection, is_final)
             }
             Outcome::Expired(rejection) => {
                 self.is_in_doubt = false;
