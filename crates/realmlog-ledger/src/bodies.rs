@@ -176,7 +176,8 @@ impl Content {
                 if let Some(body) = reader.locate_body(&entry)?
                     && self.state.lock().erasures.queue_body(body)
                 {
-                    realm.summary.usage.body_bytes -= u64::from(body.length);
+                    let body_bytes = &mut realm.summary.usage.body_bytes;
+                    *body_bytes = body_bytes.saturating_sub(body.length.into());
                 }
             }
         }

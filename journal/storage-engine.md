@@ -1,0 +1,70 @@
+# Segment files, fjall or redb
+
+## Problem
+
+Each event is stored about ten times (3.5 organizations of 3 nodes), within a budget of about 120 µs of CPU for everything. Storage must also find a
+commit by number and an event by id in a 30-million-event log, without memory or files per realm.
+
+All figures below are from a shared 32-core virtual machine with ext4 and a warm page cache. Other builds and load tests ran at the same time.
+
+## Engines
+
+`experiments/storage-engines` writes 1 million incompressible 600-byte values to 2,000 unevenly used realms, with two keys each, in batches of 32 and with
+an fsync every 200,000. Engines have default settings, except a 128 MiB cache for redb. Three alternating runs, at a load average of 100 to 190:
+
+| Engine | CPU per event, all threads (µs) | Bytes written per event | Peak memory (MiB) | Read by id, p99 (µs) |
+|---|---|---|---|---|
+| **Segments and a merged hash index** | 3.2, 1.3, 1.9 | 663 | 20 | 47, 11, 14 |
+| fjall 3 | 30.9, 17.4, 27.6 | 1,960 | 305 to 323 | 136, 153, 212 |
+| fjall 3 with key-value separation | 18.5, 22.8, 28.2 | 1,510 | 287 to 319 | 172, 1,226, 278 |
+| redb 5 | 24.1, 53.0, 50.9 | 2,774 | 147 | 25, 81, 108 |
+
+The p99 of a page of 64 values mostly measured preemption (up to 45 ms). The best run of each was 417 µs for segments, 205 for fjall, 297 with
+separation and 550 for redb. So fjall probably reads pages faster, since it sorts a realm's commits together; it pays for that with three times the writes.
+
+Either library would take more than the whole CPU budget. Segments were chosen before this measurement, which confirmed the choice. Evidence, control
+records and states use the same store without a separate comparison, since one manifest then makes the whole checkpoint atomic.
+
+## The index
+
+The first plan was one index per segment. A lookup by id would then read 200 files at 30 million events and grow linearly, and every new evidence id
+is such a miss. Merged runs replaced it before it was built. Keys are hashed, so a bucket's offset is computed and a run needs no memory and no Bloom filter.
+Commit keys are hashed in groups of 64 consecutive numbers, so one bucket read serves a page. Rule V7 skips runs older than the event's basis.
+
+## Bytes per event
+
+A dictionary in memory does not allow random access, so on disk a repeated value is the distance to its earlier copy.
+
+| Case | Bytes beyond the body |
+|---|---|
+| Storage benchmark, one realm, one admission signature per event, all files | 373 |
+| The same with 25,000 realms and admission batches of 8 | 423 |
+| `consortium.toml` at 5,000 events/s, steady state, governed ledgers | 312, plus up to 28 of index |
+| The same run, mirror ledgers | 397, plus up to 28 of index |
+
+Mirrors miss the target of 400, because they keep the certificate of every live run. Keeping fewer would leave a restarted mirror with a head that it cannot
+prove. Omitting the previous commit's hash would save 32 bytes, but then no commit could be read without its predecessors. Neither was built.
+
+## Reading dictionary values
+
+A profile of history pages showed that reading each referenced value, one system call each, dominated. A cache per reader (commit `d8d3918`) starts
+empty for every page. One direct-mapped cache per store that also takes state digests (commit `6327a1b`) gave this, in alternating runs of 500,000 events:
+
+| Cache | History pages (events/s) | Page of 100 entries, p50 (µs) |
+|---|---|---|
+| Per reader | 264,000, 250,000, 267,000 | 466, 472, 427 |
+| **Per store** | 359,000, 361,000, 384,000 | 367, 344, 359 |
+
+## Growth with size
+
+Single runs of `cargo bench -p realmlog-ledger --bench storage`. The first three predate the shared cache. The last has 64-byte bodies and ran at a load average above 100.
+
+| Events | Realms | Rules V4 to V9, reducer and storage (µs) | Peak memory with the generator (MiB) | Restart (ms) | p99 by id, record, page (µs) | History (events/s) |
+|---|---|---|---|---|---|---|
+| 30,000 | 1 | 9.1 | 45 | 14 | 30, 36, 760 | 320,000 |
+| 3 million | 1 | 9.1 | 77 | 11 | 76, 66, 670 | 272,000 |
+| 3 million | 25,000 | 16.3 | 544 | 120 | 92, 831, 2,400 | 97,000 |
+| 30 million | 1 | 12.8 | 86 | 12 | 235, 21, 2,800 | 503,000 |
+
+In a profile, storage is roughly 2.5 of the 9 µs, against a goal of 1.5; the dictionary and the index's hash table are its largest parts.
+A realm that is interleaved with many others serves history at a third of the rate. With 25,000 active realms every state is in memory.
