@@ -11,13 +11,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{
-    ChangeCursor, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL,
-    StreamDecoder, decode_compact_runs,
+    ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request, Response,
+    STREAM_CHANNEL, StreamDecoder, decode_compact_runs,
 };
 
 /// The memory that the tasks started by one link's messages and requests may hold.
 const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
-const MIN_TASK_BYTES: usize = 32 << 10;
+const MIN_TASK_BYTES: usize = 4 << 10;
+const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
 /// Requests for more commits or items than this are served at low priority.
 const MAX_INLINE_ITEMS: usize = 16;
 
@@ -36,6 +37,11 @@ impl InboundStreams {
 
     pub fn has_cursor(&self, link: Link) -> bool {
         self.cursors.lock().contains_key(&link)
+    }
+
+    /// A forgotten cursor stays forgotten until the next complete listing.
+    fn advance_cursor(&self, link: Link, cursor: ChangeCursor) {
+        self.cursors.lock().entry(link).and_modify(|known| *known = cursor);
     }
 
     fn reserve_task_bytes(&self, link: Link, byte_count: usize) -> Option<OwnedSemaphorePermit> {
@@ -110,8 +116,8 @@ impl Context {
         self.send_message(link, &Message::Subscribe(ChangeCursor::default()));
     }
 
-    /// Runs work that a message from `link` caused. If that peer has too much work pending, its
-    /// session is closed instead, and the next session repeats the message.
+    /// Runs work that a message from `link` caused. If that peer has too much work pending, the
+    /// message is dropped: heads are listed again, and the next session repeats proofs.
     pub fn spawn_peer_task(
         &self,
         link: Link,
@@ -119,8 +125,7 @@ impl Context {
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         let Some(reservation) = self.inbound.reserve_task_bytes(link, byte_count) else {
-            self.inbound.forget_cursor(link);
-            return self.transport.get_session(link).iter().for_each(Session::close);
+            return self.inbound.forget_cursor(link);
         };
         self.spawn_task(async move {
             if let Err(error) = task.await {
@@ -134,8 +139,13 @@ impl Context {
         let (context, sender) = (self.clone(), self.get_link_organization(link));
         match decode(payload)? {
             Message::Subscribe(cursor) => self.answer_subscription(link, cursor),
-            Message::Heads { kind, heads } => self.receive_heads(link, kind, heads),
-            Message::Cursor(cursor) => _ = self.inbound.cursors.lock().insert(link, cursor),
+            Message::Heads { kind, heads } => {
+                if kind == HeadsKind::Complete {
+                    self.inbound.cursors.lock().insert(link, ChangeCursor::default());
+                }
+                self.receive_heads(link, kind, heads);
+            }
+            Message::Cursor(cursor) => self.inbound.advance_cursor(link, cursor),
             Message::Runs(runs) => self.receive_runs(link, runs),
             Message::CompactRuns(bytes) => {
                 let runs = decode_compact_runs(
@@ -184,9 +194,10 @@ impl Context {
                 page.max_bytes.min(MAX_PAGE_BYTES) as usize,
                 page.last_number.saturating_sub(page.first_number) as usize,
             ),
-            Request::Bodies { cursors, .. } => {
-                (cursors.len().min(64) * MIN_TASK_BYTES, cursors.len())
-            }
+            Request::Bodies { cursors, .. } => (
+                (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize),
+                cursors.len(),
+            ),
             // Live commits wait for evidence, so it is never queued behind history.
             Request::Evidence(_) | Request::MirroredHeads => (0, 0),
         };

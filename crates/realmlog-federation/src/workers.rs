@@ -39,6 +39,13 @@ impl WorkerPool {
         receiver.await.expect("the pool runs every job whose receiver is alive")
     }
 
+    /// Frees a large `value` on the pool, so that the caller can continue.
+    pub fn drop_in_background(&self, value: impl Send + 'static) {
+        if let Some(pool) = self.get_pool() {
+            pool.spawn_fifo(move || drop(value));
+        }
+    }
+
     fn get_pool(&self) -> Option<&ThreadPool> {
         let build_pool = || {
             ThreadPoolBuilder::new()

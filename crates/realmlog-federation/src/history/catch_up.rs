@@ -17,7 +17,10 @@ use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 
-const MAX_CLAIMS_PER_PEER: usize = 1 << 17;
+/// An organization with more lagging realms is asked for its heads again.
+const MAX_CLAIMS_PER_ORGANIZATION: usize = 1 << 14;
+/// How long another member is used before the claim's source is tried again.
+const FALLBACK_DURATION: Duration = Duration::from_secs(4);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often a claim about an unknown realm is retried after the peer has refused it.
@@ -94,7 +97,8 @@ impl Context {
             return true;
         }
         let claim_count = state.claim_counts.entry(source).or_default();
-        if *claim_count >= MAX_CLAIMS_PER_PEER {
+        if *claim_count >= MAX_CLAIMS_PER_ORGANIZATION && !matches!(source, Link::Sibling(_)) {
+            self.inbound.forget_cursor(source);
             return false;
         }
         *claim_count += 1;
@@ -166,7 +170,7 @@ impl Context {
             // Dropping a pull is safe: a run is applied whole or not at all.
             let result = tokio::select! {
                 result = Box::pin(self.pull_claim(realm, claim)) => result,
-                () = self.wait_for_better_claim(&realm, claim, &new_source) => continue,
+                () = self.wait_for_better_claim(&realm, claim, &new_source) => Err(FederationError::Unavailable),
             };
             if let Err(error) = result
                 && self.record_failure(&realm, claim, &error)
@@ -206,16 +210,20 @@ impl Context {
             || self.get_mirrored_station(realm).map(Link::Organization) == Some(source)
     }
 
+    /// Returns once an unauthoritative `current` claim should yield to another one.
     async fn wait_for_better_claim(&self, realm: &RealmId, current: Claim, new_source: &Notify) {
         loop {
-            // The timeout covers a claim that becomes authoritative when the genesis is applied.
-            let _ = timeout(MAX_RETRY_DELAY, new_source.notified()).await;
+            // The timeout also covers a claim that becomes authoritative with the genesis.
+            let has_timed_out = timeout(MAX_RETRY_DELAY, new_source.notified()).await.is_err();
+            let is_stalled = has_timed_out && self.get_next_number(realm) == 0;
             let state = self.catch_up.0.lock();
-            let best =
-                state.realms.get(realm).and_then(|lagging| self.find_best_claim(realm, lagging));
-            if !self.is_authoritative(realm, current.source)
-                && best.is_some_and(|best| self.is_authoritative(realm, best.source))
-            {
+            let mut others =
+                state.realms[realm].claims.iter().filter(|claim| claim.source != current.source);
+            let is_better = |other: &Claim| {
+                self.is_authoritative(realm, other.source)
+                    || (is_stalled && other.failure_count == 0)
+            };
+            if !self.is_authoritative(realm, current.source) && others.any(is_better) {
                 return;
             }
         }
@@ -245,15 +253,23 @@ impl Context {
             }));
         }
         sources.push(claim.source);
-        sources.extend(
-            self.list_fallback_sources(&realm).into_iter().filter(|link| *link != claim.source),
-        );
+
         let mut claim_error = FederationError::NotFound;
         for source in sources {
             match self.pull_commits(realm, source.into(), last_number).await {
                 Ok(()) => return Ok(()),
                 Err(error) if source == claim.source => claim_error = error,
                 Err(error) => tracing::debug!(%realm, ?source, %error, "cannot pull commits"),
+            }
+        }
+        for source in
+            self.list_fallback_sources(&realm).into_iter().filter(|link| *link != claim.source)
+        {
+            let _ =
+                timeout(FALLBACK_DURATION, self.pull_commits(realm, source.into(), last_number))
+                    .await;
+            if self.get_next_number(&realm) > next_number {
+                return Ok(());
             }
         }
         match claim_error {

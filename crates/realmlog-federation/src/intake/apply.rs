@@ -6,7 +6,7 @@ use realmlog_core::{CommitError, Pending, SignaturePolicy, VerifiedCommit};
 use realmlog_ledger::{AppliedBatch, LedgerBatch};
 use realmlog_protocol::{Action, OrganizationId, RealmId};
 
-use super::{Origin, Route, VerifiedDelivery};
+use super::{MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
 use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::Result;
@@ -57,7 +57,7 @@ impl Context {
             }
         }
         match batch.finish() {
-            Ok(applied) => self.handle_applied_batch(&applied, has_foreign_run),
+            Ok(applied) => self.handle_applied_batch(applied, has_foreign_run),
             Err(error) => tracing::error!(%error, "cannot write to the mirror ledger"),
         }
         early
@@ -173,11 +173,10 @@ impl Context {
         Ok(())
     }
 
-    fn handle_applied_batch(self: &Arc<Self>, applied: &AppliedBatch, has_foreign_run: bool) {
+    fn handle_applied_batch(self: &Arc<Self>, applied: Arc<AppliedBatch>, has_foreign_run: bool) {
         let commits = applied.runs.iter().flat_map(|run| &run.commits);
-        self.counters
-            .events_applied
-            .add(commits.map(|applied| applied.commit.get_entries().len()).sum());
+        let event_count = commits.map(|applied| applied.commit.get_entries().len()).sum();
+        self.counters.events_applied.add(event_count);
         for run in applied.runs.iter().filter(|run| run.membership_changed) {
             if run.commits.first().is_some_and(|first| first.commit.get_header().number == 0) {
                 self.policy.count_new_realm(run.head.station);
@@ -187,8 +186,12 @@ impl Context {
             self.schedule_body_repair(run.head.realm);
         }
         if has_foreign_run {
-            self.forward_relayed_runs(applied);
-            self.copy_runs_to_siblings(applied);
+            self.forward_relayed_runs(&applied);
+            self.copy_runs_to_siblings(&applied);
+        }
+        if event_count > MAX_INLINE_ENTRIES && applied.runs.len() == 1 {
+            // Applying is the serial stage of a replay.
+            self.workers.drop_in_background(applied);
         }
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_core::SignaturePolicy;
 use realmlog_protocol::RealmId;
 use realmlog_transport::Link;
 use tokio::sync::Notify;
@@ -110,16 +109,36 @@ impl Context {
             groups.entry(is_separate.then_some(link)).or_default().push(delivery);
         }
         drop(isolated_links);
-        if let Some(pooled) = groups.remove(&None) {
-            self.process_live_group(pooled, SignaturePolicy::Verify);
-        }
-        for group in groups.into_values() {
-            let policy = self.select_signature_policy(group[0].origin);
-            self.process_live_group(group, policy);
+        for (link, group) in groups {
+            match link {
+                Some(link @ Link::Organization(_)) => self.process_isolated_group(link, group),
+                _ => self.process_live_group(group),
+            }
         }
     }
 
-    fn process_live_group(self: &Arc<Self>, deliveries: Vec<Delivery>, policy: SignaturePolicy) {
+    /// Bad signatures are slow to find, so these runs are verified at the priority of history.
+    fn process_isolated_group(self: &Arc<Self>, link: Link, deliveries: Vec<Delivery>) {
+        let byte_count = deliveries.iter().map(Delivery::estimate_bytes).sum();
+        if !self.live_queue.waiting.lock().1.try_reserve(link, byte_count) {
+            for delivery in deliveries {
+                self.record_claim(delivery.get_realm(), link, delivery.get_last_number());
+            }
+            return;
+        }
+        let (context, worker_context) = (self.clone(), self.clone());
+        self.spawn_task(async move {
+            context
+                .workers
+                .run_job(true, move || worker_context.process_live_group(deliveries))
+                .await;
+            context.live_queue.waiting.lock().1.release(link, byte_count);
+        });
+    }
+
+    /// All `deliveries` come from one sibling, or none does.
+    fn process_live_group(self: &Arc<Self>, deliveries: Vec<Delivery>) {
+        let policy = self.select_signature_policy(deliveries[0].origin);
         let describe = |delivery: &Delivery| {
             (delivery.get_realm(), delivery.origin.link, delivery.get_last_number())
         };

@@ -129,7 +129,7 @@ impl Context {
             ),
             station: current.certifier.organization,
             key_epoch: current.certifier.key_epoch,
-            proof: Arc::new(MisbehaviourProof::Fork(proof.clone())),
+            proof: Some(Arc::new(MisbehaviourProof::Fork(proof.clone()))),
         };
         self.record_incident(batch, realm, incident)
     }

@@ -4,17 +4,21 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use realmlog_ledger::LedgerBatch;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Resume, Signed, decode, encode};
-use realmlog_transport::Link;
+use realmlog_transport::{Link, Priority};
 
 use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::Result;
-use crate::wire::{Message, MisbehaviourProof};
+use crate::wire::{Message, MisbehaviourProof, STREAM_CHANNEL};
 
 const METADATA_NAME: &str = "misbehaviour";
+/// Beyond this size a station's further realms are stopped without keeping their proofs.
+const MAX_PROOF_BYTES_PER_STATION: usize = 32 << 20;
+/// Proofs can be large and many, so each waits until the session's queue is below this size.
+const MAX_QUEUED_BYTES_BEFORE_PROOF: usize = 1 << 20;
 
 /// What a proof means for this node, from the mildest to the most severe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -34,7 +38,7 @@ pub(super) struct Incident {
     /// The accused station, and the highest of its key epochs in the proof.
     pub station: OrganizationId,
     pub key_epoch: KeyEpoch,
-    pub proof: Arc<MisbehaviourProof>,
+    pub proof: Option<Arc<MisbehaviourProof>>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -51,11 +55,14 @@ pub(super) struct RealmRecord {
 }
 
 #[derive(Default)]
-pub(crate) struct Incidents(RwLock<HashMap<RealmId, RealmRecord>>);
+pub(crate) struct Incidents {
+    records: RwLock<HashMap<RealmId, RealmRecord>>,
+    proof_bytes_by_station: Mutex<HashMap<OrganizationId, usize>>,
+}
 
 impl Incidents {
     pub fn get_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
-        let records = self.0.read();
+        let records = self.records.read();
         let Incident { verdict, commit_number, ref reason, .. } =
             *records.get(realm)?.incident.as_ref()?;
         match verdict {
@@ -80,11 +87,19 @@ impl Incidents {
     }
 
     pub fn list_proofs(&self) -> Vec<(RealmId, Arc<MisbehaviourProof>)> {
-        self.list_incidents(|realm, incident| Some((realm, incident.proof.clone())))
+        self.list_incidents(|realm, incident| Some((realm, incident.proof.clone()?)))
+    }
+
+    /// Counts the proof of `incident` against its station's bound, or drops it.
+    fn charge_proof(&self, incident: &mut Incident) {
+        let mut byte_counts = self.proof_bytes_by_station.lock();
+        let byte_count = byte_counts.entry(incident.station).or_default();
+        incident.proof.take_if(|_| *byte_count >= MAX_PROOF_BYTES_PER_STATION);
+        *byte_count += borsh::object_length(&incident.proof).unwrap_or(0);
     }
 
     fn list_incidents<T>(&self, select: impl Fn(RealmId, &Incident) -> Option<T>) -> Vec<T> {
-        self.0
+        self.records
             .read()
             .iter()
             .filter_map(|(realm, record)| select(*realm, record.incident.as_ref()?))
@@ -95,11 +110,12 @@ impl Incidents {
 impl Context {
     pub fn load_incidents(&self) -> Result<()> {
         for (realm, value) in self.ledgers.mirror.list_realm_metadata(METADATA_NAME) {
-            let record: RealmRecord = decode(&value)?;
+            let mut record: RealmRecord = decode(&value)?;
+            record.incident.iter_mut().for_each(|incident| self.incidents.charge_proof(incident));
             if let Some(resumption) = &record.resumption {
                 self.observe_key_epoch(resumption.station, resumption.key_epoch);
             }
-            self.incidents.0.write().insert(realm, record);
+            self.incidents.records.write().insert(realm, record);
         }
         Ok(())
     }
@@ -107,7 +123,7 @@ impl Context {
     /// Writes every record again, after the mirror has been reset.
     pub fn rewrite_incidents(&self) -> Result<()> {
         let mut batch = self.ledgers.mirror.begin_batch();
-        for (realm, record) in self.incidents.0.read().iter() {
+        for (realm, record) in self.incidents.records.read().iter() {
             batch.set_realm_metadata(realm, METADATA_NAME, Some(encode(record).into()))?;
         }
         batch.finish()?;
@@ -115,15 +131,12 @@ impl Context {
     }
 
     /// Sends a new session's peer the records of the realms that it may see.
-    pub fn send_incidents(&self, link: Link) {
+    pub fn send_incidents(self: &Arc<Self>, link: Link) {
         let peer = self.get_link_organization(link);
-        let records = self.incidents.0.read().clone();
-        for (realm, record) in records {
-            if peer == self.organization || self.is_current_receiver(&realm, &peer) {
-                self.build_messages(&record)
-                    .iter()
-                    .for_each(|message| self.send_message(link, message));
-            }
+        let mut realms: Vec<_> = self.incidents.records.read().keys().copied().collect();
+        realms.retain(|realm| peer == self.organization || self.is_current_receiver(realm, &peer));
+        if !realms.is_empty() {
+            self.spawn_task(self.clone().send_records(link, realms));
         }
     }
 
@@ -132,7 +145,7 @@ impl Context {
         self: &Arc<Self>,
         batch: &mut LedgerBatch<'_>,
         realm: RealmId,
-        incident: Incident,
+        mut incident: Incident,
     ) -> Result<()> {
         self.update_record(batch, realm, |record| {
             let is_new = record.incident.as_ref().is_none_or(|earlier| earlier.verdict < incident.verdict);
@@ -140,7 +153,8 @@ impl Context {
                 let Incident { verdict, commit_number, station, reason, .. } = &incident;
                 tracing::error!(%realm, %station, commit_number, ?verdict, reason, "stored a misbehaviour proof");
                 self.counters.proofs_stored.add(1);
-                record.incident = Some(incident);
+                self.incidents.charge_proof(&mut incident);
+record.incident = Some(incident);
             }
             is_new
         })
@@ -153,25 +167,42 @@ impl Context {
         realm: RealmId,
         change: impl FnOnce(&mut RealmRecord) -> bool,
     ) -> Result<()> {
-        let mut records = self.incidents.0.write();
+        let mut records = self.incidents.records.write();
         let record = records.entry(realm).or_default();
         if !change(record) {
             return Ok(());
         }
-        let (context, record) = (self.clone(), record.clone());
-        let result = batch.set_realm_metadata(&realm, METADATA_NAME, Some(encode(&record).into()));
+        let context = self.clone();
+        let result = batch.set_realm_metadata(&realm, METADATA_NAME, Some(encode(record).into()));
         self.sync_request.notify_one();
-        self.spawn_task(async move { context.spread_record(&realm, &record) });
+        self.spawn_task(async move { context.spread_record(realm) });
         Ok(result?)
     }
 
-    fn spread_record(&self, realm: &RealmId, record: &RealmRecord) {
+    fn spread_record(self: &Arc<Self>, realm: RealmId) {
         let mut links = self.list_sibling_links();
-        if let Some(audience) = self.topology.get_audience(realm) {
+        if let Some(audience) = self.topology.get_audience(&realm) {
             links.extend(audience.organizations.iter().copied().map(Link::Organization));
         }
-        for message in self.build_messages(record) {
-            links.iter().for_each(|link| self.send_message(*link, &message));
+        links
+            .into_iter()
+            .for_each(|link| self.spawn_task(self.clone().send_records(link, vec![realm])));
+    }
+
+    async fn send_records(self: Arc<Self>, link: Link, realms: Vec<RealmId>) {
+        let Some(session) = self.transport.get_session(link) else { return };
+        for realm in realms {
+            let record = self.incidents.records.read().get(&realm).cloned().unwrap_or_default();
+            for message in self.build_messages(&record) {
+                if session.wait_until_queue_below(MAX_QUEUED_BYTES_BEFORE_PROOF).await.is_err() {
+                    return;
+                }
+                if let Err(error) =
+                    session.send(STREAM_CHANNEL.with_priority(Priority::Low), &encode(&message))
+                {
+                    tracing::warn!(%realm, ?link, %error, "cannot send a proof or a Resume");
+                }
+            }
         }
     }
 
@@ -180,7 +211,11 @@ impl Context {
             resume: Box::new(resume.clone()),
             evidence: self.collect_proof_evidence([resume.station_certificate], &[]),
         });
-        let proof = record.incident.as_ref().map(|incident| Message::Proof(incident.proof.clone()));
+        let proof = record
+            .incident
+            .as_ref()
+            .and_then(|incident| incident.proof.clone())
+            .map(Message::Proof);
         resume.into_iter().chain(proof).collect()
     }
 

@@ -43,7 +43,7 @@ impl Context {
             reason,
             station: certifier.organization,
             key_epoch: certifier.key_epoch,
-            proof: Arc::new(MisbehaviourProof::InvalidCommit { certified, evidence }),
+            proof: Some(Arc::new(MisbehaviourProof::InvalidCommit { certified, evidence })),
         };
         self.record_incident(batch, realm, incident)
     }

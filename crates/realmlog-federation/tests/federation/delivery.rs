@@ -3,9 +3,10 @@
 use realmlog_federation::wire::{
     AnnouncedHead, HeadsKind, Message, PageRequest, Request, Response, decode_page,
 };
-use realmlog_protocol::{Action, RealmId};
+use realmlog_protocol::{Action, RealmId, Signable};
+use realmlog_transport::LinkFaults;
 
-use crate::support::{Consortium, wait_until};
+use crate::support::{Consortium, build_large_body, wait_until};
 
 fn build_history_request(realm: RealmId, first_number: u64, last_number: u64) -> Request {
     Request::History(PageRequest { realm, first_number, last_number, max_bytes: 1 << 20 })
@@ -165,4 +166,31 @@ async fn a_false_claim_does_not_stall_the_realm() {
     consortium
         .wait_for_nodes(&[1], "drops the claim", |node| node.get_condition(&realm).is_none())
         .await;
+}
+
+#[tokio::test]
+async fn a_slow_peer_overflows_only_its_own_stream_and_then_catches_up() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let (mut realm, mut other_realm) =
+        (consortium.create_realm(0, &[1]), consortium.create_realm(0, &[2]));
+    consortium.wait_for_head(&realm, &[1]).await;
+    let slow_transport = &consortium.get_gateway(1).transport;
+    slow_transport
+        .set_faults(LinkFaults { ingress_bytes_per_second: Some(200_000), ..Default::default() });
+    let station = &consortium.organizations[0];
+    while station.nodes[0].get_counters().stream_overflows == 0 {
+        assert!(realm.get_head().header.number < 200, "the stream never overflowed");
+        let mut event =
+            realm.build_event(&station.person, realm.get_root_circle(), Action::MessagePost);
+        event.body = Some(build_large_body().compute_digest());
+        realm.commit_entry(station.keys.admit_event(event.sign(&station.person.key))).unwrap();
+        consortium.commit_at_station(&mut realm, 0);
+        consortium.commit_posts(&mut other_realm, 0, 1);
+        consortium.wait_for_head(&other_realm, &[2]).await;
+    }
+    consortium.commit_posts(&mut realm, 0, 3);
+    consortium.commit_posts(&mut other_realm, 0, 1);
+    consortium.wait_for_head(&other_realm, &[2]).await;
+    slow_transport.set_faults(LinkFaults::default());
+    consortium.wait_for_head(&realm, &[1]).await;
 }

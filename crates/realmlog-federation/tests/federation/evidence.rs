@@ -1,7 +1,7 @@
 //! Evidence is transferred once per node, and only to entitled organizations.
 
 use realmlog_federation::wire::{CommitReference, EvidenceRequest, Request, Response};
-use realmlog_protocol::{Action, EvidenceId};
+use realmlog_protocol::{Action, Domain, EvidenceId, EvidenceObject, GrantId, RevocationEntry};
 
 use crate::support::Consortium;
 
@@ -124,4 +124,25 @@ async fn a_bundle_is_served_only_for_a_visible_commit_that_names_it() {
         };
         assert_eq!(objects.len(), expected_count, "caller {caller} named {named_by:?}");
     }
+}
+
+#[tokio::test]
+async fn a_revocation_log_beyond_the_memory_bound_is_fetched_in_parts() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let (organization, mut previous) = (consortium.get_keys(0).id, EvidenceId::ZERO);
+    let append_entry = |count: u64| {
+        let grant = GrantId(Domain::Grant.hash(&count));
+        let entry =
+            EvidenceObject::Revocation(RevocationEntry { organization, count, previous, grant });
+        previous = entry.compute_id();
+        entry
+    };
+    consortium.get_gateway(0).store_evidence(&(1..=160_000).map(append_entry).collect::<Vec<_>>());
+    consortium.create_realm(0, &[1]);
+    consortium.connect_all(&[0, 1]).await;
+
+    let receiver = consortium.get_gateway(1);
+    receiver.federation.fetch_evidence(organization, vec![previous]).await.unwrap();
+    assert!(receiver.ledgers.mirror.has_evidence(&previous).unwrap());
+    assert!(receiver.get_counters().evidence_objects_received <= 2 * 160_000);
 }

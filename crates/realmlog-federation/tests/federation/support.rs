@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
-use realmlog_core::{EvidenceCache, SignaturePolicy, Verifier};
+use realmlog_core::{EvidenceCache, SignaturePolicy, VerifiedEntry, Verifier};
 use realmlog_federation::wire::{
     Message, REQUEST_CHANNEL, Request, Response, RunWithBodies, STREAM_CHANNEL,
 };
@@ -14,8 +14,8 @@ use realmlog_federation::{
 };
 use realmlog_ledger::{BodyStatus, Ledger, LedgerKind, Ledgers};
 use realmlog_protocol::{
-    Action, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash, KeyEpoch,
-    RealmId, Role, Signable, decode, encode,
+    Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
+    KeyEpoch, RealmId, Role, Signable, decode, encode, limits::MAX_BODY_BYTES,
 };
 use realmlog_store::disk::Disk;
 use realmlog_transport::testing::TestNetwork;
@@ -30,6 +30,15 @@ pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) 
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+pub fn build_large_body() -> Body {
+    Body { salt: [0; 16], content: vec![7; MAX_BODY_BYTES].into() }
+}
+
+fn attach_body(entry: VerifiedEntry) -> (VerifiedEntry, Option<Body>) {
+    let is_large = entry.get_event().body.unwrap().length as usize == MAX_BODY_BYTES;
+    (entry, Some(if is_large { build_large_body() } else { TestRealm::build_default_body() }))
 }
 
 pub struct TestStation {
@@ -279,9 +288,7 @@ impl Consortium {
             for commit in &certified.run.commits {
                 let entries = Verifier::new(&node.cache, SignaturePolicy::Trusted)
                     .verify_entries(commit.entries.clone());
-                let entries = entries
-                    .into_iter()
-                    .map(|entry| (entry.unwrap(), Some(TestRealm::build_default_body())));
+                let entries = entries.into_iter().map(|entry| attach_body(entry.unwrap()));
                 batch
                     .build_commit(
                         &realm.id,
