@@ -13,7 +13,7 @@ use realmlog_transport::{Link, Transport};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::wire::{EvidenceRequest, MisbehaviourProof, PeerHeads};
+use crate::wire::{EvidenceRequest, MisbehaviourProof};
 use crate::workers::WorkerPool;
 use crate::{FederationConfig, FederationCounters, FederationStatus, RealmCondition};
 
@@ -29,12 +29,6 @@ pub trait StationLink: Send + Sync + 'static {
     /// Reports a verified certificate of the own organization for a commit that the governed
     /// ledger lacks.
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch);
-
-    /// Returns the length and last entry of the revocation log that `organization` has pushed to
-    /// this station, which that organization recovers if it is restored from a backup.
-    fn get_revocation_head(&self, _organization: &OrganizationId) -> Option<(u64, EvidenceId)> {
-        None
-    }
 }
 
 /// One node's federation layer. Clones share it.
@@ -132,9 +126,9 @@ impl Federation {
     }
 
     /// Asks `peer` for its heads of the realms that this organization governs, and copies what is
-    /// beyond the governed ledger into the mirror ledger: commits, evidence, bodies and the own
-    /// revocation log. Only the gateway can call it.
-    pub async fn recover_from_peer(&self, peer: OrganizationId) -> Result<PeerHeads> {
+    /// beyond the governed ledger into the mirror ledger: commits, evidence and bodies.
+    /// Only the gateway can call it.
+    pub async fn recover_from_peer(&self, peer: OrganizationId) -> Result<()> {
         self.0.recover_from_peer(peer).await
     }
 

@@ -32,4 +32,4 @@ pub use counters::FederationCounters;
 pub use error::FederationError;
 pub use federation::{Federation, StationLink};
 pub use status::{FederationStatus, PeerStatus, RealmCondition, RealmStatus};
-pub use wire::{MisbehaviourProof, PeerHeads};
+pub use wire::MisbehaviourProof;

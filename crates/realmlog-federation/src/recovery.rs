@@ -7,15 +7,13 @@ use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{EvidenceId, OrganizationId, RealmId};
+use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{
-    AnnouncedHead, CertifiedHeaders, EvidenceRequest, Message, PeerHeads, Request, Response,
-};
+use crate::wire::{AnnouncedHead, CertifiedHeaders, Message, Request, Response};
 
 const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_REALM_COUNT: usize = 32;
@@ -70,49 +68,23 @@ impl Context {
         Ok(())
     }
 
-    pub fn serve_mirrored_heads(&self, station: &OrganizationId) -> PeerHeads {
-        let frontiers =
-            self.ledgers.list_realms_of_organization(station).into_iter().filter_map(|realm| {
-                let ledger = self.ledgers.select_ledger(&realm)?;
-                let checkpoint = ledger
-                    .read_state(&realm, |state| Some(state.get_frontier(station)?.checkpoint))??;
-                Some((checkpoint.revocation_count, checkpoint.revocation_hash))
-            });
-        let pushed =
-            self.station.get().and_then(|own_station| own_station.get_revocation_head(station));
-        PeerHeads {
-            heads: self
-                .list_mirrored_heads(station)
-                .iter()
-                .map(|head| (head.realm, head.number))
-                .collect(),
-            revocation_head: frontiers
-                .chain(pushed)
-                .max()
-                .map(|(_, id)| id)
-                .filter(|id| *id != EvidenceId::ZERO),
-        }
+    pub fn serve_mirrored_heads(&self, station: &OrganizationId) -> Vec<(RealmId, u64)> {
+        self.list_mirrored_heads(station).iter().map(|head| (head.realm, head.number)).collect()
     }
 
     /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified.
-    pub async fn recover_from_peer(self: &Arc<Self>, peer: OrganizationId) -> Result<PeerHeads> {
+    pub async fn recover_from_peer(self: &Arc<Self>, peer: OrganizationId) -> Result<()> {
         let _recovering = self.recovery_lock.read().await;
         let link = Link::Organization(peer);
         self.transport.connect(link, HEADS_TIMEOUT).await?;
-        let Response::MirroredHeads(mut report) =
+        let Response::MirroredHeads(heads) =
             self.call_peer(link, &Request::MirroredHeads, HEADS_TIMEOUT).await?
         else {
             return Err(build_variant_error());
         };
-        let requests =
-            report.revocation_head.iter().map(|id| EvidenceRequest::new(*id, None)).collect();
-        if !self.resolve_evidence(requests, &[], &[link]).await?.is_empty() {
-            report.revocation_head = None;
-        }
-        let recoveries = stream::iter(report.heads.clone())
+        let recoveries = stream::iter(heads)
             .map(|(realm, number)| self.clone().recover_realm(link, realm, number));
-        recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect::<()>().await?;
-        Ok(report)
+        recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect().await
     }
 
     pub fn list_mirrored_heads(&self, station: &OrganizationId) -> Vec<RealmHead> {

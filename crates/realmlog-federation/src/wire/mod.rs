@@ -181,20 +181,12 @@ pub enum Response {
     Evidence(Vec<Arc<EvidenceObject>>),
     /// One item for each of the first cursors of the request.
     Bodies(Vec<Option<Body>>),
-    MirroredHeads(PeerHeads),
+    /// The last commit number of each realm.
+    MirroredHeads(Vec<(RealmId, u64)>),
     /// The node lacks the data, or the caller is not entitled to it.
     NotFound,
     /// The node is overloaded or cannot sign now. The caller may retry.
     Unavailable,
-}
-
-/// What one peer holds of a station's data.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PeerHeads {
-    /// The peer's last commit number of each realm that the station governs.
-    pub heads: Vec<(RealmId, u64)>,
-    /// The newest entry of the station's revocation log that the peer knows.
-    pub revocation_head: Option<EvidenceId>,
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

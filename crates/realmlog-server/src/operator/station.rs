@@ -4,12 +4,12 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use realmlog_protocol::{RealmId, Resume, Signed, StationIdentity, Transfer, reject};
+use realmlog_protocol::{RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject};
 use tokio::sync::mpsc;
 
 use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
@@ -27,6 +27,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/key", post(install_key))
         .route("/key-check", post(check_key))
         .route("/resume", post(submit_resume))
+        .route("/proofs/{realm}", get(get_proof))
         .route("/transfer-acceptance", post(accept_transfer))
         .route("/backup", get(stream_backup))
         .route("/data-loss", post(declare_data_loss))
@@ -70,6 +71,18 @@ async fn submit_resume(
             .submit_resume(resume)
             .map_err(|error| reject!(InvalidRequest, "{error}"))?,
     ))
+}
+
+/// Returns the Borsh encoding of the proof that the realm's station misbehaved.
+async fn get_proof(
+    State(node): NodeState,
+    Path(realm): Path<RealmId>,
+) -> Result<Vec<u8>, RouteError> {
+    let proof = node.federation.list_proofs().into_iter().find(|(id, _)| *id == realm);
+    let (_, proof) = proof.ok_or_else(|| {
+        reject!(NotFound, "this node has no misbehaviour proof for realm {realm}")
+    })?;
+    Ok(encode(&proof))
 }
 
 async fn accept_transfer(
