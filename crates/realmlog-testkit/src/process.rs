@@ -9,6 +9,9 @@ use std::{fs, io, thread};
 
 use tokio::net::TcpSocket;
 
+const PORT_RANGE: std::ops::Range<u16> = 12_000..32_000;
+const MAX_PORT_ATTEMPTS: usize = 200;
+
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
 pub(crate) const LOG_FILE_NAME: &str = "node.log";
@@ -51,9 +54,17 @@ pub struct ReservedPort {
 }
 
 impl ReservedPort {
+    /// Reserves a random port below the range from which outgoing connections take theirs, so that
+    /// it is also likely to be free when a detached node restarts.
     pub fn reserve() -> io::Result<Self> {
+        let reserve_random = || Self::reserve_port(rand::random_range(PORT_RANGE));
+        (1..MAX_PORT_ATTEMPTS).fold(reserve_random(), |result, _| result.or_else(|_| reserve_random()))
+    }
+
+    /// Fails if any other socket has `port`, because SO_REUSEADDR is set only after binding.
+    fn reserve_port(port: u16) -> io::Result<Self> {
         let socket = TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
         socket.set_reuseaddr(true)?;
         let address = socket.local_addr()?;
         Ok(Self { address, _socket: cfg!(target_os = "linux").then_some(socket) })
