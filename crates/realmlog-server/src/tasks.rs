@@ -22,7 +22,7 @@ async fn follow_leader(node: Arc<Node>) {
     changes.mark_changed();
     while changes.changed().await.is_ok() {
         let health = *changes.borrow_and_update();
-        
+
         // An elected node serves peers only once it has applied its predecessors' entries.
         let gateway =
             health.leader.filter(|&leader| leader != node.config.node_index || health.is_leader());

@@ -58,7 +58,8 @@ impl ReservedPort {
     /// it is also likely to be free when a detached node restarts.
     pub fn reserve() -> io::Result<Self> {
         let reserve_random = || Self::reserve_port(rand::random_range(PORT_RANGE));
-        (1..MAX_PORT_ATTEMPTS).fold(reserve_random(), |result, _| result.or_else(|_| reserve_random()))
+        (1..MAX_PORT_ATTEMPTS)
+            .fold(reserve_random(), |result, _| result.or_else(|_| reserve_random()))
     }
 
     /// Fails if any other socket has `port`, because SO_REUSEADDR is set only after binding.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
+use axum::http::uri::{Authority, Uri};
 use axum::{Extension, Json};
 use parking_lot::Mutex;
 use realmlog_crypto::sha256;
@@ -99,23 +100,17 @@ pub(super) async fn redeem_invitation(
 
     let node_index = select_index(&node, *request)?;
     let secrets = node.config.identity().load_secrets()?;
-    let mut nodes = list_other_nodes(&node, node_index);
-    if let Some(other) = nodes
-        .iter()
-        .find(|other| other.peer_address == peer_address || other.client_url == client_url)
-    {
-        return Err(reject!(
-            InvalidRequest,
-            "node {} already has {peer_address} or {client_url}",
-            other.index
-        )
-        .into());
-    }
-    tracing::info!(node_index, peer_address, "redeeming a join token");
-    nodes.push(NodeAddress { index: node_index, peer_address, client_url });
-    publish_nodes(&node, nodes)?;
+    publish_address(&node, NodeAddress { index: node_index, peer_address, client_url })?;
     invitations.remove(&token_hash);
     Ok(Json(JoinResponse { node_index, secrets, directory: node.export_directory() }))
+}
+
+pub(super) async fn set_address(
+    State(node): NodeState,
+    Json(address): Json<NodeAddress>,
+) -> RouteResult<()> {
+    check_node_exists(&node, address.index)?;
+    Ok(Json(publish_address(&node, address)?))
 }
 
 pub(super) async fn remove_node(
@@ -164,6 +159,29 @@ fn check_node_exists(node: &Node, index: NodeIndex) -> Result<(), Rejection> {
 fn list_other_nodes(node: &Node, index: NodeIndex) -> Vec<NodeAddress> {
     let record = node.transport.directory().get_own_organization();
     record.nodes.iter().filter(|address| address.index != index).cloned().collect()
+}
+
+fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
+    let NodeAddress { index, peer_address, client_url } = &address;
+    let has_port =
+        peer_address.parse::<Authority>().is_ok_and(|authority| authority.port().is_some());
+    require!(has_port, InvalidRequest, "peer_address {peer_address:?} is not HOST:PORT");
+    let is_url = client_url
+        .parse::<Uri>()
+        .is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")));
+    require!(is_url, InvalidRequest, "client_url {client_url:?} is not an http or https URL");
+    let mut nodes = list_other_nodes(node, *index);
+    for other in &nodes {
+        require!(
+            other.peer_address != *peer_address,
+            InvalidRequest,
+            "node {} already has peer_address {peer_address}",
+            other.index
+        );
+    }
+    tracing::info!(node_index = index, peer_address, client_url, "publishing a node's addresses");
+    nodes.push(address);
+    publish_nodes(node, nodes)
 }
 
 fn publish_nodes(node: &Node, nodes: Vec<NodeAddress>) -> Result<(), Rejection> {

@@ -41,6 +41,7 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/diagnostics", get(diagnostics::run_diagnostics))
         .route("/directory", get(membership::list_members).post(membership::import_directory))
         .route("/invitations", post(membership::create_invitation).layer(invitations.clone()))
+        .route("/nodes", post(membership::set_address))
         .route("/nodes/{index}/removal", post(membership::remove_node))
         .nest("/station", super::station::build_routes())
         .route("/faults", post(set_faults))

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use realmlog_client::files::write_json_file;
+use realmlog_client::files::{write_json_file, write_private_file};
 use realmlog_protocol::{PublicKey, Signable, SigningKey, StationIdentity, VerifyingKey};
 use realmlog_server::identity::{DirectoryFile, NodeSecrets, StationSecret};
 use realmlog_server::provisioning::{NodeSetup, check_directory_is_unused};
@@ -15,7 +15,7 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Receives root.key, next-root.key and membership-request.json; keep it off the servers
+    /// Receives the root keys, membership-request.json and client-ca.pem; keep it off the servers
     #[arg(long, value_name = "DIRECTORY")]
     key_directory: PathBuf,
     /// The public key that `realmlog consortium create` printed
@@ -34,10 +34,10 @@ pub fn run(Arguments { key_directory, consortium_key, node }: Arguments, json: b
             .starts_with(std::path::absolute(&node.node_directory)?),
         "--key-directory is inside --node-directory, which would put the root key on a server"
     );
-    let paths = ["root.key", "next-root.key", "membership-request.json"]
+    let paths = ["root.key", "next-root.key", "membership-request.json", "client-ca.pem"]
         .map(|name| key_directory.join(name));
     paths.iter().try_for_each(|path| check_path_is_unused(path))?;
-    let [root_key_path, next_root_key_path, request_path] = paths;
+    let [root_key_path, next_root_key_path, request_path, certificate_path] = paths;
 
     let [root_key, next_root_key, station_key] = std::array::from_fn(|_| SigningKey::generate());
     let identity = StationIdentity::create_organization(
@@ -53,6 +53,7 @@ pub fn run(Arguments { key_directory, consortium_key, node }: Arguments, json: b
     save_offline_key(&root_key_path, &root_key)?;
     save_offline_key(&next_root_key_path, &next_root_key)?;
     write_json_file(&request_path, &record.entry)?;
+    write_private_file(&certificate_path, secrets.client_authority_certificate_pem.as_bytes())?;
     let setup = NodeSetup {
         node_index: 0,
         listen,

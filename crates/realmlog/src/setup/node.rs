@@ -48,6 +48,18 @@ pub enum Command {
         #[command(flatten)]
         config: ConfigArgument,
     },
+    /// Publish new addresses of a node to the whole consortium
+    SetAddress {
+        index: NodeIndex,
+        /// Where other nodes reach it
+        #[arg(long, value_name = "HOST:PORT")]
+        peer_address: String,
+        /// Where clients reach it
+        #[arg(long, value_name = "URL")]
+        client_url: String,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
     /// Print the bearer token that can read /metrics and nothing else
     MetricsToken(ConfigArgument),
 }
@@ -75,6 +87,11 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
                 "Removed node {index}. Stop it and erase its directory, which holds the station key."
             );
             Output { json }.print(&json!({ "removed_index": index }), text)
+        }
+        Command::SetAddress { index, peer_address, client_url, config } => {
+            let address = NodeAddress { index, peer_address, client_url };
+            config.connect()?.post::<()>("/operator/nodes", &address).await?;
+            Output { json }.print(&address, format!("Published the addresses of node {index}."))
         }
         Command::MetricsToken(config) => {
             let token =

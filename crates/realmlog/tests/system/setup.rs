@@ -160,10 +160,18 @@ async fn station_grows_replaces_and_removes_nodes_under_load() {
     let operators: Vec<_> =
         deployment.servers.keys().map(|node| deployment.connect_operator(node)).collect();
     wait_for_equal_heads(&operators, realm).await;
-    assert_eq!(
-        deployment.cli.run_json("consortium list --config alpha-4").await[1]["name"],
-        "beta"
-    );
+
+    let set_address =
+        "node set-address 1 --config alpha-4 --client-url https://alpha.example --peer-address";
+    deployment.cli.assert_failure(&format!("{set_address} no-port"), "is not HOST:PORT").await;
+    let peer_address = deployment.load_config("alpha-1").peer_listen_address;
+    let published = deployment.cli.run_json(&format!("{set_address} {peer_address}")).await;
+    let propagation = retry_until_ok(TIMEOUT, || async {
+        let members = deployment.cli.run_json("consortium list --config beta-1").await;
+        ensure!(members[0]["nodes"][0] == published, "beta knows {members}");
+        Ok(())
+    });
+    propagation.await.unwrap();
 }
 
 #[tokio::test]
