@@ -219,6 +219,8 @@ impl Demo {
 
     /// Revokes Bob's agent and returns whether its next event is refused for that reason.
     async fn post_after_revocation(&self) -> Result<bool> {
+        // The agent needs a current basis to sign with, and cannot read one once it is revoked.
+        self.agents[1].get_head(self.realm).await?;
         self.persons[1].revoke_grant(self.agents[1].credential().grant_id()).await?;
         match self.agents[1].post_message(self.realm, self.circle, "one more line").await {
             Err(ClientError::Refused(reason)) if reason.code == ErrorCode::GrantRevoked => {

@@ -33,6 +33,15 @@ async fn demo_returns_a_file_byte_for_byte_and_removes_its_data() {
 }
 
 #[tokio::test]
+async fn demo_accepts_a_file_without_lines() {
+    let cli = Cli::new();
+    fs::write(cli.directory().join("input"), "\n\n").unwrap();
+    let report = cli.run_json("demo --input input").await;
+    assert_eq!(report["output_sha256"], sha256(b"").to_string());
+    assert_eq!(report["revoked_event_refused"], true);
+}
+
+#[tokio::test]
 async fn demo_names_an_unusable_input() {
     let cli = Cli::new();
     cli.assert_failure("demo --input absent", "cannot read absent").await;
