@@ -3,11 +3,12 @@
 //! Run with `cargo run --release -p realmlog-crypto --example measure_signatures`.
 
 use std::hint::black_box;
-use std::time::Instant;
+use std::time::Duration;
 
 use realmlog_crypto::{
     BatchItem, SigningKey, VerifyingKey, get_verifier_backend_name, sha256, verify_batch,
 };
+use rustix::time::{ClockId, clock_gettime};
 
 const SIGNATURE_COUNT: usize = 4096;
 const BATCH_SIZES: [usize; 12] = [1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 4096];
@@ -63,12 +64,16 @@ fn print_row(label: &str, signers: &[SigningKey], is_valid: fn(usize) -> bool) {
     println!("{label:24}{}", costs.map(|cost| format!("{cost:7.2}")).concat());
 }
 
-/// Returns the median duration of `run_pass`, divided by `SIGNATURE_COUNT`.
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// Returns the median CPU time of `run_pass`, divided by `SIGNATURE_COUNT`.
 fn measure_microseconds(run_pass: impl Fn()) -> f64 {
     let mut durations = [(); PASS_COUNT].map(|()| {
-        let start = Instant::now();
+        let start = read_cpu_time();
         run_pass();
-        start.elapsed()
+        read_cpu_time() - start
     });
     durations.sort();
     durations[PASS_COUNT / 2].as_secs_f64() * 1e6 / SIGNATURE_COUNT as f64

@@ -30,9 +30,9 @@ use crate::{PublicKey, VerifyingKey};
 
 /// The IFMA backend, if this process uses it.
 ///
-/// `REALMLOG_PORTABLE_VERIFIER=1` restricts verification to `curve25519-dalek` arithmetic. It is off
-/// by default because large batches then take about ten times as long. Set it to measure the
-/// portable backend or to rule out a fault in the IFMA one. See `journal/signature-verification.md`.
+/// `REALMLOG_PORTABLE_VERIFIER=1` restricts signatures and hashes to library code. It is off by
+/// default because the check then takes about three times as long. Set it to measure the portable
+/// backend or to rule out a fault in this one. See `journal/signature-verification.md`.
 pub(crate) static IFMA_BACKEND: LazyLock<Option<Ifma>> = LazyLock::new(|| {
     let setting = std::env::var_os("REALMLOG_PORTABLE_VERIFIER");
     Ifma::detect().filter(|_| setting.is_none_or(|value| value != "1"))

@@ -8,10 +8,9 @@ use super::field::{Elements, LIMB_COUNT};
 use super::packed_point::PackedPoint;
 use super::point::{Addends, AffinePoint, Points};
 use super::vector::{LANE_COUNT, Vector, transpose};
-use crate::prefetch_value;
 use crate::verify::Term;
 
-/// Measured crossovers between the methods, in 128-bit scalar halves.
+/// Approximate crossovers between the methods, in 128-bit scalar halves.
 const MIN_SIZE_FOR_6_BIT_BUCKETS: usize = 360;
 const MIN_SIZE_FOR_8_BIT_BUCKETS: usize = 800;
 
@@ -61,10 +60,6 @@ pub fn sum_with_buckets<const WIDTH: usize>(terms: &[Term<AffinePoint>]) -> Pack
             let Some(digits) = scalar.get_digits(group_index) else { continue };
             let addend = addends[index / LANE_COUNT].permute(Vector::splat(index as u64));
             let mut points = buckets.load(digits.magnitudes);
-            if let Some(next) = scalars.get(index + 1).and_then(|next| next.get_digits(group_index))
-            {
-                buckets.prefetch(next.magnitudes);
-            }
             points.add_affine(&addend, digits.negative);
             buckets.store(digits.magnitudes, &points);
         }
@@ -122,15 +117,6 @@ impl Buckets {
     fn reset(&mut self, max_magnitude: usize) {
         self.0.clear();
         self.0.resize(max_magnitude + 1, transpose_points(&Points::identity()));
-    }
-
-    #[inline(always)]
-    fn prefetch(&self, magnitudes: Vector) {
-        for (lane, magnitude) in magnitudes.to_lanes().iter().enumerate() {
-            for part in &self.0[*magnitude as usize] {
-                prefetch_value(&part[lane]);
-            }
-        }
     }
 
     #[inline(always)]

@@ -1,0 +1,51 @@
+# The speed of the check on one core
+
+The targets are 10 times ruma with IFMA and 2 times without. **The first is missed.** `benches/compare verify` on a shared
+Zen 5 virtual machine, at a load average above 100 on 32 cores, in events per CPU-second:
+
+| Round | realmlog | Portable | ruma | Biscuit, cached |
+|---|---|---|---|---|
+| 1 | 112,214 | 36,501 | 16,786 | 11,255 |
+| 2 | 98,577 | 33,940 | 14,336 | 8,768 |
+| 3 | 73,259 | 39,769 | 17,439 | 13,396 |
+
+The median ratios are 6.7 to ruma (4.2 to 6.9), 2.3 for the portable backend, and 10.0 to Biscuit.
+
+## Each change by itself
+
+Identical binaries differed by 10% between cores at one moment, and ruma alone ranged from 55 to 84 µs per event. The
+versions below therefore took turns on one core in slices of 100 ms. Each row includes those above it.
+
+| Change | µs per event, three runs | Affected stage, median |
+|---|---|---|
+| First version | 15.49, 15.46, 12.46 | |
+| Map layout ([merkle-map.md](merkle-map.md)) | built with the next row | apply 5.33 to 4.88 |
+| Verifier decodes in prefetched groups and reduces scalars per key | 13.93, 14.37, 11.77 | stateless 8.71 to 7.67 |
+| 16-lane SHA-256 for event ids, attestations and admissions | 13.30, 13.75, 11.71 | stateless 7.67 to 6.80 |
+| Commit header hashed once, not twice; table keys hashed as two integers (measured together) | 12.41, 13.28, 10.98 | apply 5.11 to 4.46 |
+| Prefetch of upcoming commits and their bundles | 12.19, 12.65, 10.83 | apply 4.46 to 4.32 |
+| Prefetch of Pippenger buckets (removed again); 3 interleaved decompressions instead of 4 | 12.26, 12.88, 10.87 | no gain |
+
+Wrong guesses: batches of 256 or 1,024 events, meant to fit the L2 cache, were no faster than 4,096 in the first version
+(66,100, 66,600 and 67,800 events/s). Signatures were expected to dominate, but are under a third.
+
+## Where the time goes
+
+The profile of the fastest run, 7.55 µs per event. Ten times ruma at its fastest would be 5.6 µs.
+
+| Part | µs | Estimated limit |
+|---|---|---|
+| 2.25 signatures | 2.3 | 0.8, counting IFMA instructions only |
+| About 32 SHA-256 blocks, one at a time | 1.6 | 1.4, the latency of the SHA instructions |
+| 12 SHA-256 blocks in lanes | 0.3 | |
+| Table and trie lookups, mostly cache misses | 1.1 | |
+| Decoding, copying and freeing (a verified entry is 776 bytes), other rules | 2.2 | |
+
+Not tried: boxing entries so that stages move pointers, hashing bodies and entry hashes in lanes (8 blocks), parsing keys
+in batches, and a format with fewer hashes per single-event commit. The body hash (0.3 µs) is in no rule, but is counted
+because ruma hashes content too.
+
+## Peer versions
+
+With Debian 12's nats-server 2.9.10, JetStream reached 27,000 writes/s; 2.15.1 reached 65,000 to 79,000 under more
+background load. The old version would have inflated the ratio, so `benches/compare` downloads from Debian unstable.
