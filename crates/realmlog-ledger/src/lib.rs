@@ -21,6 +21,7 @@ mod keys;
 mod ledger;
 mod ledgers;
 mod maintenance;
+mod prefetch;
 mod realm;
 mod realm_queries;
 mod realm_reader;

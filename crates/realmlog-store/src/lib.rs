@@ -11,6 +11,7 @@ mod export;
 mod files;
 mod index;
 mod manifest;
+mod prefetch;
 mod reader;
 mod record;
 mod segment_log;

@@ -61,6 +61,10 @@ impl BodyLocation {
 pub(crate) struct LiteralTable([Vec<([u8; 32], u64)>; 2]);
 
 impl LiteralTable {
+    pub fn prefetch_slot(&mut self, class: ValueClass, value: &[u8; 32]) {
+        realmlog_crypto::prefetch_value(self.get_slot(class, hash_value(value)));
+    }
+
     fn get_slot(&mut self, class: ValueClass, hash: u32) -> &mut ([u8; 32], u64) {
         let slot_bits = match class {
             ValueClass::Identifier => IDENTIFIER_SLOT_BITS,

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use realmlog_protocol::{
-    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Timestamp,
-    VerifyingKey,
+    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Scope,
+    Timestamp, VerifyingKey,
     limits::{MAX_CHAIN_LENGTH, MAX_SCOPE_ITEMS},
     reject, require,
 };
+
+use super::revocation_forest::{FilterBit, LogHandle, RevocationForest};
 
 /// A grant whose whole chain has passed rule V2. It says nothing about revocation or expiry.
 #[derive(Debug)]
@@ -19,9 +21,43 @@ pub struct VerifiedBundle {
     /// `grant.subject_key`, parsed.
     pub key: VerifyingKey,
     pub parent: Option<Arc<VerifiedBundle>>,
+    pub(crate) chain: ChainSummary,
+}
+
+/// Lets most entries pass rules V5 and V8 without reading the parent links.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ChainSummary {
+    /// The bit of each revocable link. Unused items repeat the first.
+    filter_bits: [FilterBit; MAX_CHAIN_LENGTH],
+    /// No revocable link expires before this time.
+    min_expires_at: Timestamp,
+    /// Whether every link allows everything.
+    pub is_unrestricted: bool,
 }
 
 impl VerifiedBundle {
+    pub(super) fn new(
+        evidence_id: EvidenceId,
+        grant_id: GrantId,
+        grant: Grant,
+        key: VerifyingKey,
+        parent: Option<Arc<Self>>,
+    ) -> Self {
+        let mut chain = ChainSummary {
+            filter_bits: [FilterBit::new(&grant_id); MAX_CHAIN_LENGTH],
+            min_expires_at: Timestamp::MAX,
+            is_unrestricted: grant.scope == Scope::ANY
+                && parent.as_ref().is_none_or(|parent| parent.chain.is_unrestricted),
+        };
+        let bundle = Self { evidence_id, grant_id, grant, key, parent, chain };
+        for (link, bit) in bundle.list_revocable_links().zip(&mut chain.filter_bits) {
+            *bit = FilterBit::new(&link.grant_id);
+            chain.min_expires_at =
+                chain.min_expires_at.min(link.grant.expires_at.unwrap_or(Timestamp::MAX));
+        }
+        Self { chain, ..bundle }
+    }
+
     pub fn get_organization(&self) -> OrganizationId {
         self.grant.organization
     }
@@ -45,6 +81,20 @@ impl VerifiedBundle {
         let ancestors = self.list_links().skip(1);
         std::iter::once(self)
             .chain(ancestors.filter(|link| link.grant.kind != GrantKind::Administrator))
+    }
+
+    /// Rule V5 against `log`.
+    pub(super) fn check_against_log(
+        &self,
+        forest: &RevocationForest,
+        log: LogHandle,
+        time: Timestamp,
+    ) -> Result<(), Rejection> {
+        let ChainSummary { filter_bits, min_expires_at, .. } = &self.chain;
+        if time < *min_expires_at && !filter_bits.iter().any(|bit| forest.is_filter_bit_set(*bit)) {
+            return Ok(());
+        }
+        self.check_liveness(time, |grant| forest.contains_grant(log, grant))
     }
 
     /// Rule V5: no revocable link satisfies `is_revoked` or has expired at `time`.

@@ -137,6 +137,16 @@ impl EvidenceCache {
         }))
     }
 
+    /// Loads the bundles `ids` into the CPU's cache, with their cache misses overlapping.
+    pub(crate) fn prefetch_bundles<'a>(&self, ids: impl Iterator<Item = &'a EvidenceId>) {
+        let objects = self.objects.read();
+        for id in ids {
+            if let Some(CachedObject::Bundle(bundle)) = objects.by_id.get(id) {
+                realmlog_crypto::prefetch_value(&**bundle);
+            }
+        }
+    }
+
     pub(crate) fn resolve_station(
         &self,
         id: &EvidenceId,

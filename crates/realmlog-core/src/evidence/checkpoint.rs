@@ -57,8 +57,7 @@ impl VerifiedCheckpoint {
 
     /// Rule V5 against this checkpoint alone, for an admission at `time`.
     pub fn check_bundle(&self, bundle: &VerifiedBundle, time: Timestamp) -> Result<(), Rejection> {
-        let forest = self.station.forest.read();
-        bundle.check_liveness(time, |grant| forest.contains_grant(self.log, grant))
+        bundle.check_against_log(&self.station.forest.read(), self.log, time)
     }
 
     /// Rules V4 and V5 against a realm's `frontier`. Returns the new frontier if it advances.
@@ -73,8 +72,7 @@ impl VerifiedCheckpoint {
             Some(frontier) => self.find_retained_log(frontier, &forest)?,
             None => None,
         };
-        let log = retained_log.unwrap_or(self.log);
-        bundle.check_liveness(time, |grant| forest.contains_grant(log, grant))?;
+        bundle.check_against_log(&forest, retained_log.unwrap_or(self.log), time)?;
         Ok(retained_log.is_none().then(|| Frontier {
             key_epoch: self.station.key_epoch,
             root: self.station.root.get_evidence_id(),

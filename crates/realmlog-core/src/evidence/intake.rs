@@ -168,8 +168,7 @@ impl EvidenceCache {
             InvalidEvidence,
             "the proof does not show grant {grant_id} in the control realm of organization {organization}"
         );
-        let bundle =
-            VerifiedBundle { evidence_id, grant_id, grant: grant.content.clone(), key, parent };
+        let bundle = VerifiedBundle::new(evidence_id, grant_id, grant.content.clone(), key, parent);
         Ok(StagedPart { object_index, part, bundle: Arc::new(bundle), issuer_key, certifier })
     }
 

@@ -14,6 +14,24 @@ impl LogHandle {
     const EMPTY: Self = Self(0);
 }
 
+const FILTER_WORD_COUNT: usize = 1 << 12;
+
+/// The position of a grant in the filter of revoked grants.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FilterBit(u32);
+
+impl FilterBit {
+    pub fn new(grant: &GrantId) -> Self {
+        let [first, second, third, ..] = *grant.as_bytes();
+        Self(u32::from_le_bytes([first, second, third, 0]) % (FILTER_WORD_COUNT as u32 * u64::BITS))
+    }
+
+    /// Returns the word index and the mask within that word.
+    fn split(self) -> (usize, u64) {
+        ((self.0 / u64::BITS) as usize, 1 << (self.0 % u64::BITS))
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Node {
     count: u32,
@@ -32,6 +50,8 @@ pub(crate) struct RevocationForest {
     organization_indexes: HashMap<OrganizationId, u32>,
     /// The first node of each `same_grant` list.
     revocations: HashMap<(u32, GrantId), LogHandle>,
+    /// Has the [`FilterBit`] of every revoked grant set. It is small enough to stay in the CPU's cache.
+    filter: Box<[u64; FILTER_WORD_COUNT]>,
 }
 
 impl Default for RevocationForest {
@@ -49,6 +69,7 @@ impl Default for RevocationForest {
             handles: HashMap::default(),
             organization_indexes: HashMap::default(),
             revocations: HashMap::default(),
+            filter: Box::new([0; FILTER_WORD_COUNT]),
         }
     }
 }
@@ -102,6 +123,8 @@ impl RevocationForest {
             same_grant,
         });
         self.handles.insert(id, handle);
+        let (word_index, mask) = FilterBit::new(&entry.grant).split();
+        self.filter[word_index] |= mask;
     }
 
     /// Returns whether `log` equals or extends `prefix`.
@@ -121,6 +144,12 @@ impl RevocationForest {
                 node.parent
             };
         }
+    }
+
+    /// Returns `false` only if no log holds a grant with this bit.
+    pub fn is_filter_bit_set(&self, bit: FilterBit) -> bool {
+        let (word_index, mask) = bit.split();
+        self.filter[word_index] & mask != 0
     }
 
     pub fn contains_grant(&self, log: LogHandle, grant: &GrantId) -> bool {

@@ -90,6 +90,9 @@ impl RealmState {
         circle: &CircleId,
         permission: Permission,
     ) -> Result<(), Rejection> {
+        if bundle.chain.is_unrestricted {
+            return Ok(());
+        }
         let realm = self.get_realm();
         for VerifiedBundle { grant_id, grant, .. } in bundle.list_links() {
             let scope = &grant.scope;

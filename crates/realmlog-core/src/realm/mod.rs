@@ -4,6 +4,7 @@ mod authorization;
 mod commits;
 mod history;
 mod preconditions;
+mod prefetch;
 mod reducer;
 mod state_map;
 

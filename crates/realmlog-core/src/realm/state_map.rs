@@ -98,6 +98,10 @@ impl StateMap {
         self.record_count
     }
 
+    pub fn get_merkle_map(&self) -> &MerkleMap {
+        &self.merkle_map
+    }
+
     pub fn compute_root(&mut self) -> Hash {
         self.merkle_map.compute_root()
     }

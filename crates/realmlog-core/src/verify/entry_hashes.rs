@@ -3,6 +3,7 @@
 use realmlog_crypto::prefetch_value;
 use realmlog_protocol::{Domain, Entry, Event, EventId, Hash, Signable};
 
+use super::Verifier;
 use crate::SignaturePolicy;
 
 /// A group stays in the CPU's cache until its entries are resolved.
@@ -18,12 +19,13 @@ pub(super) struct EntryHashes {
 /// Returns the hashes of each of `entries`, lazily and in order.
 pub(super) fn hash_entries<'a>(
     mut entries: impl Iterator<Item = &'a Entry>,
-    policy: SignaturePolicy,
+    Verifier { evidence, policy }: Verifier<'a>,
 ) -> impl Iterator<Item = EntryHashes> {
     let mut group = Vec::with_capacity(GROUP_LENGTH);
     std::iter::from_fn(move || {
         group.clear();
         group.extend(entries.by_ref().take(GROUP_LENGTH).inspect(|entry| prefetch_value(*entry)));
+        evidence.prefetch_bundles(group.iter().map(|entry| &entry.event.evidence_id));
         (!group.is_empty()).then(|| hash_group(&group, policy))
     })
     .flatten()

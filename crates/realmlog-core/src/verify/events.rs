@@ -38,6 +38,7 @@ impl Verifier<'_> {
         &self,
         events: Vec<SignedEvent>,
     ) -> Vec<Result<VerifiedEvent, Box<Unverified<SignedEvent>>>> {
+        self.evidence.prefetch_bundles(events.iter().map(|event| &event.evidence_id));
         let resolved: Vec<_> = events
             .iter()
             .map(|event| self.resolve_event(event, event.compute_id(), None))
@@ -61,7 +62,7 @@ impl Verifier<'_> {
         &self,
         entries: Vec<Entry>,
     ) -> Vec<Result<VerifiedEntry, Box<Unverified<Entry>>>> {
-        let inputs = entries.iter().zip(hash_entries(entries.iter(), self.policy));
+        let inputs = entries.iter().zip(hash_entries(entries.iter(), *self));
         let resolved: Vec<_> =
             inputs.map(|(entry, hashes)| self.resolve_entry(entry, hashes, None)).collect();
         let mut batch = SignatureBatch::new(self.policy);

@@ -74,7 +74,7 @@ impl Verifier<'_> {
     /// Verifies runs of any realms and returns one result per run, in order.
     pub fn verify_runs(&self, runs: Vec<CertifiedRun>) -> Vec<RunResult> {
         let mut hashes =
-            hash_entries(runs.iter().flat_map(|input| list_entries(&input.run)), self.policy);
+            hash_entries(runs.iter().flat_map(|input| list_entries(&input.run)), *self);
         let resolve = move |input: &CertifiedRun| {
             (
                 self.resolve_run(&input.run, &mut hashes),
@@ -114,8 +114,7 @@ impl Verifier<'_> {
         run: CommitRun,
     ) -> Result<Vec<VerifiedCommit>, Unverified<CommitRun, Vec<EvidenceId>>> {
         let verifier = Verifier::new(evidence, SignaturePolicy::Trusted);
-        let resolved =
-            verifier.resolve_run(&run, hash_entries(list_entries(&run), verifier.policy));
+        let resolved = verifier.resolve_run(&run, hash_entries(list_entries(&run), verifier));
         if !resolved.missing_ids.is_empty() {
             return Err(Unverified { input: run, error: resolved.missing_ids });
         }

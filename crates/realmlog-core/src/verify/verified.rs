@@ -151,11 +151,6 @@ impl VerifiedCommit {
         if let Some(entry) = get_first_entry(1) {
             prefetch_value(&*entry.facts.bundle);
         }
-        if let Some(parent) =
-            get_first_entry(0).and_then(|entry| entry.facts.bundle.parent.as_deref())
-        {
-            prefetch_value(parent);
-        }
     }
 
     pub fn get_header(&self) -> &CommitHeader {

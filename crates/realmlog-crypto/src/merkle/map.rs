@@ -143,6 +143,31 @@ impl MerkleMap {
         MapProof { other_leaf: leaf.filter(|leaf| leaf.key != *key), steps }
     }
 
+    /// Loads what an update of each key in the map beside it will read into the CPU's cache.
+    ///
+    /// All paths descend one level at a time, so that their cache misses overlap.
+    pub fn prefetch_paths<'a>(lookups: impl Iterator<Item = (&'a Self, &'a Hash)>) {
+        let mut descents: Vec<_> =
+            lookups.filter_map(|(map, key)| Some((map, key, map.root?))).collect();
+        while !descents.is_empty() {
+            for (map, _, node) in &descents {
+                match *node {
+                    NodeId::Leaf(index) => prefetch_value(&map.leaves[index]),
+                    NodeId::Branch(index) => {
+                        prefetch_value(&map.branches[index]);
+                        prefetch_value(&map.child_hashes[index as usize]);
+                    }
+                }
+            }
+            descents.retain_mut(|(map, key, node)| {
+                let NodeId::Branch(index) = *node else { return false };
+                let branch = &map.branches[index];
+                *node = branch.get_child(branch.select_side(key));
+                true
+            });
+        }
+    }
+
     /// Returns the index of the leaf at which a lookup of `key` ends, and calls `visit_branch`
     /// with the index of each branch from the root to it.
     fn find_leaf(&self, key: &Hash, mut visit_branch: impl FnMut(u32)) -> Option<u32> {

@@ -34,6 +34,11 @@ impl MountainRange {
         self.peaks.last().map_or(Hash::ZERO, |peak| peak.prefix_root)
     }
 
+    /// Loads the peaks that the next append is likely to read into the CPU's cache.
+    pub fn prefetch_peaks(&self) {
+        crate::prefetch_value(&self.peaks[self.peaks.len().saturating_sub(3)..]);
+    }
+
     /// Returns the number of leaves.
     pub fn len(&self) -> u64 {
         self.leaf_count

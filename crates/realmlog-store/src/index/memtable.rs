@@ -25,6 +25,10 @@ impl Memtable {
         }
     }
 
+    pub fn contains_key(&self, key: u64) -> bool {
+        self.newest_locations[get_shard_index(key)].contains_key(&key)
+    }
+
     /// Appends the entries of `key` to `output`, newest first.
     pub fn collect_entries(&self, key: u64, output: &mut Vec<IndexEntry>) {
         if let Some(newest) = self.newest_locations[get_shard_index(key)].get(&key) {

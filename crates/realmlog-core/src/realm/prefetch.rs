@@ -1,0 +1,56 @@
+//! Loads what stage 2 will read into the CPU's cache. Nothing here affects a result.
+
+use realmlog_crypto::{MerkleMap, prefetch_value};
+use realmlog_protocol::{Action, Domain, StateKey};
+
+use super::RealmState;
+use crate::VerifiedEntry;
+
+impl RealmState {
+    /// Speeds up applying each entry to the state beside it.
+    ///
+    /// Each loop takes one dependent step for all entries, so that their cache misses overlap.
+    pub fn prefetch_entries(items: &[(&Self, &VerifiedEntry)]) {
+        items.iter().for_each(|(state, _)| prefetch_value(*state));
+        let circles: Vec<_> = items
+            .iter()
+            .map(|(state, entry)| {
+                state
+                    .get_circle(&entry.entry.event.circle)
+                    .inspect(|circle| prefetch_value(*circle))
+            })
+            .collect();
+        let frontiers: Vec<_> = items
+            .iter()
+            .map(|(state, entry)| {
+                state.log.commit_hashes.prefetch_peaks();
+                state
+                    .get_frontier(&entry.entry.admission.checkpoint.organization)
+                    .inspect(|frontier| prefetch_value(*frontier))
+            })
+            .collect();
+        for ((_, entry), circle) in items.iter().zip(circles) {
+            let signer = entry.facts.bundle.get_identity();
+            circle
+                .and_then(|circle| circle.members.get(&signer))
+                .into_iter()
+                .for_each(prefetch_value);
+        }
+
+        let (mut maps, mut keys) =
+            (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
+        for ((state, VerifiedEntry { entry, .. }), frontier) in items.iter().zip(frontiers) {
+            let checkpoint = &entry.admission.checkpoint;
+            if frontier.is_none_or(|frontier| {
+                frontier.checkpoint.revocation_count < checkpoint.revocation_count
+            }) {
+                keys.push(StateKey::Frontier(checkpoint.organization));
+            }
+            if let Action::RecordPut { key, .. } = entry.event.action {
+                keys.push(StateKey::Record(entry.event.circle, key));
+            }
+            maps.resize(keys.len(), state.map.get_merkle_map());
+        }
+        MerkleMap::prefetch_paths(maps.into_iter().zip(&Domain::StateKey.hash_batch(keys.iter())));
+    }
+}

@@ -1,0 +1,73 @@
+//! Loads what applying a group of commits will read into the CPU's cache.
+//!
+//! Applying one event follows some 40 pointers that miss the cache, each after the last. Taking one
+//! step for many events in a tight loop lets those misses overlap. See `journal/cache-misses.md`.
+
+use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
+use realmlog_crypto::prefetch_value;
+
+use crate::content::Content;
+use crate::keys::Key;
+use crate::ledger::Ledger;
+use crate::realm::Realm;
+use crate::realm_reader::find_recent_index;
+
+/// The data of this many entries fits a 1 MiB cache several times.
+const GROUP_LENGTH: usize = 64;
+
+impl Ledger {
+    /// Speeds up applying `commits` next. It helps for up to about 200 entries, and changes nothing.
+    pub fn prefetch_commits<'a>(&self, commits: impl IntoIterator<Item = &'a VerifiedCommit>) {
+        self.prefetch_entries(commits.into_iter().flat_map(VerifiedCommit::get_entries));
+    }
+
+    /// Like [`Self::prefetch_commits`], for entries from which commits will be built.
+    pub fn prefetch_entries<'a>(&self, entries: impl IntoIterator<Item = &'a VerifiedEntry>) {
+        let entries: Vec<_> = entries.into_iter().collect();
+        let content = self.shared.lock_content();
+        entries.chunks(GROUP_LENGTH).for_each(|group| content.prefetch_group(group));
+    }
+}
+
+impl Content {
+    fn prefetch_group(&self, entries: &[&VerifiedEntry]) {
+        let all_realms = self.realms.read();
+        let find_realm = |entry: &&VerifiedEntry| all_realms.get(&entry.get_event().realm);
+        let locks: Vec<_> = entries.iter().map(find_realm).collect();
+        locks.iter().flatten().for_each(|lock| prefetch_value(&***lock));
+        // Waiting for a realm here would break the lock order, so a busy realm is skipped.
+        let guards: Vec<_> =
+            locks.iter().map(|lock| lock.and_then(|lock| lock.try_read())).collect();
+
+        let mut states = Vec::with_capacity(entries.len());
+        let mut keys = Vec::with_capacity(2 * entries.len());
+        for (entry, realm) in entries.iter().zip(&guards) {
+            let Some((realm, state)) =
+                realm.as_deref().and_then(|realm| Some((realm, realm.get_loaded_state()?)))
+            else {
+                continue;
+            };
+            prefetch_recent_commits(realm, entry.get_event().basis.commit_number);
+            states.push((state, *entry));
+            keys.push(self.hash_key(Key::Event(&entry.get_event_id())));
+            keys.push(
+                self.hash_key(Key::Commit(&entry.get_event().realm, realm.get_commit_count())),
+            );
+        }
+        RealmState::prefetch_entries(&states);
+        drop(guards);
+        drop(all_realms);
+        self.store.prefetch_appends(&keys, entries.iter().map(|entry| entry.get_entry()));
+    }
+}
+
+fn prefetch_recent_commits(realm: &Realm, basis_number: u64) {
+    let recent_commits = &realm.recent_commits;
+    let basis_index = find_recent_index(recent_commits, realm.get_head().number, basis_number);
+    basis_index
+        .map(|index| &recent_commits[index])
+        .into_iter()
+        .chain(recent_commits.front())
+        .chain(recent_commits.back())
+        .for_each(prefetch_value);
+}
