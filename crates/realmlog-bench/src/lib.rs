@@ -13,6 +13,7 @@ pub mod model;
 pub mod observer;
 pub mod part;
 pub mod report;
+pub mod revocation;
 pub mod session;
 pub mod verify;
 pub mod workload;

@@ -28,6 +28,8 @@ pub enum Command {
     Merge(run::MergeArguments),
     /// Measure a small fixed load whose figures are comparable between versions
     Load(load::Arguments),
+    /// Revoke a person with 100 agents while millions of events are backed up
+    Revocation(crate::revocation::Arguments),
     /// Measure one three-node station by itself
     Station(station::Arguments),
     /// Measure one node that serves many subscriptions
@@ -59,6 +61,10 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         }
         Command::Reads(arguments) => {
             let report = reads::run(arguments).await?;
+            print_report(&report, report.violation_count, json)
+        }
+        Command::Revocation(arguments) => {
+            let report = crate::revocation::run(arguments).await?;
             print_report(&report, report.violation_count, json)
         }
         Command::Load(arguments) => {
