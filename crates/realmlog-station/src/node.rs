@@ -14,7 +14,7 @@ use crate::counters::Counters;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::scheduling::{Budget, WorkQueue};
+use crate::scheduling::{Budget, SendWindows, WorkQueue};
 use crate::{PeerServices, StationConfig};
 
 pub(crate) struct Node {
@@ -29,8 +29,9 @@ pub(crate) struct Node {
     pub keys: KeyRing,
     pub peers: OnceLock<Arc<dyn PeerServices>>,
     pub queue: WorkQueue,
-    /// Bounds the events that wait for each other station, so that a dead one delays no other.
-    pub forwarding_budget: Arc<Budget<OrganizationId>>,
+    pub send_windows: SendWindows,
+    /// Bounds the events that wait for each unreachable station, so that it delays no other.
+    pub retry_budget: Arc<Budget<OrganizationId>>,
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,

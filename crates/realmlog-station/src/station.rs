@@ -27,7 +27,7 @@ use crate::machine::{Machine, RecordKey, SharedState, publish_if_changed};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
-use crate::scheduling::{Budget, WorkQueue, run_dispatcher};
+use crate::scheduling::{Budget, SendWindows, WorkQueue, run_dispatcher};
 use crate::submission::register_submission_handler;
 use crate::{
     AuthorityView, ControlReceipt, Leadership, PeerServices, RevocationReport, StationConfig,
@@ -86,7 +86,8 @@ impl Station {
             keys: KeyRing::new(keys),
             peers: OnceLock::new(),
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
-            forwarding_budget: Budget::new(config.max_queued_bytes / 4 * 3),
+            send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
+            retry_budget: Budget::new(config.max_queued_bytes / 2),
             control_limits: Default::default(),
             notices: Default::default(),
             maintenance: Default::default(),
@@ -114,6 +115,7 @@ impl Station {
         self.node.consensus.shut_down().await;
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.shutdown().await;
+        self.node.send_windows.clear();
         self.node.queue.close();
     }
 

@@ -1,5 +1,6 @@
 //! Finds each event's station, checks its grants against the control realm, and countersigns.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::{Cycle, Lookup};
 use crate::errors::convert_check_error;
 use crate::keys::MAX_SIGNATURE_LEAVES;
 use crate::node::Node;
-use crate::scheduling::{Job, Sender, reject_jobs};
+use crate::scheduling::{Job, Sender, apply_send_window, reject_jobs};
 
 /// How long an event waits for its realm to reach this organization's mirror.
 const UNKNOWN_REALM_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -75,19 +76,21 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
     messages
 }
 
-/// Returns the jobs sorted by route, so that a station's events share signatures. The sort is
-/// stable, and the events of one request for one realm have one route.
+/// Returns the jobs that can leave now, grouped by route, so that a station's events share
+/// signatures. The events of one request for one realm have one route, and keep their order.
 fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<VerifiedEvent>> {
-    let (mut routed_jobs, mut waiting_jobs) = (Vec::with_capacity(jobs.len()), Vec::new());
+    let (mut jobs_by_route, mut waiting_jobs) = (BTreeMap::<Route, Vec<_>>::new(), Vec::new());
+    let mut routed_jobs = Vec::with_capacity(jobs.len());
+    let mut add_job = |organization, class, job| {
+        jobs_by_route.entry(Route { organization, class }).or_default().push(job)
+    };
     let (mut stations, now) = (foldhash::HashMap::default(), Instant::now());
     for job in jobs {
         let (event, organization) =
             (job.item.get_event(), job.item.get_bundle().get_organization());
         if organization != node.organization {
             match job.slot.get_sender() {
-                Sender::Signer(_) => {
-                    routed_jobs.push((Route { organization, class: Class::Relay }, job))
-                }
+                Sender::Signer(_) => add_job(organization, Class::Relay, job),
                 Sender::Peer(_) => job.slot.send_rejection(reject!(
                     InvalidAdmission,
                     "only organization {organization} can admit this event"
@@ -98,9 +101,7 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
         let realm = event.get_target_realm(job.item.get_event_id());
         let class = if job.slot.is_urgent() { Class::Urgent } else { Class::Content };
         match stations.entry(realm).or_insert_with(|| find_station(node, &job.item)) {
-            Ok(Some(organization)) => {
-                routed_jobs.push((Route { organization: *organization, class }, job))
-            }
+            Ok(Some(organization)) => add_job(*organization, class, job),
             Ok(None) if job.slot.get_age(now) < UNKNOWN_REALM_TIMEOUT => waiting_jobs.push(job),
             // The mirror may have been lost or be behind, and an earlier copy may have committed.
             Ok(None) => job.slot.send_outcome(Outcome::Unknown(reject!(
@@ -113,7 +114,12 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
     retry_later(node, node.organization, waiting_jobs, || {
         reject!(ReplicaBehind, "the realm has not reached this node")
     });
-    routed_jobs.sort_by_cached_key(|(route, _)| *route);
+    for (route, mut jobs) in jobs_by_route {
+        if route.class == Class::Content && route.organization != node.organization {
+            jobs = apply_send_window(node, route.organization, jobs);
+        }
+        routed_jobs.extend(jobs.into_iter().map(|job| (route, job)));
+    }
     routed_jobs
 }
 

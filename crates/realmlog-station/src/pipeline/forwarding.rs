@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::Lookup;
 use super::wire::{EVENT_CHANNEL, WireItem};
 use crate::node::Node;
-use crate::scheduling::{Job, Request, Sender, Work, estimate_event_bytes, reject_jobs};
+use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -63,14 +63,6 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
             describe_failure(organization, &TransportError::NotConnected)
         });
     };
-    let reservation = node.forwarding_budget.try_reserve(organization, estimate_job_bytes(&jobs));
-    if reservation.is_none() && route.class != Class::Urgent {
-        node.counters.events_shed.add(jobs.len());
-        return reject_jobs(
-            jobs,
-            &reject!(Overloaded, "too many events are waiting for organization {organization}"),
-        );
-    }
     let channel = match route.class {
         Class::Urgent => EVENT_CHANNEL.with_priority(Priority::High),
         Class::Content | Class::Relay => EVENT_CHANNEL,
@@ -79,11 +71,7 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
     let response = session.call(channel, &payload, node.config.request_timeout);
     node.counters.events_forwarded.add(jobs.len());
     let node = node.clone();
-    tokio::spawn(async move {
-        let response = response.await;
-        drop(reservation);
-        deliver_response(&node, organization, jobs, response);
-    });
+    tokio::spawn(async move { deliver_response(&node, organization, jobs, response.await) });
 }
 
 fn convert_to_wire_item(job: &Job<Outbound>) -> WireItem<'_> {
@@ -132,13 +120,14 @@ fn deliver_response(
 pub(super) fn retry_later(
     node: &Arc<Node>,
     organization: OrganizationId,
-    jobs: Vec<Job<VerifiedEvent>>,
+    mut jobs: Vec<Job<VerifiedEvent>>,
     build_failure: impl FnOnce() -> Rejection,
 ) {
     let now = Instant::now();
     let Some(age) = jobs.iter().map(|job| job.slot.get_age(now)).min() else { return };
     let failure = build_failure();
-    let reservation = node.forwarding_budget.try_reserve(organization, estimate_job_bytes(&jobs));
+    jobs.iter_mut().for_each(|job| job.slot.window_share = None);
+    let reservation = node.retry_budget.try_reserve(organization, estimate_job_bytes(&jobs));
     if reservation.is_none() {
         return reject_jobs(jobs, &failure);
     }
@@ -152,8 +141,7 @@ pub(super) fn retry_later(
             .partition(|job| is_leader && job.slot.get_age(now) < node.config.request_timeout);
         reject_jobs(failed_jobs, &failure);
         node.counters.events_retried.add(jobs.len());
-        let jobs = jobs.into_iter().map(|job| job.map_item(Work::Verified)).collect();
-        node.queue.push_request(Request { sender: Sender::Peer(organization), jobs });
+        node.queue.resume_jobs(organization, jobs);
     });
 }
 
@@ -167,10 +155,6 @@ async fn wait_before_retry(node: &Node, organization: OrganizationId, age: Durat
         }
     }
     tokio::time::sleep((age / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
-}
-
-fn estimate_job_bytes<Stage>(jobs: &[Job<Stage>]) -> usize {
-    jobs.iter().map(|job| estimate_event_bytes(&job.body)).sum()
 }
 
 fn describe_failure(organization: OrganizationId, error: &TransportError) -> Rejection {

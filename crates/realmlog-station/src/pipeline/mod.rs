@@ -18,8 +18,8 @@ pub(crate) use receipts::Lookup;
 use crate::node::{Node, run_computation};
 use crate::scheduling::{CyclePermit, Job, Request, Work, reject_jobs};
 
-/// A cycle with more signatures than this takes over 2 ms to verify, and leaves the async threads.
-const MAX_INLINE_SIGNATURES: usize = 1024;
+/// A cycle with more signatures than this takes over 1 ms to verify, and leaves the async threads.
+const MAX_INLINE_SIGNATURES: usize = 256;
 
 /// The events of one cycle by stage. Each list keeps the order of every request.
 #[derive(Default)]

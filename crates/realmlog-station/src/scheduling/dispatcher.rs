@@ -60,6 +60,8 @@ enum Decision {
 struct Pacer {
     last_start_time: Instant,
     last_request_count: usize,
+    /// The content lane that filled the last cycle first.
+    first_lane_index: usize,
 }
 
 impl Pacer {
@@ -71,8 +73,8 @@ impl Pacer {
                 is_isolated: true,
             };
         }
-        let has_content =
-            !lanes.content.is_empty() && lanes.shared_cycle_count < MAX_CONTENT_CYCLES;
+        let content_bytes: usize = lanes.content.iter().map(|lane| lane.get_total_bytes()).sum();
+        let has_content = content_bytes > 0 && lanes.shared_cycle_count < MAX_CONTENT_CYCLES;
         let has_urgent = !lanes.urgent.is_empty() && lanes.shared_cycle_count < MAX_SHARED_CYCLES;
         if !has_content && !has_urgent {
             return Decision::WaitForChange;
@@ -80,22 +82,25 @@ impl Pacer {
         let concurrent_count = self.last_request_count.saturating_sub(1) + lanes.shared_cycle_count;
         let start_time =
             self.last_start_time + max_interval.min(INTERVAL_PER_REQUEST * concurrent_count as u32);
-        let is_full = has_content && lanes.content.get_total_bytes() >= FULL_CYCLE_BYTES;
+        let is_full = has_content && content_bytes >= FULL_CYCLE_BYTES;
         let now = Instant::now();
         if now < start_time && !is_full {
             return Decision::WaitUntil(start_time);
         }
-        let open_lanes = [Some(&mut lanes.urgent), has_content.then_some(&mut lanes.content)];
-        let requests = take_requests(open_lanes.into_iter().flatten());
+        let first_lane_index = (self.first_lane_index + 1) % lanes.content.len();
+        let (last_lanes, first_lanes) = lanes.content.split_at_mut(first_lane_index);
+        let content_lanes = first_lanes.iter_mut().chain(last_lanes).filter(|_| has_content);
+        let requests = take_requests(std::iter::once(&mut lanes.urgent).chain(content_lanes));
         lanes.shared_cycle_count += 1;
-        *self = Self { last_start_time: now, last_request_count: requests.len() };
+        *self = Self { last_start_time: now, last_request_count: requests.len(), first_lane_index };
         Decision::Start { requests, is_isolated: false }
     }
 }
 
 /// Starts cycles until the task is aborted.
 pub(crate) async fn run_dispatcher(node: Arc<Node>) {
-    let mut pacer = Pacer { last_start_time: Instant::now(), last_request_count: 0 };
+    let mut pacer =
+        Pacer { last_start_time: Instant::now(), last_request_count: 0, first_lane_index: 0 };
     let has_remote_events = Arc::new(AtomicBool::new(false));
     loop {
         let max_interval = match has_remote_events.load(Ordering::Relaxed) {

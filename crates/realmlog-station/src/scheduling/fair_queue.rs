@@ -1,16 +1,17 @@
-//! Start-time fair queuing: every backlogged sender gets the same share of bytes.
+//! Fair queuing: every backlogged sender gets the same share of bytes.
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
 use foldhash::HashMap;
 
-/// Orders items by virtual start time. An item of a sender with nothing queued starts now, and any
-/// other item starts where its sender's previous one ends. The caller bounds the size.
+/// Orders items by virtual end time (self-clocked fair queuing), so that a small item of an idle
+/// sender passes the large items of busy ones. An item starts where its sender's previous one
+/// ends, or now. The caller bounds the size.
 pub(crate) struct FairQueue<Sender, Item> {
-    /// Keyed by virtual start time, then by arrival.
+    /// Keyed by virtual end time, then by arrival.
     items: BTreeMap<(u64, u64), Queued<Sender, Item>>,
-    /// The virtual end time of the last item of each sender that may still be ahead.
+    /// The virtual end time of each sender's last queued item.
     end_times: HashMap<Sender, u64>,
     virtual_time: u64,
     arrival_count: u64,
@@ -38,20 +39,27 @@ impl<Sender, Item> Default for FairQueue<Sender, Item> {
 impl<Sender: Copy + Eq + Hash, Item> FairQueue<Sender, Item> {
     pub fn push(&mut self, sender: Sender, byte_count: usize, item: Item) {
         let end_time = self.end_times.entry(sender).or_insert(self.virtual_time);
-        self.items.insert((*end_time, self.arrival_count), Queued { sender, byte_count, item });
         *end_time += byte_count as u64;
+        self.items.insert((*end_time, self.arrival_count), Queued { sender, byte_count, item });
         self.arrival_count += 1;
         self.total_bytes += byte_count;
     }
 
-    /// Removes the next item, unless it is larger than `max_bytes`, and returns it with its size.
-    pub fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
+    /// Moves items to `batch` while they fit in `remaining_bytes`. An empty batch takes any item.
+    pub fn pop_batch(&mut self, remaining_bytes: &mut usize, batch: &mut Vec<Item>) {
+        while let Some((item, byte_count)) =
+            self.pop_within(if batch.is_empty() { usize::MAX } else { *remaining_bytes })
+        {
+            *remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            batch.push(item);
+        }
+    }
+
+    fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
         let first = self.items.first_entry().filter(|first| first.get().byte_count <= max_bytes)?;
-        let ((start_time, _), Queued { sender, byte_count, item }) = first.remove_entry();
-        // Advancing by each sender's share keeps a stream of new senders from starving old ones.
-        let share = byte_count.div_ceil(self.end_times.len().max(1)) as u64;
-        self.virtual_time = start_time.max(self.virtual_time + share);
-        if self.end_times.get(&sender) == Some(&(start_time + byte_count as u64)) {
+        let ((end_time, _), Queued { sender, byte_count, item }) = first.remove_entry();
+        self.virtual_time = end_time;
+        if self.end_times.get(&sender) == Some(&end_time) {
             self.end_times.remove(&sender);
         }
         self.total_bytes -= byte_count;
@@ -80,8 +88,8 @@ mod tests {
         let mut queue = FairQueue::default();
         ["a1", "a2", "a3"].into_iter().for_each(|item| queue.push(1, 1000, item));
         ["b1", "b2"].into_iter().for_each(|item| queue.push(2, 10, item));
-        assert!(queue.pop_within(999).is_none());
-        assert_eq!(drain_items(&mut queue), ["a1", "b1", "b2", "a2", "a3"]);
+        assert!(queue.pop_within(9).is_none());
+        assert_eq!(drain_items(&mut queue), ["b1", "b2", "a1", "a2", "a3"]);
         assert!(queue.end_times.is_empty());
     }
 

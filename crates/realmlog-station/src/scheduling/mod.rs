@@ -4,12 +4,14 @@ mod budget;
 mod dispatcher;
 mod fair_queue;
 mod request;
+mod send_window;
 mod suspects;
 mod work_queue;
 
 pub(crate) use budget::Budget;
 pub(crate) use dispatcher::{CyclePermit, run_dispatcher};
 pub(crate) use request::{
-    Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, reject_jobs,
+    Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, estimate_job_bytes, reject_jobs,
 };
+pub(crate) use send_window::{SendWindows, apply_send_window};
 pub(crate) use work_queue::{MAX_REQUEST_BYTES, WorkQueue};

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::budget::Reservation;
+use super::send_window::WindowShare;
 use crate::errors::{convert_to_outcome, weaken_refusal};
 use crate::pipeline::Lookup;
 
@@ -21,6 +22,12 @@ const EVENT_OVERHEAD_BYTES: usize = 1024;
 
 pub(crate) fn estimate_event_bytes(body: &Option<Body>) -> usize {
     EVENT_OVERHEAD_BYTES + body.as_ref().map_or(0, |body| body.content.len())
+}
+
+pub(crate) fn estimate_job_bytes<'a, Stage: 'a>(
+    jobs: impl IntoIterator<Item = &'a Job<Stage>>,
+) -> usize {
+    jobs.into_iter().map(|job| estimate_event_bytes(&job.body)).sum()
 }
 
 /// The unit of fairness.
@@ -36,7 +43,7 @@ pub(crate) enum Sender {
 pub(crate) enum Work {
     /// From a client, or relayed by another organization.
     Bare(SignedEvent),
-    /// Admitted in an earlier cycle, in which it did not reach its station.
+    /// Verified in an earlier cycle, in which it did not reach its station.
     Verified(VerifiedEvent),
     /// Admitted by another organization.
     Admitted(Entry),
@@ -108,11 +115,13 @@ pub(crate) struct Slot {
     index: usize,
     /// Set once an attempt has left for another organization and brought back no verdict.
     pub is_in_doubt: bool,
+    /// Held from the decision to send the event to another station until that attempt ends.
+    pub window_share: Option<Arc<WindowShare>>,
 }
 
 impl Slot {
     pub(super) fn new(completion: &Arc<Completion>, index: usize) -> Self {
-        Self { completion: completion.clone(), index, is_in_doubt: false }
+        Self { completion: completion.clone(), index, is_in_doubt: false, window_share: None }
     }
 
     pub fn get_sender(&self) -> Sender {

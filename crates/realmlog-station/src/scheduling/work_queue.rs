@@ -1,26 +1,37 @@
-//! The requests that wait for a cycle, in three lanes.
+//! The requests that wait for a cycle, in lanes of different priority.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use realmlog_protocol::{Body, Outcome, reject};
+use realmlog_core::VerifiedEvent;
+use realmlog_protocol::{Body, OrganizationId, Outcome, reject};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::fair_queue::FairQueue;
 use super::request::Completion;
 use super::suspects::Suspects;
-use super::{Budget, Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes};
+use super::{
+    Budget, Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, estimate_job_bytes,
+};
 use crate::counters::Counters;
 
 /// The largest request. With its admissions and evidence it fits in one Raft proposal.
 pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A cycle takes no more than this, except for a single larger request.
-pub(super) const FULL_CYCLE_BYTES: usize = 1 << 20;
+pub(super) const FULL_CYCLE_BYTES: usize = 640 << 10;
 /// Memory that only urgent requests can use.
 const URGENT_BUDGET_BYTES: usize = 16 << 20;
 
 type Lane = FairQueue<Sender, Request>;
+
+enum ContentLane {
+    Clients,
+    Peers,
+    /// Events that have had their turn among the clients, and then waited for another station.
+    Resumed,
+}
 
 pub(crate) struct WorkQueue {
     pub(super) lanes: Mutex<Lanes>,
@@ -35,7 +46,9 @@ pub(crate) struct WorkQueue {
 pub(super) struct Lanes {
     /// Changes of membership and settings.
     pub urgent: Lane,
-    pub content: Lane,
+    /// Indexed by [`ContentLane`]. They take turns to fill a cycle first, so that other
+    /// organizations together get as much as all the signers of this one.
+    pub content: [Lane; 3],
     /// Requests of senders of bad signatures, which get cycles of their own.
     pub isolated: Lane,
     pub shared_cycle_count: usize,
@@ -97,16 +110,23 @@ impl WorkQueue {
 
     /// Queues jobs that already hold their share of memory.
     pub fn push_request(&self, request: Request) {
-        let byte_count = request.jobs.iter().map(|job| estimate_event_bytes(&job.body)).sum();
+        let Some(first_job) = request.jobs.first() else { return };
+        let is_resumed = matches!(first_job.item, Work::Verified(_));
         let is_urgent = request.jobs.iter().all(|job| job.slot.is_urgent());
+        let byte_count = estimate_job_bytes(&request.jobs);
         let mut lanes = self.lanes.lock();
-        if lanes.is_closed || request.jobs.is_empty() {
+        let lane = if lanes.is_closed {
             return;
-        }
-        let lane = match (lanes.suspects.is_isolated(&request.sender, Instant::now()), is_urgent) {
-            (true, _) => &mut lanes.isolated,
-            (false, true) => &mut lanes.urgent,
-            (false, false) => &mut lanes.content,
+        } else if !is_resumed && lanes.suspects.is_isolated(&request.sender, Instant::now()) {
+            &mut lanes.isolated
+        } else if is_urgent {
+            &mut lanes.urgent
+        } else if is_resumed {
+            &mut lanes.content[ContentLane::Resumed as usize]
+        } else if let Sender::Peer(_) = request.sender {
+            &mut lanes.content[ContentLane::Peers as usize]
+        } else {
+            &mut lanes.content[ContentLane::Clients as usize]
         };
         let bytes_before = lane.get_total_bytes();
         lane.push(request.sender, byte_count, request);
@@ -116,6 +136,12 @@ impl WorkQueue {
         {
             self.changed.notify_one();
         }
+    }
+
+    /// Queues events for `station` that need a new admission, but no second signature check.
+    pub fn resume_jobs(&self, station: OrganizationId, jobs: Vec<Job<VerifiedEvent>>) {
+        let jobs = jobs.into_iter().map(|job| job.map_item(Work::Verified)).collect();
+        self.push_request(Request { sender: Sender::Peer(station), jobs });
     }
 
     pub fn record_bad_signature(&self, sender: Sender) {
@@ -131,8 +157,9 @@ impl WorkQueue {
     pub fn close(&self) {
         let mut lanes = self.lanes.lock();
         lanes.is_closed = true;
-        let Lanes { urgent, content, isolated, .. } = &mut *lanes;
-        let requests = [urgent, content, isolated].map(std::mem::take);
+        let requests =
+            (take(&mut lanes.urgent), take(&mut lanes.content), take(&mut lanes.isolated));
+        // Dropping a request can queue another.
         drop(lanes);
         drop(requests);
     }
@@ -141,13 +168,6 @@ impl WorkQueue {
 /// Removes the requests of one cycle from `lanes`, which are in order of priority.
 pub(super) fn take_requests<'a>(lanes: impl IntoIterator<Item = &'a mut Lane>) -> Vec<Request> {
     let (mut requests, mut remaining_bytes) = (Vec::new(), FULL_CYCLE_BYTES);
-    for lane in lanes {
-        while let Some((request, byte_count)) =
-            lane.pop_within(if requests.is_empty() { usize::MAX } else { remaining_bytes })
-        {
-            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
-            requests.push(request);
-        }
-    }
+    lanes.into_iter().for_each(|lane| lane.pop_batch(&mut remaining_bytes, &mut requests));
     requests
 }

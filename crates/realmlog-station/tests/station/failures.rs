@@ -89,7 +89,16 @@ async fn revocation_works_on_full_disks_and_content_resumes_afterwards() {
     })
     .await;
     let post = build_post(&owner, &genesis);
-    let outcome = node.station.submit(vec![post.clone()]).await.remove(0);
+    // A leader whose disk fills first hands over to a sibling.
+    let is_leader_change = |outcome: &Outcome| matches!(outcome, Outcome::Unknown(rejection) if matches!(rejection.code, ErrorCode::StationUnavailable | ErrorCode::AuthorityUnavailable));
+    let submit_post = async || {
+        node.station
+            .submit(vec![post.clone()])
+            .await
+            .pop()
+            .filter(|outcome| !is_leader_change(outcome))
+    };
+    let outcome = wait_for("a stable leader", submit_post).await;
     assert!(
         matches!(&outcome, Outcome::Unknown(rejection) if rejection.code == ErrorCode::StorageUnavailable),
         "{outcome:?}"
