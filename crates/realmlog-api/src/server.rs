@@ -1,7 +1,6 @@
-//! Serves one connection. Binary submissions skip the router.
+//! Serves one connection: in `pipeline` while it carries only submissions, and then with hyper.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::http::{HeaderValue, Method, Request};
@@ -14,7 +13,7 @@ use realmlog_client::{BATCH_PATH, LEADER_HEADER, coalescing};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_service::Service;
 
-use crate::{Api, routes};
+use crate::{Api, ApiState, pipeline, routes};
 
 const MAX_CONCURRENT_STREAMS: u32 = 65_536;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -22,7 +21,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// What a subscription may queue for a client that does not read.
 const MAX_STREAM_BUFFER_BYTES: usize = 64 << 10;
 /// An HTTP/1.1 connection that is idle this long is closed, and an HTTP/2 connection is pinged.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Api {
     /// Serves HTTP/1.1 or HTTP/2 on an accepted TCP or TLS stream until the client closes it.
@@ -30,23 +29,19 @@ impl Api {
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) {
-        let has_request = AtomicBool::new(false);
-        let service = service_fn(|request| {
-            has_request.store(true, Ordering::Relaxed);
-            self.clone().handle_request(request)
-        });
-        // hyper starts its timers only once the first bytes have selected the HTTP version.
-        let silence_timeout = async {
-            tokio::time::sleep(IDLE_TIMEOUT).await;
-            has_request.load(Ordering::Relaxed)
+        let result = async {
+            let Some((socket, input)) = pipeline::serve_submissions(&self.state, socket).await?
+            else {
+                return Ok(());
+            };
+            let service = service_fn(|request| self.clone().handle_request(request));
+            let (socket, flusher) = coalescing::wrap_socket(socket, input.into());
+            let connection =
+                create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
+            flusher.drive_connection(connection).await
         };
-        let (socket, flusher) = coalescing::wrap_socket(socket);
-        let connection =
-            create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
-        tokio::select! {
-            biased;
-            result = flusher.drive_connection(connection) => tracing::trace!(?result, "a client connection ended"),
-            false = silence_timeout => {}
+        if let Err(error) = result.await {
+            tracing::debug!(%error, "a client connection failed");
         }
     }
 
@@ -57,12 +52,17 @@ impl Api {
         } else {
             Box::pin(self.router.call(request)).await?
         };
-        if !self.state.station.is_leader()
-            && let Some(Ok(url)) = self.state.node.get_leader_url().map(HeaderValue::try_from)
-        {
+        if let Some(url) = self.state.get_leader_hint() {
             response.headers_mut().insert(LEADER_HEADER, url);
         }
         Ok(response)
+    }
+}
+
+impl ApiState {
+    /// Returns the leader's client URL if this node is a follower.
+    pub(crate) fn get_leader_hint(&self) -> Option<HeaderValue> {
+        if self.station.is_leader() { None } else { self.node.get_leader_url()?.try_into().ok() }
     }
 }
 

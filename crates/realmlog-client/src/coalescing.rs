@@ -10,6 +10,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -24,12 +25,14 @@ pub struct Flusher<S>(Arc<Mutex<BufferedSocket<S>>>);
 
 struct BufferedSocket<S> {
     socket: S,
+    earlier_input: Bytes,
     output: Vec<u8>,
 }
 
-/// Wraps `socket`. Use the result only inside [`Flusher::drive_connection`].
-pub fn wrap_socket<S>(socket: S) -> (CoalescingSocket<S>, Flusher<S>) {
-    let shared = Arc::new(Mutex::new(BufferedSocket { socket, output: Vec::new() }));
+/// Wraps `socket`, from which `earlier_input` was already read. Use the result only inside
+/// [`Flusher::drive_connection`].
+pub fn wrap_socket<S>(socket: S, earlier_input: Bytes) -> (CoalescingSocket<S>, Flusher<S>) {
+    let shared = Arc::new(Mutex::new(BufferedSocket { socket, earlier_input, output: Vec::new() }));
     (CoalescingSocket(shared.clone()), Flusher(shared))
 }
 
@@ -77,7 +80,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for CoalescingSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().socket).poll_read(context, buffer)
+        let BufferedSocket { socket, earlier_input, .. } = &mut *self.0.lock();
+        if earlier_input.is_empty() {
+            return Pin::new(socket).poll_read(context, buffer);
+        }
+        buffer.put_slice(&earlier_input.split_to(earlier_input.len().min(buffer.remaining())));
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -118,7 +126,7 @@ mod tests {
         let expected: Vec<u8> =
             (0..3 * MAX_BUFFERED_BYTES).map(|index| (index % 251) as u8).collect();
         let (near_end, mut far_end) = tokio::io::duplex(1000);
-        let (mut socket, flusher) = wrap_socket(near_end);
+        let (mut socket, flusher) = wrap_socket(near_end, Bytes::new());
         let write = flusher.drive_connection(async {
             socket.write_all(&expected).await.unwrap();
             assert_eq!(socket.read_u8().await.unwrap(), 7);

@@ -28,6 +28,7 @@ mod error;
 pub mod files;
 mod grant_request;
 mod names;
+pub mod pipelining;
 mod subscription;
 mod transport;
 pub mod types;

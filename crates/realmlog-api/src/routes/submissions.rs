@@ -26,9 +26,22 @@ pub(super) fn list_routes() -> Routes {
     responses((status = OK, description = "Borsh `Vec<Outcome>`", content_type = "application/octet-stream"))
 )]
 pub(crate) async fn submit_batch(state: &ApiState, body: Incoming) -> Result<Response> {
-    let submissions: Vec<Submission> = decode(&state.body_budget.read_body(body).await?)?;
+    let batch = decode_batch(&state.body_budget.read_body(body).await?);
+    Ok(Response::new(Body::from(answer_batch(state, batch).await?)))
+}
+
+pub(crate) fn decode_batch(body: &[u8]) -> Result<Vec<Submission>> {
+    let submissions: Vec<Submission> = decode(body)?;
     check_batch_length(submissions.len())?;
-    Ok(Response::new(Body::from(encode(&submit_all(state, submissions).await))))
+    Ok(submissions)
+}
+
+/// Submits the result of [`decode_batch`] and returns the encoded outcomes.
+pub(crate) async fn answer_batch(
+    state: &ApiState,
+    batch: Result<Vec<Submission>>,
+) -> Result<Vec<u8>> {
+    Ok(encode(&submit_all(state, batch?).await))
 }
 
 /// Submits one event in JSON.

@@ -28,6 +28,10 @@ pub struct ConnectionOptions {
     pub request_timeout: Duration,
     /// No attempt starts later than this after the first. Zero disables retries.
     pub retry_timeout: Duration,
+    /// Sends submissions as HTTP/2 streams instead of pipelining them over HTTP/1.1. It is off
+    /// because a stream costs the node several times the CPU. Turn it on behind an HTTP proxy,
+    /// which serves pipelined requests one at a time. See `journal/client-api.md`.
+    pub submit_over_http2: bool,
 }
 
 impl ConnectionOptions {
@@ -38,11 +42,12 @@ impl ConnectionOptions {
             ca_certificate_pem: None,
             request_timeout: Duration::from_secs(6),
             retry_timeout: Duration::from_secs(30),
+            submit_over_http2: false,
         }
     }
 }
 
-/// Reaches one organization, for any number of signers. Clones share one HTTP/2 connection per
+/// Reaches one organization, for any number of signers. Clones share at most two sockets per
 /// node. Writes move to the leader, and a failed request moves to the next node.
 #[derive(Clone)]
 pub struct Connection(Arc<ConnectionState>);

@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering;
 
 use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, Submission, decode, encode};
 
-use crate::transport::Request;
-use crate::{BATCH_PATH, ClientError, Connection, MAX_REQUEST_BYTES, Result};
+use crate::{ClientError, Connection, MAX_REQUEST_BYTES, Result};
 
 /// Events in one request of [`Connection::submit`].
 const MAX_CHUNK_EVENTS: usize = 1_024;
@@ -18,8 +17,7 @@ impl Connection {
     pub async fn submit_once(&self, submissions: &[Submission]) -> Result<Vec<Outcome>> {
         let node_index = self.transport().get_preferred_index();
         let success_count = self.0.success_count.load(Ordering::Relaxed);
-        let request = Request::post(BATCH_PATH, encode(&submissions));
-        let response = self.transport().send_once(&request).await?;
+        let response = self.transport().submit_once(encode(&submissions)).await?;
         let outcomes: Vec<Outcome> = decode(&response).map_err(ClientError::from_response)?;
         if outcomes.len() != submissions.len() {
             let message =

@@ -20,7 +20,7 @@ pub(super) struct Address {
     pub port: u16,
     pub tls: Option<(TlsConnector, ServerName<'static>)>,
     scheme: Scheme,
-    authority: Authority,
+    pub authority: Authority,
 }
 
 impl Address {
@@ -73,11 +73,10 @@ fn create_connector(
         return Err("found no CA certificate to verify the server with".into());
     }
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = ClientConfig::builder_with_provider(provider)
+    let config = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec()];
     Ok(TlsConnector::from(Arc::new(config)))
 }
 

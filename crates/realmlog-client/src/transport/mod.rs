@@ -3,8 +3,11 @@
 mod address;
 mod channel;
 mod event_stream;
+mod http2;
+mod pipeline;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -12,15 +15,18 @@ use bytes::Bytes;
 use h2::RecvStream;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::PathAndQuery;
-use http::{HeaderValue, Method};
+use http::{HeaderValue, Method, StatusCode};
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::address::Address;
-pub(crate) use self::channel::read_chunk;
-use self::channel::{Channel, read_body};
+use self::channel::Channel;
 pub(crate) use self::event_stream::{Message, MessageDecoder};
-use crate::types::{LEADER_HEADER, Problem};
+pub(crate) use self::http2::read_chunk;
+use self::http2::{Http2, read_body};
+use self::pipeline::Pipeline;
+use crate::pipelining::MAX_PIPELINED_BODY_BYTES;
+use crate::types::{BATCH_PATH, Problem};
 use crate::{ClientError, ConnectionOptions, Result};
 
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
@@ -79,16 +85,23 @@ impl Request {
     }
 }
 
+/// A node's answer, with a successful body of type `T`.
+struct Response<T> {
+    leader_url: Option<HeaderValue>,
+    body: Result<T, (StatusCode, Bytes)>,
+}
+
 struct Node {
     address: Address,
-    channel: Channel,
+    http2: Channel<Http2>,
+    pipeline: Channel<Pipeline>,
     last_failure: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Transport {
     nodes: Vec<Node>,
     preferred_index: AtomicUsize,
-    request_timeout: Duration,
+    submit_over_http2: bool,
     retry_timeout: Duration,
 }
 
@@ -105,24 +118,42 @@ impl Transport {
         }
         let create_node = |url: &String| {
             let address = Address::parse(url, options.ca_certificate_pem.as_deref())?;
-            Ok(Node { address, channel: Channel::default(), last_failure: Mutex::new(None) })
+            Ok(Node {
+                address,
+                http2: Channel::new(options.request_timeout),
+                pipeline: Channel::new(options.request_timeout),
+                last_failure: Mutex::new(None),
+            })
         };
         Ok(Self {
             nodes: options.endpoints.iter().map(create_node).collect::<Result<_>>()?,
             preferred_index: AtomicUsize::new(0),
-            request_timeout: options.request_timeout,
+            submit_over_http2: options.submit_over_http2,
             retry_timeout: options.retry_timeout,
         })
     }
 
+    /// Makes one attempt to submit the encoded batch `body`, and returns the response body.
+    pub async fn submit_once(&self, body: Vec<u8>) -> Result<Bytes> {
+        if self.submit_over_http2 || body.len() > MAX_PIPELINED_BODY_BYTES {
+            return Box::pin(async { self.send_once(&Request::post(BATCH_PATH, body)).await })
+                .await;
+        }
+        let node_index = self.get_preferred_index();
+        let Node { address, pipeline, .. } = &self.nodes[node_index];
+        let exchange =
+            |connection: Arc<Pipeline>| async move { connection.send_request(body).await };
+        self.accept_response(node_index, pipeline.run_exchange(address, exchange).await)
+    }
+
     /// Makes one attempt and returns the whole response body.
     pub async fn send_once(&self, request: &Request) -> Result<Bytes> {
-        self.attempt(request, |stream| read_body(stream.body, MAX_RESPONSE_BYTES)).await
+        self.send_over_http2(request, |stream| read_body(stream.body, MAX_RESPONSE_BYTES)).await
     }
 
     /// Makes one attempt and returns once the response's headers have arrived.
     pub async fn open_stream(&self, request: &Request) -> Result<OpenStream> {
-        self.attempt(request, |stream| std::future::ready(Ok(stream))).await
+        self.send_over_http2(request, |stream| std::future::ready(Ok(stream))).await
     }
 
     /// Sends an idempotent request until it succeeds, fails permanently or `retry_timeout` passes.
@@ -145,43 +176,48 @@ impl Transport {
         self.report_unreachable_node(stream.node_index, cause)
     }
 
-    async fn attempt<T, F: Future<Output = io::Result<T>>>(
+    async fn send_over_http2<T, F: Future<Output = io::Result<T>>>(
         &self,
         request: &Request,
         read_response: impl FnOnce(OpenStream) -> F,
     ) -> Result<T> {
-        let node_index = self.preferred_index.load(Ordering::Relaxed);
-        let Node { address, channel, .. } = &self.nodes[node_index];
-        let response_count = channel.get_response_count();
-        let exchange = async {
-            let head = request.build_head(address);
-            let (head, body) =
-                channel.send(address, head, request.body.clone()).await?.into_parts();
-            if !head.status.is_success() {
-                return read_problem(head.status, body).await.map(Err);
-            }
-            // Any node serves reads, so only a write moves the connection to the leader.
-            if request.method == Method::POST
-                && let Some(url) = head.headers.get(LEADER_HEADER)
-            {
-                self.follow_leader_hint(url);
-            }
-            read_response(OpenStream { body, node_index }).await.map(Ok)
+        let node_index = self.get_preferred_index();
+        let Node { address, http2, .. } = &self.nodes[node_index];
+        let exchange = |connection: Arc<Http2>| async move {
+            let Response { leader_url, body } =
+                connection.send_request(request.build_head(address), request.body.clone()).await?;
+            let body = match body {
+                Ok(body) => Ok(read_response(OpenStream { body, node_index }).await?),
+                Err(failure) => Err(failure),
+            };
+            Ok(Response { leader_url, body })
         };
-        let result =
-            tokio::time::timeout(self.request_timeout, exchange).await.unwrap_or_else(|_| {
-                channel.reset_if_silent(response_count);
-                let message = format!("no response within {:?}", self.request_timeout);
-                Err(io::Error::new(io::ErrorKind::TimedOut, message))
-            });
-        result.map_err(|cause| self.report_unreachable_node(node_index, cause))?.map_err(
-            |problem: Problem| {
-                if problem.retryable {
-                    self.prefer_next_node(node_index);
-                }
-                ClientError::Api(Box::new(problem))
-            },
-        )
+        self.accept_response(node_index, http2.run_exchange(address, exchange).await)
+    }
+
+    /// Chooses the node for the next request, and converts a failure to an error.
+    fn accept_response<T>(
+        &self,
+        node_index: usize,
+        response: io::Result<Response<T>>,
+    ) -> Result<T> {
+        let report_failure = |cause| self.report_unreachable_node(node_index, cause);
+        let (status, body) = match response.map_err(report_failure)? {
+            Response { body: Err(failure), .. } => failure,
+            Response { body: Ok(body), leader_url } => {
+                leader_url.inspect(|url| self.follow_leader_hint(url));
+                return Ok(body);
+            }
+        };
+        let problem: Box<Problem> = serde_json::from_slice(&body).map_err(|_| {
+            report_failure(io::Error::other(format!(
+                "HTTP status {status} without a problem document"
+            )))
+        })?;
+        if problem.retryable {
+            self.prefer_next_node(node_index);
+        }
+        Err(ClientError::Api(problem))
     }
 
     pub fn get_preferred_index(&self) -> usize {
@@ -211,11 +247,6 @@ impl Transport {
             self.preferred_index.store(index, Ordering::Relaxed);
         }
     }
-}
-
-async fn read_problem(status: http::StatusCode, body: RecvStream) -> io::Result<Problem> {
-    serde_json::from_slice(&read_body(body, MAX_RESPONSE_BYTES).await?)
-        .map_err(|_| io::Error::other(format!("HTTP status {status} without a problem document")))
 }
 
 /// Exponential backoff with jitter, limited by `retry_timeout`.

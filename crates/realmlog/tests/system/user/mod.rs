@@ -7,6 +7,7 @@ mod console;
 mod enrolment;
 mod http;
 mod mcp;
+mod pipelining;
 mod sdk;
 mod subscriptions;
 mod tampering;

@@ -1,0 +1,282 @@
+//! Serves HTTP/1.1 `POST /v1/batch` requests with no task, header map or timer per request.
+//!
+//! Every connection starts here. At the first request of any other form, invalid ones included,
+//! the connection passes to hyper with that request unread. See `journal/client-api.md`.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use axum::http::StatusCode;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use realmlog_client::pipelining::{
+    MAX_HEAD_BYTES, MAX_HEADERS, MAX_PIPELINED_BODY_BYTES, PipelineSocket, REQUEST_ID_HEADER,
+    parse_decimal,
+};
+use realmlog_client::{BATCH_PATH, LEADER_HEADER, Problem};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::ApiState;
+use crate::error::Result;
+use crate::routes::{answer_batch, decode_batch};
+use crate::server::IDLE_TIMEOUT;
+
+/// The connection is not read while unanswered requests add up to this size.
+const MAX_IN_FLIGHT_BYTES: usize = 32 << 20;
+/// What a request counts for beside its body.
+const REQUEST_OVERHEAD_BYTES: usize = 256;
+/// The connection's task yields after this many reads.
+const MAX_READS_PER_POLL: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct RequestHead {
+    id: Option<u64>,
+    head_length: usize,
+    body_length: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Parsed {
+    Incomplete,
+    Submission(RequestHead),
+    OtherRequest,
+}
+
+/// Why no further request is accepted here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Close,
+    PassToHyper,
+}
+
+struct Connection<'a, S, F> {
+    state: &'a ApiState,
+    socket: PipelineSocket<S>,
+    in_flight: FuturesUnordered<F>,
+    in_flight_bytes: usize,
+    /// The last request had no id, so it runs alone and its response is in order.
+    is_ordered: bool,
+    ending: Option<Ending>,
+    has_recent_request: bool,
+}
+
+/// Returns the socket and its unconsumed input if hyper is to continue the connection.
+pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
+    state: &ApiState,
+    socket: S,
+) -> io::Result<Option<(S, Vec<u8>)>> {
+    let mut connection = Connection {
+        state,
+        socket: PipelineSocket::new(socket),
+        in_flight: FuturesUnordered::new(),
+        in_flight_bytes: 0,
+        is_ordered: false,
+        ending: None,
+        has_recent_request: false,
+    };
+    let start_request = |head: RequestHead, body: &[u8]| {
+        answer_batch(state, decode_batch(body)).map(move |result| (head, result))
+    };
+    let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
+    let ending = poll_fn(|context| match connection.poll_requests(context, &start_request) {
+        Poll::Pending => connection.poll_idle_timeout(context, idle_timer.as_mut()).map(Ok),
+        ending => ending,
+    });
+    Ok((ending.await? == Ending::PassToHyper).then(|| connection.socket.into_parts()))
+}
+
+impl<S, F> Connection<'_, S, F>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+    F: Future<Output = (RequestHead, Result<Vec<u8>>)>,
+{
+    fn poll_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        start_request: &impl Fn(RequestHead, &[u8]) -> F,
+    ) -> Poll<io::Result<Ending>> {
+        for _ in 0..MAX_READS_PER_POLL {
+            let needs_input = self.accept_requests(start_request);
+            let has_answered = self.queue_responses(context);
+            let was_full = !self.socket.has_output_space();
+            let is_flushed = self.socket.poll_flush(context, self.in_flight.len())?.is_ready();
+            if let Some(ending) = self.ending.filter(|_| is_flushed && self.in_flight.is_empty()) {
+                return Poll::Ready(Ok(ending));
+            }
+            let is_unblocked = (was_full && is_flushed) || (has_answered && !needs_input);
+            if is_unblocked {
+                continue;
+            }
+            if !needs_input {
+                return Poll::Pending;
+            }
+            if ready!(self.socket.poll_read(context))? == 0 {
+                self.ending = Some(Ending::Close);
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Starts the complete requests in the input. Returns whether it stopped for lack of input.
+    fn accept_requests(&mut self, start_request: &impl Fn(RequestHead, &[u8]) -> F) -> bool {
+        while self.ending.is_none()
+            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+            && self.socket.has_output_space()
+        {
+            match parse_request(self.socket.get_input()) {
+                Parsed::Incomplete => return true,
+                Parsed::OtherRequest => self.ending = Some(Ending::PassToHyper),
+                Parsed::Submission(head)
+                    if (self.is_ordered || head.id.is_none()) && !self.in_flight.is_empty() =>
+                {
+                    break;
+                }
+                Parsed::Submission(head) => {
+                    let end = head.head_length + head.body_length;
+                    self.in_flight
+                        .push(start_request(head, &self.socket.get_input()[head.head_length..end]));
+                    self.socket.consume_input(end);
+                    self.in_flight_bytes += head.body_length + REQUEST_OVERHEAD_BYTES;
+                    (self.is_ordered, self.has_recent_request) = (head.id.is_none(), true);
+                }
+            }
+        }
+        false
+    }
+
+    /// Moves finished requests to the output. Returns whether there was any.
+    fn queue_responses(&mut self, context: &mut Context<'_>) -> bool {
+        let count_before = self.in_flight.len();
+        // Tokio's budget would stop after 128 outcomes, and then poll all the others in vain.
+        while self.socket.has_output_space()
+            && let Poll::Ready(Some((head, result))) =
+                unconstrained(self.in_flight.next()).poll_unpin(context)
+        {
+            self.in_flight_bytes -= head.body_length + REQUEST_OVERHEAD_BYTES;
+            self.queue_response(head.id, result);
+        }
+        self.in_flight.len() < count_before
+    }
+
+    fn queue_response(&mut self, id: Option<u64>, result: Result<Vec<u8>>) {
+        const SUCCESS_LINE: &str = "HTTP/1.1 200 OK\r\n";
+        let hint = self.state.get_leader_hint();
+        match (result, hint.as_ref().and_then(|url| url.to_str().ok())) {
+            (Ok(body), None) => self.socket.queue_message(SUCCESS_LINE, id, &body),
+            (Ok(body), Some(url)) => self.socket.queue_message(
+                &format!("{SUCCESS_LINE}{LEADER_HEADER}: {url}\r\n"),
+                id,
+                &body,
+            ),
+            (Err(error), _) => {
+                let problem = Problem::from(error.0);
+                let status =
+                    StatusCode::from_u16(problem.status).unwrap_or(StatusCode::BAD_REQUEST);
+                let head =
+                    format!("HTTP/1.1 {status}\r\ncontent-type: application/problem+json\r\n");
+                self.socket.queue_message(
+                    &head,
+                    id,
+                    serde_json::json!(problem).to_string().as_bytes(),
+                );
+            }
+        }
+    }
+
+    fn poll_idle_timeout(
+        &mut self,
+        context: &mut Context<'_>,
+        mut timer: Pin<&mut Sleep>,
+    ) -> Poll<Ending> {
+        loop {
+            ready!(timer.as_mut().poll(context));
+            if !std::mem::take(&mut self.has_recent_request) {
+                return Poll::Ready(Ending::Close);
+            }
+            timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
+        }
+    }
+}
+
+fn parse_request(input: &[u8]) -> Parsed {
+    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+    let mut request = httparse::Request::new(&mut headers);
+    let head = match request.parse(input) {
+        Ok(httparse::Status::Partial) if input.len() < MAX_HEAD_BYTES => return Parsed::Incomplete,
+        Ok(httparse::Status::Complete(head_length)) => read_submission_head(&request, head_length),
+        _ => None,
+    };
+    match head {
+        None => Parsed::OtherRequest,
+        Some(head) if input.len() < head.head_length + head.body_length => Parsed::Incomplete,
+        Some(head) => Parsed::Submission(head),
+    }
+}
+
+/// Returns `None` for any header that could change the framing or the connection's lifetime.
+fn read_submission_head(
+    request: &httparse::Request<'_, '_>,
+    head_length: usize,
+) -> Option<RequestHead> {
+    if (request.method?, request.path?, request.version?) != ("POST", BATCH_PATH, 1) {
+        return None;
+    }
+    let (mut id, mut body_length) = (None, None);
+    for httparse::Header { name, value } in request.headers.iter() {
+        let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
+        if is_named("content-length") && body_length.is_none() {
+            body_length =
+                Some(parse_decimal(value).filter(|length| *length <= MAX_PIPELINED_BODY_BYTES)?);
+        } else if is_named(REQUEST_ID_HEADER) {
+            id = Some(parse_decimal(value)?);
+        } else if ["content-length", "transfer-encoding", "expect"].into_iter().any(is_named)
+            || (is_named("connection") && !value.eq_ignore_ascii_case(b"keep-alive"))
+        {
+            return None;
+        }
+    }
+    Some(RequestHead { id, head_length, body_length: body_length? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn submission_is_incomplete_until_its_last_byte() {
+        let request =
+            b"POST /v1/batch HTTP/1.1\r\nContent-Length: 3\r\nRealmlog-Request-Id: 7\r\n\r\nabc";
+        for length in 0..request.len() {
+            assert_eq!(parse_request(&request[..length]), Parsed::Incomplete);
+        }
+        let expected = RequestHead { id: Some(7), head_length: request.len() - 3, body_length: 3 };
+        assert_eq!(parse_request(request), Parsed::Submission(expected));
+    }
+
+    #[test]
+    fn other_forms_are_left_to_hyper() {
+        for headers in [
+            "host: node",
+            "content-length: +0",
+            "content-length: 131073",
+            "content-length: 0\r\ncontent-length: 0",
+            "content-length: 0\r\ntransfer-encoding: chunked",
+            "content-length: 0\r\nexpect: 100-continue",
+            "content-length: 0\r\nconnection: close",
+            "content-length: 0\r\nrealmlog-request-id: x",
+        ] {
+            let request = format!("POST /v1/batch HTTP/1.1\r\n{headers}\r\n\r\n");
+            assert_eq!(parse_request(request.as_bytes()), Parsed::OtherRequest, "{headers}");
+        }
+        for start_line in ["PRI * HTTP/2.0", "POST /v1/batch HTTP/1.0", "POST /v1/events HTTP/1.1"]
+        {
+            let request = format!("{start_line}\r\ncontent-length: 0\r\n\r\n");
+            assert_eq!(parse_request(request.as_bytes()), Parsed::OtherRequest, "{start_line}");
+        }
+    }
+}
