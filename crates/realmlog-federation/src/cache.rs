@@ -1,8 +1,10 @@
-//! A bounded map that evicts the entries that were not used recently.
+//! Bounded caches.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
+use foldhash::quality::RandomState;
 
 /// Holds at least the `CAPACITY` most recently used entries, and at most twice as many.
 pub(crate) struct GenerationalCache<K, V, const CAPACITY: usize> {
@@ -34,6 +36,36 @@ impl<K: Copy + Eq + Hash, V, const CAPACITY: usize> GenerationalCache<K, V, CAPA
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.current.remove(key).or_else(|| self.previous.remove(key))
+    }
+}
+
+const FINGERPRINT_SLOTS: usize = 1 << 15;
+
+/// Remembers the keys for which a check has passed, as keyed 64-bit hashes in a direct-mapped
+/// table. A lookup takes no lock and reads one word of 256 KiB.
+pub(crate) struct FingerprintCache {
+    hasher: RandomState,
+    slots: Box<[AtomicU64]>,
+}
+
+impl Default for FingerprintCache {
+    fn default() -> Self {
+        Self {
+            hasher: RandomState::default(),
+            slots: (0..FINGERPRINT_SLOTS).map(|_| AtomicU64::new(0)).collect(),
+        }
+    }
+}
+
+impl FingerprintCache {
+    /// Returns true if `check` has recently passed for `key`, and otherwise runs it.
+    pub fn check_once(&self, key: impl Hash, check: impl FnOnce() -> bool) -> bool {
+        let fingerprint = self.hasher.hash_one(key);
+        let slot = &self.slots[fingerprint as usize % FINGERPRINT_SLOTS];
+        if slot.load(Ordering::Acquire) == fingerprint {
+            return true;
+        }
+        check().then(|| slot.store(fingerprint, Ordering::Release)).is_some()
     }
 }
 

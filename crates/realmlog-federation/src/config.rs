@@ -13,6 +13,8 @@ pub struct FederationConfig {
     pub replay_thread_count: usize,
     /// Sends evidence ahead of its first use. Turn it off only to measure lost pushes.
     pub push_evidence: bool,
+    /// Under load, commits are published this often. Received ones wait half as long.
+    pub max_publish_interval_ms: u16,
     pub mirror_policy: MirrorPolicy,
     pub relay: RelayConfig,
 }
@@ -22,6 +24,7 @@ impl Default for FederationConfig {
         Self {
             replay_thread_count: 0,
             push_evidence: true,
+            max_publish_interval_ms: 50,
             mirror_policy: MirrorPolicy::default(),
             relay: RelayConfig::default(),
         }

@@ -13,6 +13,9 @@ use realmlog_transport::{Link, Transport};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
+use crate::evidence::Urgency;
+use crate::intake::IntakeQueue;
+use crate::outbound::Outbound;
 use crate::wire::{EvidenceRequest, MisbehaviourProof};
 use crate::workers::WorkerPool;
 use crate::{FederationConfig, FederationCounters, FederationStatus, RealmCondition};
@@ -44,6 +47,7 @@ impl Federation {
         evidence_cache: Arc<EvidenceCache>,
         transport: Transport,
     ) -> Result<Self> {
+        let publish_interval = Duration::from_millis(config.max_publish_interval_ms.into());
         let context = Arc::new(Context {
             organization: transport.local_node().organization,
             workers: WorkerPool::new(config.replay_thread_count),
@@ -59,9 +63,10 @@ impl Federation {
             key_epochs: Default::default(),
             policy: Default::default(),
             inbound: Default::default(),
-            outbound: Default::default(),
+            outbound: Outbound::new(publish_interval),
+            intake_queue: IntakeQueue::new(publish_interval / 2),
             siblings: Default::default(),
-            live_queue: Default::default(),
+            live_runs: Default::default(),
             reorder_buffer: Default::default(),
             catch_up: Default::default(),
             page_budgets: Default::default(),
@@ -81,7 +86,8 @@ impl Federation {
         register_listeners(&context);
         context.rebuild_topology();
         context.load_missing_bodies();
-        context.spawn_task(context.clone().run_live_intake());
+        context.start_intake_thread().map_err(FederationError::ThreadStart)?;
+        context.spawn_task(context.clone().run_publish_timer());
         context.spawn_task(context.clone().run_maintenance());
         context.spawn_task(context.clone().watch_directory());
         context.spawn_task(context.clone().sync_mirror_on_request());
@@ -96,6 +102,18 @@ impl Federation {
     /// Ends all tasks.
     pub fn shutdown(&self) {
         self.0.shutdown.cancel();
+        self.0.intake_queue.close();
+    }
+
+    /// Returns once the mirror holds every commit that the gateway has copied to this node. A busy
+    /// follower applies copies only once per second, so call this before serving a client's read.
+    pub async fn prepare_for_read(&self) {
+        self.0.intake_queue.apply_received_copies().await;
+    }
+
+    /// Makes a follower apply copies at once while `has_waiting_readers` returns true.
+    pub fn set_reader_probe(&self, has_waiting_readers: impl Fn() -> bool + Send + Sync + 'static) {
+        let _ = self.0.intake_queue.reader_probe.set(Box::new(has_waiting_readers));
     }
 
     /// Pushes the evidence of admitted events to the station and members of their realms, once per
@@ -106,7 +124,7 @@ impl Federation {
 
     /// Queues the part of the closures of `ids` that `peer` has not been sent, at high priority.
     pub fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]) {
-        self.0.push_evidence(peer, ids);
+        self.0.push_evidence(peer, ids, Urgency::Immediate);
     }
 
     /// Returns once the evidence cache has a verdict on each of `ids`, fetching from `peer` what
@@ -197,7 +215,6 @@ fn register_listeners(context: &Arc<Context>) {
     context.transport.add_flush_hook(move || {
         let Some(context) = weak_context.upgrade() else { return };
         context.publish_commits();
-        context.flush_sibling_outbox();
-        context.live_queue.handle_flush_tick();
+        context.forward_if_requested();
     });
 }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode};
@@ -9,14 +10,16 @@ use realmlog_transport::{Frame, Handler, Link, Responder, Session};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::context::Context;
-use crate::error::{FederationError, Result};
+use crate::error::Result;
+use crate::intake::PushedData;
 use crate::wire::{
-    ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request, Response,
-    STREAM_CHANNEL, StreamDecoder, decode_compact_runs,
+    ByteMessage, ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request,
+    Response, STREAM_CHANNEL,
 };
 
 /// The memory that the tasks started by one link's messages and requests may hold.
 const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
+const QUEUED_FRAME_OVERHEAD_BYTES: usize = 128;
 const MIN_TASK_BYTES: usize = 4 << 10;
 const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
 /// Requests for more commits or items than this are served at low priority.
@@ -24,7 +27,6 @@ const MAX_INLINE_ITEMS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct InboundStreams {
-    decoders: Mutex<HashMap<Link, StreamDecoder>>,
     /// Per peer, every head up to this cursor is applied here or has a claim.
     cursors: Mutex<HashMap<Link, ChangeCursor>>,
     task_budgets: Mutex<HashMap<Link, Arc<Semaphore>>>,
@@ -65,12 +67,9 @@ impl StreamHandler {
 impl Handler for StreamHandler {
     fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
         let Some(context) = self.get_context(session) else { return };
-        for frame in frames {
-            if let Err(error) = context.handle_message(session.link(), &frame.payload) {
-                // The dictionary and the cursor are only right if no message is skipped.
-                tracing::warn!(peer = %session.peer(), %error, "closing a session after a malformed message");
-                context.counters.messages_malformed.add(1);
-                return session.close();
+        for frame in frames.iter().take_while(|_| !session.is_closed()) {
+            if let Err(error) = context.handle_payload(session, &frame.payload) {
+                return context.close_malformed_session(session, &error);
             }
         }
     }
@@ -88,7 +87,6 @@ impl Handler for StreamHandler {
     fn handle_session_down(&self, session: &Session) {
         let Some(context) = self.get_context(session) else { return };
         context.close_outbound_stream(session.link());
-        context.inbound.decoders.lock().remove(&session.link());
     }
 }
 
@@ -135,9 +133,40 @@ impl Context {
         });
     }
 
-    fn handle_message(self: &Arc<Self>, link: Link, payload: &[u8]) -> Result<()> {
+    /// The dictionary and the cursor are only right if no message is skipped.
+    pub fn close_malformed_session(&self, session: &Session, error: &dyn std::error::Error) {
+        tracing::warn!(peer = %session.peer(), %error, "closing a session after a malformed message");
+        self.counters.messages_malformed.add(1);
+        self.inbound.forget_cursor(session.link());
+        session.close();
+    }
+
+    /// Queues what the intake thread handles, and handles any other message now.
+    fn handle_payload(self: &Arc<Self>, session: &Session, payload: &Bytes) -> Result<()> {
+        let data = if let Some(runs) = ByteMessage::CompactRuns.extract_content(payload) {
+            Some(PushedData::CompactRuns(runs))
+        } else if let Some(runs) = ByteMessage::CopiedRuns.extract_content(payload) {
+            Some(PushedData::CopiedRuns(runs))
+        } else {
+            self.handle_message(session.link(), payload)?
+        };
+        let byte_count = payload.len() + QUEUED_FRAME_OVERHEAD_BYTES;
+        if data.is_some_and(|data| !self.intake_queue.push_frame(session, data, byte_count)) {
+            tracing::warn!(peer = %session.peer(), "closing a session because the intake queue is full");
+            self.inbound.forget_cursor(session.link());
+            session.close();
+        }
+        Ok(())
+    }
+
+    fn handle_message(self: &Arc<Self>, link: Link, payload: &[u8]) -> Result<Option<PushedData>> {
         let (context, sender) = (self.clone(), self.get_link_organization(link));
-        match decode(payload)? {
+        let message = decode(payload)?;
+        if let Message::Evidence(objects) | Message::PooledEvidence(objects) = &message {
+            self.counters.evidence_objects_received.add(objects.len());
+        }
+        let is_copy = sender == self.organization;
+        match message {
             Message::Subscribe(cursor) => self.answer_subscription(link, cursor),
             Message::Heads { kind, heads } => {
                 if kind == HeadsKind::Complete {
@@ -146,18 +175,17 @@ impl Context {
                 self.receive_heads(link, kind, heads);
             }
             Message::Cursor(cursor) => self.inbound.advance_cursor(link, cursor),
-            Message::Runs(runs) => self.receive_runs(link, runs),
-            Message::CompactRuns(bytes) => {
-                let runs = decode_compact_runs(
-                    &bytes,
-                    self.inbound.decoders.lock().entry(link).or_default(),
-                );
-                self.receive_runs(
-                    link,
-                    runs.map_err(|error| FederationError::InvalidResponse(error.to_string()))?,
-                );
+            Message::Runs(runs) => return Ok(Some(PushedData::Runs(runs))),
+            Message::CompactRuns(runs) => return Ok(Some(PushedData::CompactRuns(runs.into()))),
+            Message::CopiedRuns(runs) => return Ok(Some(PushedData::CopiedRuns(runs.into()))),
+            Message::Evidence(objects) if is_copy => {
+                return Ok(Some(PushedData::Evidence(objects)));
             }
-            Message::Evidence(objects) => self.receive_pushed_evidence(sender, &objects),
+            Message::Bodies { realm, bodies } if is_copy => {
+                return Ok(Some(PushedData::Bodies(realm, bodies)));
+            }
+            Message::Evidence(objects) => self.receive_urgent_evidence(sender, &objects),
+            Message::PooledEvidence(objects) => self.receive_pooled_evidence(sender, objects),
             Message::Bodies { realm, bodies } => self.receive_bodies(link, realm, bodies),
             Message::AssignRelay { realm, targets } => {
                 self.accept_relay_assignment(sender, realm, targets)
@@ -185,7 +213,7 @@ impl Context {
                 })
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     fn handle_request(self: &Arc<Self>, session: &Session, request: Request, responder: Responder) {
@@ -206,6 +234,7 @@ impl Context {
         };
         let (context, caller) = (self.clone(), session.peer().organization);
         self.spawn_task(async move {
+            context.intake_queue.apply_received_copies().await;
             let worker_context = context.clone();
             let serve = move || worker_context.serve_request(&caller, request);
             responder.respond(&context.workers.run_job(item_count > MAX_INLINE_ITEMS, serve).await);

@@ -54,6 +54,8 @@ impl Context {
             }
             self.send_changed_heads_for_comparison(&mut comparison_cursor);
             self.send_cursors();
+            self.store_pooled_evidence();
+            self.flush_sibling_outbox();
             self.enforce_byte_quota();
             self.refresh_retired_certificates(&mut refreshed_epochs);
             if let Err(error) = self.drop_imported_mirrors() {

@@ -19,6 +19,7 @@ mod handler;
 mod handshake;
 mod link;
 mod liveness;
+mod pacer;
 mod records;
 mod session;
 mod session_table;
@@ -34,6 +35,7 @@ pub use flush::DEFAULT_MAX_FLUSH_INTERVAL;
 pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
 pub use handler::{Frame, Handler};
 pub use link::{Link, NodeId, NodeIndex};
+pub use pacer::Pacer;
 pub use records::{
     AddressRecord, ConsortiumMembership, DirectoryEntry, NodeAddress, OrganizationRecord,
     check_organization_name,

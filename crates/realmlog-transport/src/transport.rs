@@ -229,6 +229,11 @@ impl Transport {
         self.0.flush_tick.request_flush();
     }
 
+    /// Runs the flush tick without its delay. For a caller that paces its own batches.
+    pub fn flush_now(&self) {
+        self.0.flush_tick.request_urgent_flush();
+    }
+
     /// Switches to a rotated station key and publishes the own addresses under it.
     pub fn replace_identity(
         &self,

@@ -11,7 +11,7 @@ use realmlog_transport::Link;
 use tokio::sync::SetOnce;
 
 use super::SharedObject;
-use crate::cache::GenerationalCache;
+use crate::cache::{FingerprintCache, GenerationalCache};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
@@ -46,6 +46,12 @@ struct FetchState {
 pub(crate) struct EvidenceFetcher {
     state: Mutex<FetchState>,
     pub(super) writer: Mutex<()>,
+    /// Pushed objects that are verified on the next intake tick.
+    pub(super) pooled: Mutex<Vec<SharedObject>>,
+    /// Held while `pooled` objects are on their way to the mirror.
+    pub(super) pool_writer: Mutex<()>,
+    /// Ids that the mirror of the given epoch is known to hold.
+    pub(super) stored_ids: FingerprintCache,
     /// Per organization, the instant at which its token bucket for pushes is full again.
     pub(super) push_budgets: Mutex<HashMap<OrganizationId, Instant>>,
 }

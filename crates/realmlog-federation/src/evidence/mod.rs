@@ -9,6 +9,7 @@ mod storage;
 use std::sync::Arc;
 
 pub(crate) use fetch::EvidenceFetcher;
+pub(crate) use push::Urgency;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 pub(crate) use serve::EvidenceSource;
 

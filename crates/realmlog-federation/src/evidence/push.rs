@@ -1,6 +1,7 @@
 //! Sends the own organization's evidence to each peer once, ahead of its first use there.
 
-use foldhash::HashMap;
+use std::collections::BTreeMap;
+
 use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, encode};
 use realmlog_transport::{Link, Priority};
 
@@ -12,29 +13,48 @@ use crate::wire::{Message, STREAM_CHANNEL};
 const MAX_PUSHED_REVOCATIONS: usize = 64;
 const MAX_OBJECTS_PER_MESSAGE: usize = 512;
 
+/// When the receiver verifies pushed evidence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// A station needs it for the events that follow.
+    Immediate,
+    /// A member needs it only once those events have committed.
+    Pooled,
+}
+
 impl Context {
     /// Pushes the evidence of each use to every organization of its realm.
     pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
-        let mut ids_by_peer = HashMap::<OrganizationId, Vec<EvidenceId>>::default();
+        let mut ids_by_peer = BTreeMap::<(Urgency, OrganizationId), Vec<EvidenceId>>::new();
         for (realm, ids) in uses {
             let Some(audience) = self.topology.get_audience(realm) else { continue };
             let mut offers = self.evidence_source.offers.lock();
             for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
                 if !offers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes)) {
                     for organization in &audience.organizations {
-                        ids_by_peer.entry(*organization).or_default().push(*id);
+                        let urgency = if *organization == audience.station {
+                            Urgency::Immediate
+                        } else {
+                            Urgency::Pooled
+                        };
+                        ids_by_peer.entry((urgency, *organization)).or_default().push(*id);
                     }
                 }
             }
         }
-        for (organization, ids) in ids_by_peer {
-            self.push_evidence(organization, &ids);
+        for ((urgency, organization), ids) in ids_by_peer {
+            self.push_evidence(organization, &ids, urgency);
         }
     }
 
     /// Pushes what `organization` has not been offered of the closures of `ids`. An offer stands
     /// even if the message is lost: it entitles the peer to fetch the object.
-    pub fn push_evidence(&self, organization: OrganizationId, ids: &[EvidenceId]) {
+    pub fn push_evidence(
+        &self,
+        organization: OrganizationId,
+        ids: &[EvidenceId],
+        urgency: Urgency,
+    ) {
         let Some(peer_index) = self.register_peer(organization) else { return };
         // Held until the message is queued, so that a concurrent caller's events cannot pass it.
         let mut offers = self.evidence_source.offers.lock();
@@ -57,7 +77,10 @@ impl Context {
         }
         let channel = STREAM_CHANNEL.with_priority(Priority::High);
         for chunk in objects.chunks(MAX_OBJECTS_PER_MESSAGE) {
-            let payload = encode(&Message::Evidence(chunk.to_vec()));
+            let payload = encode(&match urgency {
+                Urgency::Immediate => Message::Evidence(chunk.to_vec()),
+                Urgency::Pooled => Message::PooledEvidence(chunk.to_vec()),
+            });
             if self.transport.send(Link::Organization(organization), channel, &payload).is_ok() {
                 self.counters.evidence_objects_pushed.add(chunk.len());
             }

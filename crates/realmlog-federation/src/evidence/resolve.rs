@@ -43,6 +43,7 @@ impl Context {
         supplied: &[SharedObject],
         sources: &[Link],
     ) -> Result<Vec<SharedObject>> {
+        self.store_pooled_evidence();
         let supplied = supplied.iter().map(|object| (object.compute_id(), object.clone()));
         let supplied: ObjectMap = supplied.collect();
         let mut invalid_objects = Vec::new();

@@ -13,20 +13,54 @@ use crate::error::Result;
 const PUSH_COST: Duration = Duration::from_micros(500);
 const PUSH_BURST: Duration = Duration::from_secs(30);
 
+const MAX_POOLED_OBJECTS: usize = 1_024;
+
 impl Context {
     /// Handles unrequested evidence. What exceeds the rate limit is fetched if a commit names it.
-    pub fn receive_pushed_evidence(&self, sender: OrganizationId, objects: &[SharedObject]) {
-        self.counters.evidence_objects_received.add(objects.len());
-        let policy = if sender == self.organization {
-            SignaturePolicy::Trusted
-        } else if self.charge_push_budget(sender, objects.len()) {
-            SignaturePolicy::Verify
-        } else {
+    pub fn receive_urgent_evidence(&self, sender: OrganizationId, objects: &[SharedObject]) {
+        if !self.charge_push_budget(sender, objects.len()) {
             return;
-        };
-        if let Err(error) = self.store_evidence(objects, policy) {
-            tracing::warn!(%sender, %error, "cannot store pushed evidence");
         }
+        let rejected = self.store_pushed_evidence(objects, SignaturePolicy::Verify);
+        if !rejected.is_empty() {
+            // Their dependencies may be waiting in the pool.
+            self.store_pooled_evidence();
+            self.store_pushed_evidence(&rejected, SignaturePolicy::Verify);
+        }
+    }
+
+    /// Keeps `objects` until runs arrive, an object is missing, or the pool is full.
+    pub fn receive_pooled_evidence(&self, sender: OrganizationId, objects: Vec<SharedObject>) {
+        if !self.charge_push_budget(sender, objects.len()) {
+            return;
+        }
+        let mut pooled = self.evidence_fetcher.pooled.lock();
+        pooled.extend(objects);
+        if pooled.len() >= MAX_POOLED_OBJECTS {
+            drop(pooled);
+            self.store_pooled_evidence();
+        }
+    }
+
+    pub fn store_pooled_evidence(&self) {
+        let _pool_writer = self.evidence_fetcher.pool_writer.lock();
+        let objects = std::mem::take(&mut *self.evidence_fetcher.pooled.lock());
+        self.store_pushed_evidence(&objects, SignaturePolicy::Verify);
+    }
+
+    /// Like [`Self::store_evidence`], where nobody waits for the result.
+    pub fn store_pushed_evidence(
+        &self,
+        objects: &[SharedObject],
+        policy: SignaturePolicy,
+    ) -> Vec<SharedObject> {
+        if objects.is_empty() {
+            return Vec::new();
+        }
+        let result = self.store_evidence(objects, policy);
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot store pushed evidence"))
+            .unwrap_or_default()
     }
 
     /// Checks `objects`, dependencies first, and stores the valid ones. Those that are invalid or
@@ -72,6 +106,13 @@ impl Context {
             self.copy_evidence_to_siblings(new_objects.into_iter().map(|(_, object)| object));
         }
         Ok(rejected_objects)
+    }
+
+    /// Returns whether the mirror holds `id`, after copying it from the governed ledger if needed.
+    pub fn ensure_mirror_evidence(&self, id: &EvidenceId, mirror_epoch: u64) -> bool {
+        self.evidence_fetcher
+            .stored_ids
+            .check_once((id, mirror_epoch), || self.load_local_evidence(id).unwrap_or(false))
     }
 
     /// Brings `id` from either ledger into the cache and the mirror. Returns false if neither has it.

@@ -121,7 +121,7 @@ impl Context {
 
     pub fn get_catch_up_progress(&self, realm: &RealmId) -> Option<RealmCondition> {
         let head = self.ledgers.mirror.get_head(realm);
-        let is_waiting_for_evidence = self.live_queue.is_waiting_for_evidence(realm);
+        let is_waiting_for_evidence = self.live_runs.is_waiting_for_evidence(realm);
         let state = self.catch_up.0.lock();
         let lagging = state.realms.get(realm)?;
         let applied_commit_count = head.map_or(0, |head| head.number + 1);
@@ -160,8 +160,9 @@ impl Context {
     }
 
     async fn run_catch_up(self: Arc<Self>, realm: RealmId, new_source: Arc<Notify>) {
+        self.intake_queue.apply_received_copies().await;
         let started_at = Instant::now();
-        while self.live_queue.is_waiting_for_evidence(&realm)
+        while self.live_runs.is_waiting_for_evidence(&realm)
             && started_at.elapsed() < MAX_EVIDENCE_WAIT
         {
             sleep(MIN_RETRY_DELAY + started_at.elapsed() / 2).await;

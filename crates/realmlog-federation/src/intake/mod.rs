@@ -1,14 +1,18 @@
 //! The one path by which commits enter the mirror, whether live, relayed, fetched or in a proof.
 //!
 //! [`verify`] runs stage 1 on any thread, [`reorder`] gives each realm one writer and holds runs
-//! that arrive early, and [`apply`] runs stage 2. [`live`] pools the pushed runs of one tick.
+//! that arrive early, and [`apply`] runs stage 2. Pushed runs get there through [`queue`],
+//! [`thread`] and [`live`].
 
 mod apply;
 mod live;
+mod queue;
 mod reorder;
+mod thread;
 mod verify;
 
-pub(crate) use live::LiveQueue;
+pub(crate) use live::LiveRuns;
+pub(crate) use queue::{IntakeQueue, PushedData};
 use realmlog_core::VerifiedRun;
 use realmlog_protocol::{Body, RealmId};
 use realmlog_transport::Link;

@@ -110,8 +110,11 @@ impl Context {
         }
         let (context, entry_count) = (self.clone(), delivery.bodies.len());
         let realms = HashSet::from_iter([realm]);
-        run_by_size(entry_count, move || context.write_and_release(vec![delivery], realms)).await;
-        self.transport.request_flush();
+        run_by_size(entry_count, move || {
+            context.write_and_release(vec![delivery], realms);
+            context.request_forwarding();
+        })
+        .await;
     }
 
     /// The caller is the writer of `realms`.

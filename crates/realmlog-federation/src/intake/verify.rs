@@ -45,13 +45,13 @@ impl Context {
         };
         let (runs, remainders): (Vec<_>, Vec<_>) = deliveries.into_iter().map(split).unzip();
         let results = Verifier::new(&self.evidence_cache, policy).verify_runs(runs);
-        let mut stored_ids = HashSet::default();
+        let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
         let mut outcomes = Vec::with_capacity(results.len());
         for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
             let (certified, is_certified) = match result {
                 Ok(run)
                     if !invalid_evidence.is_empty()
-                        || self.has_stored_evidence(&run, &mut stored_ids) =>
+                        || self.has_stored_evidence(&run, mirror_epoch) =>
                 {
                     let bodies = self.check_bodies(&run, bodies, policy);
                     outcomes.push(Ok(VerifiedDelivery { origin, run, bodies, invalid_evidence }));
@@ -117,11 +117,8 @@ impl Context {
     }
 
     /// The mirror must be able to serve and reload the evidence of every commit that it holds.
-    fn has_stored_evidence(&self, run: &VerifiedRun, stored_ids: &mut HashSet<EvidenceId>) -> bool {
-        let mut is_stored = |id: EvidenceId| {
-            stored_ids.contains(&id)
-                || (self.load_local_evidence(&id).unwrap_or(false) && stored_ids.insert(id))
-        };
+    fn has_stored_evidence(&self, run: &VerifiedRun, mirror_epoch: u64) -> bool {
+        let is_stored = |id: EvidenceId| self.ensure_mirror_evidence(&id, mirror_epoch);
         if !is_stored(run.certificate.station_certificate) {
             return false;
         }
@@ -135,7 +132,7 @@ impl Context {
             entries
                 .flat_map(|entry| entry.get_entry().list_evidence_ids())
                 .chain(handoff_id)
-                .all(&mut is_stored)
+                .all(is_stored)
         })
     }
 

@@ -79,11 +79,11 @@ impl Context {
             run.certificate,
             bodies,
             &mut stream.encoder,
-            &mut stream.buffer,
+            stream.buffer.get_output(),
         );
         self.counters.live_events_sent.add(count_events(run.commits));
         self.counters.live_body_bytes_sent.add(body_bytes);
-        if stream.buffer.len() >= MESSAGE_TARGET_BYTES {
+        if stream.buffer.get_content_length() >= MESSAGE_TARGET_BYTES {
             self.counters.live_bytes_sent.add(stream.send_buffer());
             self.detect_overflow(stream);
         }
@@ -114,10 +114,14 @@ impl Context {
         }
     }
 
-    pub(super) fn send_buffers(self: &Arc<Self>, streams: &mut Streams) {
-        for stream in streams.values_mut().filter(|stream| !stream.buffer.is_empty()) {
+    /// Returns the number of streams that had runs.
+    pub(super) fn send_buffers(self: &Arc<Self>, streams: &mut Streams) -> usize {
+        let mut stream_count = 0;
+        for stream in streams.values_mut().filter(|stream| stream.buffer.get_content_length() > 0) {
+            stream_count += 1;
             self.counters.live_bytes_sent.add(stream.send_buffer());
             self.detect_overflow(stream);
         }
+        stream_count
     }
 }

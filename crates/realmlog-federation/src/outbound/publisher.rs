@@ -1,6 +1,7 @@
-//! Publishes the governed ledger: once per flush tick, one run per realm under one signature.
+//! Publishes the governed ledger: in paced batches, one run per realm under one signature.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
@@ -25,12 +26,31 @@ impl Context {
     pub fn handle_governed_batch(&self, batch: &Arc<AppliedBatch>) {
         self.update_topology(batch);
         if !batch.runs.is_empty() && self.is_gateway() {
-            self.outbound.unpublished.lock().push(batch.clone());
+            let mut unpublished = self.outbound.unpublished.lock();
+            if unpublished.is_empty() {
+                self.outbound.publish_request.notify_one();
+            }
+            unpublished.push(batch.clone());
+        }
+    }
+
+    /// Requests the flush tick that publishes, so that commits share the station's socket writes.
+    pub async fn run_publish_timer(self: Arc<Self>) {
+        loop {
+            self.outbound.publish_request.notified().await;
+            let delay = self.outbound.publish_pacer.lock().compute_delay(Instant::now());
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             self.transport.request_flush();
         }
     }
 
     pub fn publish_commits(self: &Arc<Self>) {
+        let (mut pacer, now) = (self.outbound.publish_pacer.lock(), Instant::now());
+        if !pacer.compute_delay(now).is_zero() {
+            return;
+        }
         let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
         let Some(last_batch) = batches.last() else { return };
         let updates = self.merge_batches(&batches);
@@ -48,7 +68,7 @@ impl Context {
                 };
             announcements.extend(skipped.into_iter().map(|peer| (update.head, peer)));
         }
-        self.send_buffers(&mut state.streams);
+        pacer.charge_batch(now, self.send_buffers(&mut state.streams));
         for run in batches.iter().flat_map(|batch| &batch.runs).filter(|run| run.membership_changed)
         {
             let audience = self.topology.get_audience(&run.head.realm);

@@ -24,6 +24,7 @@ const BYPASS_DURATION: Duration = Duration::from_secs(10);
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 /// A realm that has had no commit for this many intervals is forgotten.
 const MAX_IDLE_INTERVALS: u32 = 10;
+const MAX_ASSIGNMENTS_PER_STATION: usize = 1_024;
 
 type RelayPlan = HashMap<OrganizationId, Vec<OrganizationId>>;
 
@@ -146,45 +147,45 @@ impl Context {
         }
     }
 
-    /// Accepts an assignment from the realm's station.
+    /// Stores an assignment, possibly before its realm has arrived. It takes effect only while
+    /// `sender` is the realm's station.
     pub fn accept_relay_assignment(
         &self,
         sender: OrganizationId,
         realm: RealmId,
         mut targets: Vec<OrganizationId>,
     ) {
-        let Some(audience) =
-            self.topology.get_audience(&realm).filter(|audience| audience.station == sender)
-        else {
-            return;
-        };
-        targets.retain(|target| audience.organizations.binary_search(target).is_ok());
+        targets.retain(|target| self.transport.directory().get_organization(target).is_some());
         targets.sort_unstable();
         targets.dedup();
-        let assignments = &mut self.outbound.state.lock().assignments;
+        targets.shrink_to_fit();
+        let mut state = self.outbound.state.lock();
+        let assignments = state.assignments.entry(sender).or_default();
         if targets.is_empty() {
             assignments.remove(&realm);
-        } else {
-            assignments.insert(realm, (sender, targets));
+        } else if assignments.len() < MAX_ASSIGNMENTS_PER_STATION {
+            assignments.insert(realm, targets);
         }
     }
 
-    /// Forwards applied runs of the realms that this node relays.
+    /// Buffers applied runs of the realms that this node relays.
     pub fn forward_relayed_runs(self: &Arc<Self>, batch: &AppliedBatch) {
-        let OutboundState { streams, assignments, .. } = &mut *self.outbound.state.lock();
+        let OutboundState { streams, assignments, has_relayed_runs, .. } =
+            &mut *self.outbound.state.lock();
         if assignments.is_empty() {
             return;
         }
         for applied in &batch.runs {
             let (commits, realm) = (&applied.commits, &applied.head.realm);
-            let Some(((_, targets), certificate)) =
-                assignments.get(realm).zip(applied.certificate.as_ref())
-            else {
+            let targets =
+                assignments.get(&applied.head.station).and_then(|realms| realms.get(realm));
+            let Some((targets, certificate)) = targets.zip(applied.certificate.as_ref()) else {
                 continue;
             };
             if commits.is_empty() || is_too_large_to_push(commits) {
                 continue;
             }
+            *has_relayed_runs = true;
             self.ledgers.mirror.read_state(realm, |state| {
                 let run = OutgoingRun { commits, certificate, state };
                 for target in targets.iter().filter(|target| run.is_visible_to(target)) {
@@ -193,7 +194,14 @@ impl Context {
                 }
             });
         }
-        self.send_buffers(streams);
+    }
+
+    pub fn flush_relayed_runs(self: &Arc<Self>) {
+        let state = &mut *self.outbound.state.lock();
+        if std::mem::take(&mut state.has_relayed_runs) && self.send_buffers(&mut state.streams) > 0
+        {
+            self.transport.flush_now();
+        }
     }
 
     async fn run_relay_planning(self: Arc<Self>) {

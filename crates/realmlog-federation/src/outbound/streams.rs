@@ -10,7 +10,10 @@ use realmlog_protocol::{OrganizationId, encode};
 use realmlog_transport::{Link, Session};
 
 use crate::context::Context;
-use crate::wire::{AnnouncedHead, ChangeCursor, HeadsKind, Message, STREAM_CHANNEL, StreamEncoder};
+use crate::wire::{
+    AnnouncedHead, ByteMessage, ChangeCursor, HeadsKind, Message, MessageBuffer, STREAM_CHANNEL,
+    StreamEncoder,
+};
 
 /// A stream overflows at this many unsent bytes, and resumes below half of it. History responses
 /// count too, and their requester keeps them below this bound.
@@ -23,7 +26,7 @@ pub(super) struct OutboundStream {
     session: Session,
     pub encoder: StreamEncoder,
     /// Compact runs that have not been sent yet.
-    pub buffer: Vec<u8>,
+    pub buffer: MessageBuffer,
     /// The last cursor that was sent, or `None` until the peer has subscribed.
     cursor: Option<ChangeCursor>,
     has_sent_since_cursor: bool,
@@ -45,12 +48,16 @@ impl OutboundStream {
 
     /// Sends the buffered runs and returns their size.
     pub fn send_buffer(&mut self) -> usize {
-        let byte_count = self.buffer.len();
-        if byte_count > 0 {
-            let capacity = byte_count.min(MESSAGE_TARGET_BYTES / 16);
-            let runs = std::mem::replace(&mut self.buffer, Vec::with_capacity(capacity));
-            self.send_message(&Message::CompactRuns(runs));
+        let byte_count = self.buffer.get_content_length();
+        self.has_sent_since_cursor = true;
+        if self
+            .session
+            .send(STREAM_CHANNEL, self.buffer.finish_payload(ByteMessage::CompactRuns))
+            .is_err()
+        {
+            self.session.close();
         }
+        self.buffer.clear();
         byte_count
     }
 
@@ -65,7 +72,7 @@ impl Context {
         let stream = OutboundStream {
             session: session.clone(),
             encoder: StreamEncoder::default(),
-            buffer: Vec::new(),
+            buffer: MessageBuffer::default(),
             cursor: None,
             has_sent_since_cursor: false,
             is_overflowed: false,
@@ -77,7 +84,7 @@ impl Context {
         let mut state = self.outbound.state.lock();
         state.streams.remove(&link);
         if let Link::Organization(peer) = link {
-            state.assignments.retain(|_, (station, _)| *station != peer);
+            state.assignments.remove(&peer);
             state.wide_realms.values_mut().for_each(|realm| realm.remove_relay(&peer));
         }
     }

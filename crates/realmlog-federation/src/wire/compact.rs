@@ -1,4 +1,4 @@
-//! Encodings of runs with bodies: the compact one, and Borsh without copying the commits.
+//! The compact encoding of runs with bodies.
 
 use std::sync::Arc;
 
@@ -7,9 +7,9 @@ use realmlog_core::VerifiedEntry;
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{Body, CertifiedRun, CommitCertificate, limits::MAX_BODY_BYTES};
 use realmlog_store::codec::{
-    CodecError, CommitView, StreamDecoder, StreamEncoder, decode_certificate, decode_run,
-    encode_borrowed_run, encode_certificate, encode_run, read_array, read_bounded_varint,
-    write_borsh, write_varint,
+    CodecError, CommitView, DecodeDictionary, EncodeDictionary, StreamDecoder, StreamEncoder,
+    decode_certificate, decode_run, encode_borrowed_run, encode_certificate, encode_run,
+    read_array, read_bounded_varint, write_varint,
 };
 
 use super::RunWithBodies;
@@ -30,16 +30,23 @@ pub fn decode_compact_runs(
 ) -> Result<Vec<RunWithBodies>, CodecError> {
     let mut runs = Vec::new();
     while !input.is_empty() {
-        let run = decode_run(&mut input, decoder)?;
-        let certified = CertifiedRun { run, certificate: decode_certificate(&mut input, decoder)? };
-        let entry_count = count_entries(&certified);
-        let mut bodies = Vec::with_capacity(entry_count);
-        for _ in 0..entry_count {
-            bodies.push(decode_body(&mut input)?);
-        }
-        runs.push(RunWithBodies { certified, bodies });
+        runs.push(decode_compact_run(&mut input, decoder)?);
     }
     Ok(runs)
+}
+
+pub(crate) fn decode_compact_run(
+    input: &mut &[u8],
+    decoder: &mut impl DecodeDictionary,
+) -> Result<RunWithBodies, CodecError> {
+    let run = decode_run(input, decoder)?;
+    let certified = CertifiedRun { run, certificate: decode_certificate(input, decoder)? };
+    let entry_count = count_entries(&certified);
+    let mut bodies = Vec::with_capacity(entry_count);
+    for _ in 0..entry_count {
+        bodies.push(decode_body(input)?);
+    }
+    Ok(RunWithBodies { certified, bodies })
 }
 
 impl RunWithBodies {
@@ -54,7 +61,7 @@ pub(crate) fn encode_applied_run<'a>(
     commits: &[Arc<AppliedCommit>],
     certificate: &CommitCertificate,
     bodies: impl Iterator<Item = Option<&'a Body>>,
-    encoder: &mut StreamEncoder,
+    encoder: &mut impl EncodeDictionary,
     output: &mut Vec<u8>,
 ) {
     let views = commits.iter().map(|applied| CommitView {
@@ -67,25 +74,6 @@ pub(crate) fn encode_applied_run<'a>(
     encode_borrowed_run(first.realm, first.number, &first.previous_hash, views, encoder, output);
     encode_certificate(certificate, encoder, output);
     bodies.for_each(|body| encode_body(body, output));
-}
-
-/// Writes the Borsh encoding of a [`RunWithBodies`] for consecutive applied `commits`.
-pub(crate) fn encode_plain_run(
-    commits: &[Arc<AppliedCommit>],
-    certificate: &CommitCertificate,
-    output: &mut Vec<u8>,
-) {
-    let first = commits[0].commit.get_header();
-    write_borsh(&(first.realm, first.number, first.previous_hash, commits.len() as u32), output);
-    for AppliedCommit { commit, .. } in commits.iter().map(Arc::as_ref) {
-        let (header, entries) = (commit.get_header(), commit.get_entries());
-        let fields = (header.timestamp, header.state_digest, commit.get_handoff());
-        write_borsh(&(fields, entries.len() as u32), output);
-        entries.iter().for_each(|entry| write_borsh(entry.get_entry(), output));
-    }
-    let body_count: usize = commits.iter().map(|applied| applied.bodies.len()).sum();
-    write_borsh(&(certificate, body_count as u32), output);
-    commits.iter().flat_map(|applied| &applied.bodies).for_each(|body| write_borsh(body, output));
 }
 
 fn count_entries(certified: &CertifiedRun) -> usize {

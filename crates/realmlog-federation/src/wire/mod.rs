@@ -2,13 +2,17 @@
 //!
 //! Every frame is the Borsh encoding of one [`Message`], [`Request`] or [`Response`].
 
+mod byte_message;
 mod compact;
+mod copies;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use byte_message::{ByteMessage, MessageBuffer};
+pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
-pub(crate) use compact::{encode_applied_run, encode_plain_run};
+pub(crate) use copies::{decode_copied_run, encode_copied_run, split_copied_run};
 pub use realmlog_ledger::ChangeCursor;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
@@ -68,6 +72,10 @@ pub enum Message {
     },
     /// Commits that the receiver certified and that are beyond the heads it has just listed.
     CertificatesAhead(Vec<CertifiedHeaders>),
+    /// Like `Evidence`, but no event waits for it, so it is verified with the next runs.
+    PooledEvidence(Vec<Arc<EvidenceObject>>),
+    /// Verified runs from a sibling, each with a length and without a dictionary.
+    CopiedRuns(Vec<u8>),
 }
 
 /// Why heads are announced.

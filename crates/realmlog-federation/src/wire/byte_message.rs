@@ -1,0 +1,79 @@
+//! Builds and reads the two messages that hold one byte string, without copying it.
+
+use bytes::Bytes;
+
+/// The variant index and the string's length.
+const HEADER_BYTES: usize = 5;
+
+/// The variants of [`super::Message`] that hold one byte string, with their Borsh indexes.
+#[derive(Clone, Copy)]
+pub(crate) enum ByteMessage {
+    CompactRuns = 4,
+    CopiedRuns = 13,
+}
+
+impl ByteMessage {
+    /// Returns the byte string if `payload` is this variant.
+    pub fn extract_content(self, payload: &Bytes) -> Option<Bytes> {
+        let (&[tag, length @ ..], content) = payload.split_first_chunk::<HEADER_BYTES>()?;
+        (tag == self as u8 && u32::from_le_bytes(length) as usize == content.len())
+            .then(|| payload.slice(HEADER_BYTES..))
+    }
+}
+
+/// A reusable buffer with room for a message's header.
+pub(crate) struct MessageBuffer(Vec<u8>);
+
+impl Default for MessageBuffer {
+    fn default() -> Self {
+        Self(vec![0; HEADER_BYTES])
+    }
+}
+
+impl MessageBuffer {
+    /// Returns the vector to which content is appended.
+    pub fn get_output(&mut self) -> &mut Vec<u8> {
+        &mut self.0
+    }
+
+    pub fn get_content_length(&self) -> usize {
+        self.0.len() - HEADER_BYTES
+    }
+
+    pub fn finish_payload(&mut self, variant: ByteMessage) -> &[u8] {
+        let length = self.get_content_length() as u32;
+        self.0[0] = variant as u8;
+        self.0[1..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+        &self.0
+    }
+
+    /// Removes the content, and releases the memory of a much larger earlier message.
+    pub fn clear(&mut self) {
+        let length = self.0.len();
+        self.0.truncate(HEADER_BYTES);
+        self.0.shrink_to(8 * length + (16 << 10));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::encode;
+
+    use super::*;
+    use crate::wire::Message;
+
+    #[test]
+    fn payloads_equal_the_borsh_encoding() {
+        let content = vec![1, 2, 3];
+        let cases = [
+            (ByteMessage::CompactRuns, Message::CompactRuns(content.clone())),
+            (ByteMessage::CopiedRuns, Message::CopiedRuns(content.clone())),
+        ];
+        for (variant, message) in cases {
+            let mut buffer = MessageBuffer::default();
+            buffer.get_output().extend(&content);
+            assert_eq!(buffer.finish_payload(variant), encode(&message));
+            assert_eq!(variant.extract_content(&encode(&message).into()).unwrap(), content);
+        }
+    }
+}
