@@ -138,10 +138,12 @@ async fn get_metrics(State(node): NodeState) -> impl IntoResponse {
 }
 
 async fn list_heads(State(node): NodeState) -> Json<Vec<HeadView>> {
+    node.federation.prepare_for_read().await;
     Json(node.ledgers.list_heads().into_iter().map(convert_head).collect())
 }
 
 async fn get_head(State(node): NodeState, Path(realm): Path<RealmId>) -> Json<Option<HeadView>> {
+    node.federation.prepare_for_read().await;
     Json(node.ledgers.get_head(&realm).map(convert_head))
 }
 
@@ -164,6 +166,7 @@ async fn get_body_counts(
     State(node): NodeState,
     Path(realm): Path<RealmId>,
 ) -> RouteResult<BodyCounts> {
+    node.federation.prepare_for_read().await;
     let ledger = node.ledgers.select_ledger(&realm).cloned();
     let ledger =
         ledger.ok_or_else(|| reject!(UnknownRealm, "this node has no commit of realm {realm}"))?;
