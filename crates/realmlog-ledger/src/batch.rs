@@ -107,7 +107,9 @@ impl LedgerBatch<'_> {
                 let (mut commits, mut bodies) = (commits.into_iter(), bodies.into_iter());
                 let (mut failure, mut unapplied) = (Ok(None), Vec::new());
                 while let Some(commit) = commits.next() {
-                    VerifiedCommit::prefetch_commits(commits.as_slice());
+                    realm
+                        .get_loaded_state()
+                        .inspect(|state| state.prefetch_commits(commits.as_slice()));
                     let entries = commit.get_entries().iter();
                     let bodies: Vec<_> = entries.map(|_| bodies.next().flatten()).collect();
                     if commit.get_header().number < realm.get_commit_count() {

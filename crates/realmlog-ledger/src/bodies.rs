@@ -4,6 +4,7 @@ use realmlog_core::VerifiedCommit;
 use realmlog_protocol::{Action, Body, CircleId, Cursor, Event, MessageReference};
 use realmlog_store::{BodyLocation, Result, StoreWriter};
 
+use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::commit_record::{SALT_BYTES, select_body_log};
 use crate::content::Content;
 use crate::keys::{Key, hash_identity};
@@ -153,7 +154,7 @@ impl Content {
         commit: &VerifiedCommit,
         commit_location: u64,
     ) -> Result<()> {
-        for entry in commit.get_entries() {
+        for (entry_index, entry) in commit.get_entries().iter().enumerate() {
             let (event, id) = (entry.get_event(), entry.get_event_id());
             let (Action::MessageRedact(message) | Action::MessageEdit(message)) = &event.action
             else {
@@ -165,12 +166,18 @@ impl Content {
             if !is_redaction && !reader.is_redacted(event)? {
                 continue;
             }
-            let stored = reader.find_event(&id, commit_location)?;
-            let stored = stored
-                .ok_or_else(|| self.build_corruption_error(format!("event {id} is not indexed")))?;
-            let covered = match is_redaction {
-                true => reader.redact_message(event.circle, message, stored.chunk_location)?,
-                false => vec![stored],
+            let mut find_stored = || {
+                reader.find_event(&id, commit_location)?.ok_or_else(|| {
+                    self.build_corruption_error(format!("event {id} is not indexed"))
+                })
+            };
+            let covered = if is_redaction {
+                let is_in_first_chunk = entry_index < MAX_CHUNK_ENTRIES;
+                let location =
+                    if is_in_first_chunk { commit_location } else { find_stored()?.chunk_location };
+                reader.redact_message(event.circle, message, location)?
+            } else {
+                vec![find_stored()?]
             };
             for entry in covered {
                 if let Some(body) = reader.locate_body(&entry)?

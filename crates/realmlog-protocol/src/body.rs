@@ -23,8 +23,19 @@ impl Body {
     }
 
     pub fn compute_digest(&self) -> BodyDigest {
-        let length = u32::try_from(self.content.len()).unwrap_or(u32::MAX);
-        BodyDigest { hash: Domain::Body.hash(self), length }
+        self.build_digest(Domain::Body.hash(self))
+    }
+
+    /// Returns the digest of each of `bodies`, computed in parallel lanes where the CPU allows.
+    pub fn compute_digests<'a>(
+        bodies: impl ExactSizeIterator<Item = &'a Self> + Clone,
+    ) -> impl Iterator<Item = BodyDigest> {
+        let hashes = Domain::Body.hash_batch(bodies.clone());
+        bodies.zip(hashes).map(|(body, hash)| body.build_digest(hash))
+    }
+
+    fn build_digest(&self, hash: Hash) -> BodyDigest {
+        BodyDigest { hash, length: u32::try_from(self.content.len()).unwrap_or(u32::MAX) }
     }
 }
 

@@ -42,7 +42,19 @@ impl Entry {
 
 /// Returns the hash of the entry at `entry_index` of a commit.
 pub fn hash_entry(entry_index: u32, event_id: &EventId, attestation_hash: &Hash) -> Hash {
-    Domain::Entry.hash(&(entry_index, event_id, attestation_hash))
+    Domain::Entry.hash(&EntrySummary {
+        entry_index,
+        event_id: *event_id,
+        attestation_hash: *attestation_hash,
+    })
+}
+
+/// The preimage of an entry hash.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct EntrySummary {
+    pub entry_index: u32,
+    pub event_id: EventId,
+    pub attestation_hash: Hash,
 }
 
 /// The preimage of a commit's `entries_hash`.

@@ -27,7 +27,7 @@ pub use admission::{Admission, AuthorityCheckpoint};
 pub use body::{Body, BodyDigest, CircleDescriptor, CircleSecret, RecordBody};
 pub use commit::{
     CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun, Cursor, EntriesSummary,
-    Entry, hash_entry,
+    Entry, EntrySummary, hash_entry,
 };
 pub use control::{ControlAction, ControlEvent, SignedControlEvent};
 pub use encoding::{Domain, FORMAT_VERSION, decode, encode};

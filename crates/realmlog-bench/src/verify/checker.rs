@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use realmlog_core::{
-    CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, VerifiedCommit,
-    Verifier,
+    CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, Verifier,
 };
-use realmlog_protocol::{ErrorCode, decode};
+use realmlog_protocol::{Body, ErrorCode, decode};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Report;
@@ -68,11 +67,13 @@ impl Checker {
         self.finish_stage("evidence");
 
         let event_count = bodies.len();
-        let mut bodies = bodies.into_iter();
-        for entry in runs.iter().flat_map(|run| &run.run.commits).flat_map(|commit| &commit.entries)
-        {
-            entry.event.check_body(bodies.next().as_ref())?;
-        }
+        let entries =
+            runs.iter().flat_map(|run| &run.run.commits).flat_map(|commit| &commit.entries);
+        let digests = Body::compute_digests(bodies.iter()).map(Some);
+        anyhow::ensure!(
+            entries.map(|entry| entry.event.body).eq(digests),
+            "a body does not match its header"
+        );
         self.finish_stage("body_hash");
 
         let results = Verifier::new(&self.evidence, SignaturePolicy::Verify).verify_runs(runs);
@@ -84,7 +85,7 @@ impl Checker {
         }
         let mut commits = commits.into_iter();
         while let Some(commit) = commits.next() {
-            VerifiedCommit::prefetch_commits(commits.as_slice());
+            self.state.prefetch_commits(commits.as_slice());
             self.state.apply_commit(&commit, &self.applied)?;
             self.applied.append_commit(&commit);
         }

@@ -4,9 +4,26 @@ use realmlog_crypto::{MerkleMap, prefetch_value};
 use realmlog_protocol::{Action, Domain, StateKey};
 
 use super::RealmState;
-use crate::VerifiedEntry;
+use crate::{VerifiedCommit, VerifiedEntry};
+
+/// The commits of a long run that are prefetched together.
+const GROUP_LENGTH: usize = 32;
 
 impl RealmState {
+    /// Speeds up a long run. Call it before each commit with all later ones.
+    pub fn prefetch_commits(&self, remaining: &[VerifiedCommit]) {
+        if remaining.is_empty() || !remaining.len().is_multiple_of(GROUP_LENGTH) {
+            return;
+        }
+        let group = &remaining[..GROUP_LENGTH];
+        prefetch_value(group);
+        let entries = group.iter().flat_map(|commit| &commit.entries).take(2 * GROUP_LENGTH);
+        let items: Vec<_> =
+            entries.inspect(|entry| prefetch_value(*entry)).map(|entry| (self, entry)).collect();
+        items.iter().for_each(|(_, entry)| prefetch_value(&*entry.facts.bundle));
+        Self::prefetch_entries(&items);
+    }
+
     /// Speeds up applying each entry to the state beside it.
     ///
     /// Each loop takes one dependent step for all entries, so that their cache misses overlap.

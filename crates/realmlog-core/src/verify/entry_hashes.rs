@@ -1,7 +1,9 @@
 //! Hashes entries in groups, which lets SHA-256 run in parallel lanes.
 
 use realmlog_crypto::prefetch_value;
-use realmlog_protocol::{Domain, Entry, Event, EventId, Hash, Signable};
+use realmlog_protocol::{
+    Domain, EntriesSummary, Entry, EntrySummary, Event, EventId, Hash, Signable,
+};
 
 use super::Verifier;
 use crate::SignaturePolicy;
@@ -14,6 +16,8 @@ pub(super) struct EntryHashes {
     pub attestation_hash: Hash,
     /// What the admission's signature must cover. `None` if its path is malformed or it is trusted.
     pub admission_message: Option<Hash>,
+    /// The `entries_hash` of a commit that has only this entry and no handoff, as most commits do.
+    pub sole_entries_hash: Hash,
 }
 
 /// Returns the hashes of each of `entries`, lazily and in order.
@@ -43,12 +47,23 @@ fn hash_group(entries: &[&Entry], policy: SignaturePolicy) -> Vec<EntryHashes> {
         }
         SignaturePolicy::Trusted => Vec::new(),
     };
+    let roots: Vec<_> = leaves
+        .iter()
+        .zip(entries)
+        .map(|(leaf, entry)| entry.admission.batch.path.compute_root(*leaf))
+        .collect();
+    let messages = Domain::BatchRoot.hash_batch(roots.iter().map(|root| root.unwrap_or_default()));
+    let first_entry_hashes =
+        Domain::Entry.hash_batch(event_ids.iter().zip(&attestation_hashes).map(|(id, hash)| {
+            EntrySummary { entry_index: 0, event_id: EventId(*id), attestation_hash: *hash }
+        }));
+    let sole_entries_hashes = Domain::Entries
+        .hash_batch(first_entry_hashes.iter().map(|hash| EntriesSummary::new(None, &[*hash])));
     let collect_hashes = |index: usize| EntryHashes {
         event_id: EventId(event_ids[index]),
         attestation_hash: attestation_hashes[index],
-        admission_message: leaves
-            .get(index)
-            .and_then(|leaf| entries[index].admission.batch.compute_message(*leaf)),
+        admission_message: roots.get(index).copied().flatten().map(|_| messages[index]),
+        sole_entries_hash: sole_entries_hashes[index],
     };
     (0..entries.len()).map(collect_hashes).collect()
 }

@@ -21,6 +21,7 @@ use crate::{
 pub(super) struct ResolvedEntry {
     pub event_id: EventId,
     pub attestation_hash: Hash,
+    pub sole_entries_hash: Hash,
     admission_message: Option<Hash>,
     facts: Result<EventFacts, CheckError>,
     checkpoint: Result<VerifiedCheckpoint, CheckError>,
@@ -83,10 +84,12 @@ impl Verifier<'_> {
         hashes: EntryHashes,
         realm: Option<&RealmId>,
     ) -> ResolvedEntry {
-        let EntryHashes { event_id, attestation_hash, admission_message } = hashes;
+        let EntryHashes { event_id, attestation_hash, admission_message, sole_entries_hash } =
+            hashes;
         ResolvedEntry {
             event_id,
             attestation_hash,
+            sole_entries_hash,
             admission_message,
             facts: self.resolve_event(&entry.event, event_id, realm),
             checkpoint: self.evidence.resolve_checkpoint(&entry.admission.checkpoint),

@@ -4,7 +4,7 @@ use std::{iter::Zip, sync::Arc, vec::IntoIter};
 
 use realmlog_protocol::{
     Action, CertifiedRun, CommitCertificate, CommitHeader, CommitRun, EntriesSummary, Entry,
-    EvidenceId, Rejection, hash_entry, reject,
+    EvidenceId, Hash, Rejection, hash_entry, reject,
 };
 
 use super::{
@@ -139,7 +139,7 @@ impl Verifier<'_> {
             missing_ids: Vec::new(),
         };
         let (mut number, mut previous_hash) = (run.first_number, run.previous_hash);
-        let mut entry_hashes = Vec::new();
+
         for commit in &run.commits {
             let first_index = resolved.entries.len();
             let inputs = commit.entries.iter().zip(&mut hashes);
@@ -147,12 +147,6 @@ impl Verifier<'_> {
                 inputs.map(|(entry, hashes)| self.resolve_entry(entry, hashes, Some(&run.realm))),
             );
             let entries = &resolved.entries[first_index..];
-            entry_hashes.clear();
-            entry_hashes.extend(
-                (0..).zip(entries).map(|(index, entry)| {
-                    hash_entry(index, &entry.event_id, &entry.attestation_hash)
-                }),
-            );
 
             let handoff = commit.handoff.as_deref();
             let handoff_certifier =
@@ -172,7 +166,7 @@ impl Verifier<'_> {
                 number,
                 previous_hash,
                 timestamp: commit.timestamp,
-                entries_hash: EntriesSummary::new(handoff, &entry_hashes).compute_hash(),
+                entries_hash: compute_entries_hash(handoff, entries),
                 state_digest: commit.state_digest,
             };
             (number, previous_hash) = (number.saturating_add(1), header.compute_hash());
@@ -289,6 +283,17 @@ fn move_entries(
             }
         }
     }
+}
+
+fn compute_entries_hash(handoff: Option<&CommitCertificate>, entries: &[ResolvedEntry]) -> Hash {
+    if let (None, [entry]) = (handoff, entries) {
+        return entry.sole_entries_hash;
+    }
+    let entry_hashes: Vec<_> = (0..)
+        .zip(entries)
+        .map(|(index, entry)| hash_entry(index, &entry.event_id, &entry.attestation_hash))
+        .collect();
+    EntriesSummary::new(handoff, &entry_hashes).compute_hash()
 }
 
 fn list_entries(run: &CommitRun) -> impl Iterator<Item = &Entry> {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use realmlog_crypto::prefetch_value;
 use realmlog_protocol::{
     Admission, Commit, CommitCertificate, CommitHeader, Entry, EventId, Genesis, Hash,
     ReceiptBuilder, Rejection, SignedEvent, SigningKey, Timestamp,
@@ -142,17 +141,6 @@ pub struct VerifiedCommit {
 }
 
 impl VerifiedCommit {
-    /// Prefetches what applying the `upcoming` commits will read. Call it before each commit of a
-    /// long run: every call follows one more pointer for each of the next few commits.
-    pub fn prefetch_commits(upcoming: &[Self]) {
-        let get_first_entry = |index: usize| upcoming.get(index)?.entries.first();
-        upcoming.get(3).inspect(|commit| prefetch_value(*commit));
-        get_first_entry(2).inspect(|entry| prefetch_value(*entry));
-        if let Some(entry) = get_first_entry(1) {
-            prefetch_value(&*entry.facts.bundle);
-        }
-    }
-
     pub fn get_header(&self) -> &CommitHeader {
         &self.header
     }
