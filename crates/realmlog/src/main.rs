@@ -1,6 +1,7 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
 mod audit;
+mod check;
 mod demo;
 mod dev;
 mod disk;
@@ -49,6 +50,9 @@ enum Command {
     /// Measure a temporary federation under load, checking every answer
     #[command(subcommand)]
     Bench(realmlog_bench::Command),
+    /// Check the promises on a temporary federation
+    #[command(subcommand)]
+    Check(check::Command),
     /// Run a node
     Server(server::Arguments),
     /// Create an organization and its first node, offline
@@ -96,6 +100,7 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
                 .worker_threads(realmlog_bench::OBSERVER_THREADS),
             realmlog_bench::run_command(command, json),
         ),
+        Command::Check(command) => run_until_interrupted(check::run(command, json)),
         Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
         Command::Server(arguments) => server::run(arguments),
         Command::Init(arguments) => setup::init::run(arguments, json),

@@ -6,6 +6,7 @@ mod demo;
 mod dev;
 mod disk;
 mod disk_recovery;
+mod fault_check;
 mod key_rotation;
 mod node_faults;
 mod operator_routes;

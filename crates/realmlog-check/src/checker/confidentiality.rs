@@ -1,0 +1,103 @@
+//! P6: readers get exactly the events of their circles, and nodes hold no other circle's bodies.
+
+use foldhash::HashSet;
+use realmlog_protocol::{Permission, Role};
+
+use super::log_model::{LogEntry, LogModel, Logs, RolePeriod};
+use super::{HistoryIndex, Report, check_rule};
+use crate::history::{Read, Record};
+
+pub fn check_disclosures(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
+    for record in history.records {
+        match record {
+            Record::Read(read) if logs.contains_key(&read.realm) => {
+                check_read(history, read, &logs[&read.realm], report);
+            }
+            Record::BodyOnDisk { node, realm, circle } if logs.contains_key(realm) => {
+                let (name, organization) = &history.nodes[*node];
+                check_rule!(
+                    report,
+                    "P6 body_on_foreign_disk",
+                    logs[realm].was_entitled(*organization, *circle),
+                    "the files of {name} hold a body of circle {circle}"
+                );
+            }
+            Record::BodyCount { node, realm, body_count } if logs.contains_key(realm) => {
+                let ((name, organization), log) = (&history.nodes[*node], &logs[realm]);
+                let mut circles: HashSet<_> =
+                    log.entries.iter().map(|entry| entry.circle).collect();
+                circles.retain(|circle| log.was_entitled(*organization, *circle));
+                let bodies =
+                    log.entries.iter().filter(|entry| entry.sent.content_checksum.is_some());
+                let max_count = bodies.filter(|entry| circles.contains(&entry.circle)).count();
+                check_rule!(
+                    report,
+                    "P6 excess_bodies",
+                    *body_count <= max_count as u64,
+                    "{name} holds {body_count} bodies of realm {realm}, but was entitled to {max_count}"
+                );
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut Report) {
+    let (grant, name, realm) =
+        (history.grants[&read.grant], history.get_node_name(read.node), read.realm);
+    let is_readable = |entry: &LogEntry, is_in_force: &dyn Fn(&RolePeriod) -> bool| {
+        log.is_in_scope(grant, realm, entry.circle, Permission::Read)
+            && log.list_periods(entry.circle, grant.person, Role::Reader).any(is_in_force)
+    };
+    for entry in read.events.iter().filter_map(|event| log.find_entry(event.id)) {
+        check_rule!(
+            report,
+            "P6 read_by_outsider",
+            is_readable(entry, &|period| may_cover_read(period, read, entry)),
+            "{name} served {} of realm {realm} to grant {}, which may not read its circle ({:?})",
+            entry.read.cursor,
+            grant.id,
+            read.interval
+        );
+    }
+    let received: HashSet<_> = read.events.iter().map(|event| event.id).collect();
+    for entry in log.list_range(read.after, read.through) {
+        check_rule!(
+            report,
+            "P2 omitted_event",
+            received.contains(&entry.sent.id)
+                || !is_readable(entry, &|period| must_cover_read(period, read, entry)),
+            "{name} omitted {} of realm {realm} for grant {} ({:?})",
+            entry.read.cursor,
+            grant.id,
+            read.interval
+        );
+    }
+}
+
+/// A page is judged at its head. A subscription is judged at an unreported head, which is at or
+/// after the entry's commit and holds no event signed after the subscription ended.
+fn may_cover_read(period: &RolePeriod, read: &Read, entry: &LogEntry) -> bool {
+    match read.head {
+        Some(head) => covers_commit(period, head.commit_number),
+        None => {
+            period.start.signed_at <= read.interval.end
+                && period.end.is_none_or(|end| end.commit_number > entry.read.cursor.commit_number)
+        }
+    }
+}
+
+fn must_cover_read(period: &RolePeriod, read: &Read, entry: &LogEntry) -> bool {
+    match read.head {
+        Some(head) => covers_commit(period, head.commit_number),
+        None => {
+            period.start.commit_number <= entry.read.cursor.commit_number
+                && period.end.is_none_or(|end| end.signed_at > read.interval.end)
+        }
+    }
+}
+
+fn covers_commit(period: &RolePeriod, commit_number: u64) -> bool {
+    period.start.commit_number <= commit_number
+        && period.end.is_none_or(|end| end.commit_number > commit_number)
+}

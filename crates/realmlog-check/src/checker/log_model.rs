@@ -1,0 +1,274 @@
+//! Replays each final log on a model that keeps every past membership, and checks each entry (P3).
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use realmlog_protocol::{
+    Action, CircleId, Cursor, EventId, ExpectedVersion, Identity, OrganizationId, Permission,
+    RealmId, RecordKey, Role, Selection,
+};
+
+use super::{HistoryIndex, Report, check_rule};
+use crate::history::{IssuedGrant, ReadEvent, Record, SentEvent, Time};
+
+const RECORD_VERSIONS_PER_COMMIT: u64 = 4096;
+
+pub type Logs<'a> = BTreeMap<RealmId, LogModel<'a>>;
+
+pub struct LogEntry<'a> {
+    pub read: &'a ReadEvent,
+    pub sent: &'a SentEvent,
+    /// The circle whose members may read the event.
+    pub circle: CircleId,
+    /// The index in [`LogModel::stations`] of the station that ordered the event.
+    pub tenure: usize,
+}
+
+/// The entry that began or ended a [`RolePeriod`].
+#[derive(Clone, Copy)]
+pub struct Change {
+    pub commit_number: u64,
+    pub signed_at: Time,
+}
+
+/// A period in which a person held at least `role` in a circle.
+pub struct RolePeriod {
+    role: Role,
+    pub start: Change,
+    pub end: Option<Change>,
+}
+
+#[derive(Default)]
+pub struct LogModel<'a> {
+    pub entries: Vec<LogEntry<'a>>,
+    entry_indexes: HashMap<EventId, usize>,
+    /// The station of each tenure.
+    pub stations: Vec<OrganizationId>,
+    parents: HashMap<CircleId, CircleId>,
+    periods: HashMap<(CircleId, Identity), Vec<RolePeriod>>,
+    record_versions: HashMap<(CircleId, RecordKey), u64>,
+}
+
+pub fn replay_logs<'a>(history: &HistoryIndex<'a>, report: &mut Report) -> Logs<'a> {
+    let mut logs = Logs::new();
+    for record in history.records {
+        let Record::FinalLog { realm, events } = record else { continue };
+        let log = logs.entry(*realm).or_default();
+        for read in events {
+            let ReadEvent { id, cursor, .. } = read;
+            match history.events.get(id).filter(|sent| sent.realm == *realm) {
+                Some(sent) => log.append_entry(read, sent, history.grants[&sent.grant], report),
+                None => report.add_violation(
+                    "P3 unsigned_event",
+                    format!("no client signed event {id}, at {cursor}, for realm {realm}"),
+                ),
+            }
+        }
+    }
+    logs
+}
+
+impl<'a> LogModel<'a> {
+    pub fn find_entry(&self, id: EventId) -> Option<&LogEntry<'a>> {
+        self.entry_indexes.get(&id).map(|index| &self.entries[*index])
+    }
+
+    /// Returns the entries after `after` and through `through`.
+    pub fn list_range(&self, after: Option<Cursor>, through: Option<Cursor>) -> &[LogEntry<'a>] {
+        let find_end =
+            |bound| self.entries.partition_point(|entry| Some(entry.read.cursor) <= bound);
+        self.entries.get(find_end(after)..find_end(through)).unwrap_or_default()
+    }
+
+    pub fn list_periods(
+        &self,
+        circle: CircleId,
+        person: Identity,
+        role: Role,
+    ) -> impl Iterator<Item = &RolePeriod> {
+        let periods = self.periods.get(&(circle, person)).into_iter().flatten();
+        periods.filter(move |period| period.role == role)
+    }
+
+    /// Returns whether `organization` was ever the station or had a member in `circle`.
+    pub fn was_entitled(&self, organization: OrganizationId, circle: CircleId) -> bool {
+        self.stations.contains(&organization)
+            || self.periods.keys().any(|key| (key.0, key.1.organization) == (circle, organization))
+    }
+
+    /// Returns whether every grant of the chain allows `permission` in `circle`.
+    pub fn is_in_scope(
+        &self,
+        grant: &IssuedGrant,
+        realm: RealmId,
+        circle: CircleId,
+        permission: Permission,
+    ) -> bool {
+        grant.chain.iter().all(|(_, scope)| {
+            is_selected(&scope.realms, |item| *item == realm)
+                && is_selected(&scope.actions, |item| *item == permission)
+                && is_selected(&scope.circles, |item| {
+                    item.circle == circle
+                        || (item.include_descendants && self.is_within(circle, item.circle))
+                })
+        })
+    }
+
+    fn is_within(&self, circle: CircleId, ancestor: CircleId) -> bool {
+        let path = std::iter::successors(Some(&circle), |child| self.parents.get(*child));
+        path.take(self.parents.len() + 1).any(|item| *item == ancestor)
+    }
+
+    fn append_entry(
+        &mut self,
+        read: &'a ReadEvent,
+        sent: &'a SentEvent,
+        grant: &IssuedGrant,
+        report: &mut Report,
+    ) {
+        let ReadEvent { id, cursor, .. } = *read;
+        let is_first = self.entry_indexes.insert(id, self.entries.len()).is_none();
+        check_rule!(report, "P7 duplicate_event", is_first, "event {id} commits again at {cursor}");
+        match &sent.action {
+            Action::RealmCreate(genesis) => self.stations.push(genesis.station),
+            _ => self.check_authority(read, sent, grant, report),
+        }
+        let tenure = self.stations.len().saturating_sub(1);
+        let creates_circle = matches!(sent.action, Action::RealmCreate(_) | Action::CircleCreate);
+        let circle = if creates_circle { CircleId(id.0) } else { sent.circle };
+        self.entries.push(LogEntry { read, sent, circle, tenure });
+        self.apply_action(cursor, sent, circle, grant.person);
+    }
+
+    fn check_authority(
+        &self,
+        read: &ReadEvent,
+        sent: &SentEvent,
+        grant: &IssuedGrant,
+        report: &mut Report,
+    ) {
+        let (ReadEvent { id, cursor, timestamp, .. }, basis) = (*read, sent.basis.commit_number);
+        let (role, permission) = get_requirements(&sent.action);
+        let mut periods = self.list_periods(sent.circle, grant.person, role);
+        check_rule!(
+            report,
+            "P3 missing_role",
+            periods.any(|period| period.end.is_none() && period.start.commit_number <= basis),
+            "the signer of event {id} was not {role:?} from basis {basis} to {cursor}"
+        );
+        check_rule!(
+            report,
+            "P3 out_of_scope",
+            self.is_in_scope(grant, sent.realm, sent.circle, permission),
+            "event {id} at {cursor} is outside the scope of grant {}",
+            grant.id
+        );
+        check_rule!(
+            report,
+            "P3 late_event",
+            sent.not_after.is_none_or(|not_after| timestamp <= not_after),
+            "event {id} committed at time {timestamp}, after its not_after"
+        );
+        if let Action::RecordPut { key, expected, .. } = sent.action {
+            let version = self.record_versions.get(&(sent.circle, key));
+            let actual = version.copied().map_or(ExpectedVersion::Absent, ExpectedVersion::Exact);
+            check_rule!(
+                report,
+                "P3 version_conflict",
+                expected == ExpectedVersion::Any || expected == actual,
+                "event {id} at {cursor} expects version {expected:?}, but the record has {actual:?}"
+            );
+        }
+    }
+
+    fn apply_action(
+        &mut self,
+        cursor: Cursor,
+        sent: &SentEvent,
+        circle: CircleId,
+        signer: Identity,
+    ) {
+        let change = Change { commit_number: cursor.commit_number, signed_at: sent.signed_at };
+        match &sent.action {
+            Action::RealmCreate(_) => self.set_role(circle, signer, Some(Role::Owner), change),
+            Action::CircleCreate => {
+                self.parents.insert(circle, sent.circle);
+                self.set_role(circle, signer, Some(Role::Owner), change);
+            }
+            Action::RealmTransfer(transfer) => self.stations.push(transfer.station),
+            Action::MemberAdd { member, role } | Action::MemberSetRole { member, role } => {
+                self.set_role(circle, *member, Some(*role), change);
+            }
+            Action::MemberRemove { member } => {
+                self.remove_members(circle, change, |person| person == *member);
+            }
+            Action::MemberLeave => self.remove_members(circle, change, |person| person == signer),
+            Action::OrganizationRemove { organization } => {
+                self.remove_members(circle, change, |person| person.organization == *organization);
+            }
+            Action::RecordPut { key, .. } => {
+                let first_version = cursor.commit_number * RECORD_VERSIONS_PER_COMMIT;
+                let version = first_version + u64::from(cursor.entry_index);
+                self.record_versions.insert((circle, *key), version);
+            }
+            Action::RecordDelete { key, .. } => _ = self.record_versions.remove(&(circle, *key)),
+            _ => {}
+        }
+    }
+
+    fn set_role(&mut self, circle: CircleId, person: Identity, role: Option<Role>, change: Change) {
+        let periods = self.periods.entry((circle, person)).or_default();
+        for level in Role::ALL {
+            let open =
+                periods.iter_mut().find(|period| period.role == level && period.end.is_none());
+            match (open, Some(level) <= role) {
+                (Some(period), false) => period.end = Some(change),
+                (None, true) => periods.push(RolePeriod { role: level, start: change, end: None }),
+                _ => {}
+            }
+        }
+    }
+
+    fn remove_members(
+        &mut self,
+        circle: CircleId,
+        change: Change,
+        is_removed: impl Fn(Identity) -> bool,
+    ) {
+        let keys = self.periods.keys().copied();
+        let removed: Vec<_> = keys
+            .filter(|(child, person)| is_removed(*person) && self.is_within(*child, circle))
+            .collect();
+        for (child, person) in removed {
+            self.set_role(child, person, None, change);
+        }
+    }
+}
+
+fn is_selected<T>(selection: &Selection<T>, predicate: impl Fn(&T) -> bool) -> bool {
+    match selection {
+        Selection::Any => true,
+        Selection::Only(items) => items.iter().any(predicate),
+    }
+}
+
+/// Returns the least role and the permission that `action` needs.
+fn get_requirements(action: &Action) -> (Role, Permission) {
+    match action {
+        Action::RealmCreate(_) => (Role::Owner, Permission::RealmCreate),
+        Action::RealmClose => (Role::Owner, Permission::RealmClose),
+        Action::RealmUpgrade { .. } => (Role::Owner, Permission::RealmUpgrade),
+        Action::RealmTransfer(_) => (Role::Owner, Permission::RealmTransfer),
+        Action::OrganizationRemove { .. } => (Role::Owner, Permission::OrganizationRemove),
+        Action::MemberAdd { role, .. } => (Role::Admin.max(*role), Permission::MemberAdd),
+        Action::MemberSetRole { role, .. } => (Role::Admin.max(*role), Permission::MemberSetRole),
+        Action::MemberRemove { .. } => (Role::Admin, Permission::MemberRemove),
+        Action::MemberLeave => (Role::Reader, Permission::MemberLeave),
+        Action::CircleCreate => (Role::Admin, Permission::CircleCreate),
+        Action::MessagePost => (Role::Writer, Permission::MessagePost),
+        Action::MessageEdit(_) => (Role::Writer, Permission::MessageEdit),
+        Action::MessageRedact(_) => (Role::Writer, Permission::MessageRedact),
+        Action::RecordPut { .. } => (Role::Writer, Permission::RecordPut),
+        Action::RecordDelete { .. } => (Role::Writer, Permission::RecordDelete),
+    }
+}

@@ -1,0 +1,299 @@
+//! Single requests to single nodes, each of which adds its result to the history.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use realmlog_client::{
+    Client, ClientError, Connection, ConnectionOptions, Credential, EventPage, EventQuery,
+    EventView, GrantRequest, SubscriptionItem,
+};
+use realmlog_protocol::{
+    Action, Basis, Body, CircleId, Cursor, Event, GrantId, GrantKind, Outcome, RealmId, Receipt,
+    Scope, Signable, SigningKey, Submission, Timestamp,
+};
+use realmlog_testkit::{LocalFederation, Node, Organization};
+use tokio::time::{Instant, timeout_at};
+
+use crate::history::{
+    Answer, IssuedGrant, NodeIndex, Read, ReadEvent, ReceiptSummary, Record, Recorder, Request,
+    SentEvent,
+};
+
+/// An event before it is signed.
+pub struct EventDraft {
+    pub realm: RealmId,
+    pub circle: CircleId,
+    pub basis: Basis,
+    pub not_after: Option<Timestamp>,
+    pub action: Action,
+    pub body: Option<Vec<u8>>,
+    /// The checksum of the part of `body` that readers get as content.
+    pub content_checksum: Option<u32>,
+}
+
+impl EventDraft {
+    pub fn new(realm: RealmId, circle: CircleId, basis: Basis, action: Action) -> Self {
+        Self { realm, circle, basis, not_after: None, action, body: None, content_checksum: None }
+    }
+
+    pub fn with_body(self, body: Vec<u8>, content: &[u8]) -> Self {
+        Self { body: Some(body), content_checksum: Some(crc32fast::hash(content)), ..self }
+    }
+}
+
+pub struct RecordedApi {
+    pub recorder: Recorder,
+    pub organizations: Vec<Arc<Organization>>,
+    /// The nodes of all organizations, in order.
+    pub nodes: Vec<Arc<Node>>,
+    /// One connection per node, without retries or failover.
+    connections: Vec<Connection>,
+}
+
+impl RecordedApi {
+    pub fn new(federation: &LocalFederation) -> Result<Self> {
+        let organizations = federation.list_organizations();
+        let (mut nodes, mut connections) = (Vec::new(), Vec::new());
+        for organization in &organizations {
+            for node in organization.nodes() {
+                nodes.push(node.clone());
+                connections.push(Connection::new(ConnectionOptions {
+                    endpoints: vec![node.client_url().to_owned()],
+                    retry_timeout: Duration::ZERO,
+                    ..organization.get_connection_options()
+                })?);
+            }
+        }
+        let names = nodes.iter().map(|node| (node.to_string(), node.id().organization)).collect();
+        Ok(Self { recorder: Recorder::new(names), organizations, nodes, connections })
+    }
+
+    pub fn list_node_indexes(&self, organization: usize) -> Range<NodeIndex> {
+        let first = self.organizations[..organization].iter().map(|item| item.nodes().len()).sum();
+        first..first + self.organizations[organization].nodes().len()
+    }
+
+    pub fn get_organization_index(&self, credential: &Credential) -> usize {
+        let id = credential.organization_id();
+        let index = self.organizations.iter().position(|organization| organization.id() == id);
+        index.expect("every credential was issued in this federation")
+    }
+
+    /// Returns a client whose requests are not recorded.
+    pub fn create_client(&self, node: NodeIndex, credential: &Credential) -> Client {
+        Client::new(self.connections[node].clone(), credential.clone())
+    }
+
+    pub fn sign_event(&self, signer: &Credential, draft: EventDraft) -> Submission {
+        let EventDraft { realm, circle, basis, not_after, action, body, content_checksum } = draft;
+        let body = body.map(Body::new);
+        let event = Event {
+            realm,
+            circle,
+            evidence_id: signer.evidence_id(),
+            basis,
+            nonce: rand::random(),
+            not_after,
+            action: action.clone(),
+            body: body.as_ref().map(Body::compute_digest),
+        };
+        let id = event.compute_id();
+        self.recorder.add_record(Record::Event(SentEvent {
+            id,
+            realm: event.get_target_realm(id),
+            circle,
+            grant: signer.grant_id(),
+            basis,
+            not_after,
+            action,
+            content_checksum,
+            signed_at: self.recorder.get_time(),
+        }));
+        Submission { event: event.sign(signer.key()), body }
+    }
+
+    pub async fn submit_events(&self, node: NodeIndex, submissions: &[Submission]) -> Vec<Answer> {
+        let start = self.recorder.get_time();
+        let result = self.connections[node].submit_once(submissions).await;
+        let interval = self.recorder.get_interval_since(start);
+        let outcomes = result.unwrap_or_else(|error| {
+            vec![Outcome::Unknown(error.to_rejection()); submissions.len()]
+        });
+        let mut answers = Vec::new();
+        for (submission, outcome) in submissions.iter().zip(outcomes) {
+            answers.push(match outcome {
+                Outcome::Committed(receipt) => {
+                    Answer::Committed(self.verify_receipt(node, &submission.event, &receipt).await)
+                }
+                Outcome::Refused(reason) => Answer::Refused(reason.code, reason.message),
+                Outcome::Expired(_) => Answer::Expired,
+                Outcome::Unknown(reason) => Answer::Unknown(reason.code, reason.message),
+            });
+        }
+        let ids = submissions.iter().map(|submission| submission.event.compute_id());
+        let request = Request { node, interval, answers: ids.zip(answers.clone()).collect() };
+        self.recorder.add_record(Record::Request(request));
+        answers
+    }
+
+    async fn verify_receipt(
+        &self,
+        node: NodeIndex,
+        event: &Event,
+        receipt: &Receipt,
+    ) -> ReceiptSummary {
+        let (id, header) = (event.compute_id(), receipt.header);
+        let commit_hash = header.compute_hash();
+        let station =
+            self.connections[node].verify_certificate(commit_hash, &receipt.certificate).await;
+        ReceiptSummary {
+            cursor: receipt.get_cursor(),
+            commit_hash,
+            previous_hash: header.previous_hash,
+            state_digest: header.state_digest,
+            is_valid: header.realm == event.get_target_realm(id)
+                && receipt.includes_event(&id)
+                && !matches!(station, Err(ClientError::InvalidResponse(_))),
+            station: station.ok(),
+        }
+    }
+
+    /// Issues a person's grant if `issuer` is an administrator, and otherwise an agent's.
+    pub async fn issue_grant(
+        &self,
+        node: NodeIndex,
+        issuer: &Credential,
+        scope: Scope,
+    ) -> Result<Credential> {
+        let is_administrator = issuer.grant().kind == GrantKind::Administrator;
+        let kind = if is_administrator { GrantKind::Person } else { GrantKind::Agent };
+        let (key, start) = (SigningKey::generate(), self.recorder.get_time());
+        let request =
+            GrantRequest::new(kind, format!("signer-{start}"), key.public_key()).with_scope(scope);
+        let credential = self.create_client(node, issuer).issue_credential(key, request).await?;
+        let links = credential
+            .bundle()
+            .list_grants()
+            .filter(|grant| grant.kind != GrantKind::Administrator);
+        self.recorder.add_record(Record::Grant(IssuedGrant {
+            id: credential.grant_id(),
+            person: credential.identity(),
+            chain: links.map(|grant| (grant.compute_id(), grant.scope.clone())).collect(),
+            interval: self.recorder.get_interval_since(start),
+        }));
+        Ok(credential)
+    }
+
+    /// Returns the length of the revocation log after the revocation.
+    pub async fn revoke_grant(
+        &self,
+        node: NodeIndex,
+        revoker: &Credential,
+        grant: GrantId,
+    ) -> Result<u64> {
+        let start = self.recorder.get_time();
+        let result = self.create_client(node, revoker).revoke_grant(grant).await;
+        let interval = self.recorder.get_interval_since(start);
+        self.recorder.add_record(Record::Revocation {
+            grant,
+            interval,
+            is_committed: result.is_ok(),
+        });
+        Ok(result?.revocation_count)
+    }
+
+    /// Returns the number of other stations that have stored the revocation of `grant`.
+    pub async fn deliver_revocation(
+        &self,
+        node: NodeIndex,
+        caller: &Credential,
+        grant: GrantId,
+        revocation_count: u64,
+    ) -> Result<usize> {
+        let stations =
+            self.create_client(node, caller).wait_for_revocation(revocation_count).await?.stored;
+        let (station_count, time) = (stations.len(), self.recorder.get_time());
+        self.recorder.add_record(Record::RevocationStored { grant, stations, time });
+        Ok(station_count)
+    }
+
+    pub async fn read_page(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Result<EventPage> {
+        let read = self.start_read(node, reader, realm, query);
+        let page = self.create_client(node, reader).list_events(realm, &query).await?;
+        let events = page.events.iter().map(summarize_event).collect();
+        self.finish_read(Read {
+            head: Some(page.head.get_basis()),
+            through: Some(page.cursor),
+            events,
+            ..read
+        });
+        Ok(page)
+    }
+
+    /// Subscribes for `duration` or until the stream fails. Returns the cursor to resume from.
+    pub async fn follow_subscription(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: RealmId,
+        after: Option<Cursor>,
+        duration: Duration,
+    ) -> Option<Cursor> {
+        let (query, deadline) =
+            (EventQuery { after, ..EventQuery::default() }, Instant::now() + duration);
+        let (mut read, mut has_message) = (self.start_read(node, reader, realm, query), false);
+        let mut subscription = self.create_client(node, reader).subscribe(realm, query);
+        while let Ok(Ok(item)) = timeout_at(deadline, subscription.next_item()).await {
+            has_message = true;
+            if let SubscriptionItem::Event(event) = item {
+                read.events.push(summarize_event(&event));
+            }
+        }
+        if has_message {
+            self.finish_read(Read { through: subscription.get_cursor(), ..read });
+        }
+        subscription.get_cursor()
+    }
+
+    fn start_read(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Read {
+        Read {
+            node,
+            grant: reader.grant_id(),
+            realm,
+            interval: self.recorder.get_interval_since(self.recorder.get_time()),
+            after: query.after,
+            min_commit: query.min_commit,
+            head: None,
+            through: None,
+            events: Vec::new(),
+        }
+    }
+
+    fn finish_read(&self, mut read: Read) {
+        read.interval.end = self.recorder.get_time();
+        self.recorder.add_record(Record::Read(read));
+    }
+}
+
+pub fn summarize_event(event: &EventView) -> ReadEvent {
+    ReadEvent {
+        cursor: event.cursor,
+        id: event.event_id,
+        timestamp: event.timestamp,
+        content_checksum: event.content.as_ref().map(|content| crc32fast::hash(&content.0)),
+    }
+}

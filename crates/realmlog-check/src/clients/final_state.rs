@@ -1,0 +1,153 @@
+//! Records what every node holds at the end of a run, and each realm's final log.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use memchr::memmem;
+use realmlog_client::{BodyStatus, Credential, EventQuery, GrantQuery};
+use realmlog_testkit::retry_until_ok;
+
+use super::api::summarize_event;
+use super::writes::{CONTENT_MARKER, format_marker};
+use super::{Realm, Workload};
+use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT, list_files};
+use crate::history::{NodeIndex, ReadEvent, Record};
+
+impl Workload {
+    /// Reads every log, with its bodies, and the live grants from every node.
+    pub async fn record_node_states(&self) -> Result<()> {
+        try_join_all(self.realms.iter().map(|realm| self.wait_for_temporary_members(realm)))
+            .await?;
+        let nodes = (0..ORGANIZATION_COUNT).flat_map(|organization| {
+            self.api.list_node_indexes(organization).map(move |node| (organization, node))
+        });
+        let record_node = async |(organization, node): (usize, NodeIndex)| {
+            let result = self.record_node_state(organization, node).await;
+            result
+                .with_context(|| format!("cannot read the final state of {}", self.api.nodes[node]))
+        };
+        try_join_all(nodes.map(record_node)).await?;
+        (0..self.api.nodes.len()).try_for_each(|node| self.scan_files(node))
+    }
+
+    async fn wait_for_temporary_members(&self, realm: &Realm) -> Result<()> {
+        let target = self.get_confirmed_head(realm.id).commit_number;
+        let list_members = async |node| {
+            let client = self.api.create_client(node, &realm.owner);
+            client.wait_for_commit(realm.id, target).await?;
+            Ok(client.list_members(realm.id, realm.circles[0]).await?.members)
+        };
+        let members = self.retry_on_nodes(&realm.owner, list_members).await?;
+        for (index, node) in self.api.nodes.iter().enumerate() {
+            if members.iter().any(|view| view.member.organization == node.id().organization) {
+                self.api.wait_for_commits(index, &[(realm.id, target)]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn record_node_state(&self, organization: usize, node: NodeIndex) -> Result<()> {
+        for realm in &self.realms {
+            if realm.plan.members.contains(&organization) {
+                let reader = &self.permanent_persons[organization];
+                let min_commit = self.get_confirmed_head(realm.id).commit_number;
+                retry_until_ok(LIVENESS_TIMEOUT, || self.read_log(node, reader, realm, min_commit))
+                    .await?;
+            }
+            // A node that never had the realm answers with an error.
+            if let Ok(counts) = self.api.nodes[node].operator().count_bodies(realm.id).await {
+                self.api.recorder.add_record(Record::BodyCount {
+                    node,
+                    realm: realm.id,
+                    body_count: counts.present,
+                });
+            }
+        }
+        let client = self.api.create_client(node, &self.administrators[organization]);
+        let list_grants = || async { Ok(client.list_grants(GrantQuery::default()).await?) };
+        let grants = retry_until_ok(LIVENESS_TIMEOUT, list_grants).await?;
+        let grants = grants.iter().map(|view| view.id).collect();
+        self.api.recorder.add_record(Record::LiveGrants { node, grants });
+        Ok(())
+    }
+
+    /// Fails if a body that `reader` may read is unavailable.
+    async fn read_log(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: &Realm,
+        min_commit: u64,
+    ) -> Result<Vec<ReadEvent>> {
+        let mut query = EventQuery { min_commit: Some(min_commit), ..EventQuery::default() };
+        let mut events = Vec::new();
+        loop {
+            let page = self.api.read_page(node, reader, realm.id, query).await?;
+            for event in &page.events {
+                let is_available = event.body_status != BodyStatus::Unavailable;
+                ensure!(
+                    is_available,
+                    "the body at {} of realm {} is unavailable",
+                    event.cursor,
+                    realm.id
+                );
+                events.push(summarize_event(event));
+            }
+            query.after = Some(page.cursor);
+            if !page.has_more {
+                return Ok(events);
+            }
+        }
+    }
+
+    /// Records the circles whose messages occur in the files of `node`, if it is on this machine.
+    fn scan_files(&self, node: NodeIndex) -> Result<()> {
+        let marker_length = format_marker(self.realms[0].circles[0]).len();
+        let mut markers = BTreeSet::new();
+        for path in list_files(&self.api.nodes[node].data_directory()) {
+            // The node may delete a file at any time.
+            let content = fs::read(path).unwrap_or_default();
+            let offsets = memmem::find_iter(&content, CONTENT_MARKER);
+            markers.extend(
+                offsets
+                    .filter_map(|offset| content.get(offset..offset + marker_length))
+                    .map(<[u8]>::to_vec),
+            );
+        }
+        for realm in &self.realms {
+            for &circle in &realm.circles {
+                if markers.contains(format_marker(circle).as_bytes()) {
+                    self.api.recorder.add_record(Record::BodyOnDisk {
+                        node,
+                        realm: realm.id,
+                        circle,
+                    });
+                }
+            }
+        }
+        let node = &self.api.nodes[node];
+        ensure!(
+            !node.spec().is_local || !markers.is_empty(),
+            "the scan found no body in the files of {node}"
+        );
+        Ok(())
+    }
+
+    /// Commits one more event and records the log through it. The event's basis is read from a
+    /// node, so that it commits even if confirmed commits were lost.
+    pub async fn record_final_log(&self, realm: &Realm) -> Result<()> {
+        let get_head =
+            async |node| Ok(self.api.create_client(node, &realm.owner).get_head(realm.id).await?);
+        let mut draft = self.draft_post(realm, 0, 0);
+        draft.basis = self.retry_on_nodes(&realm.owner, get_head).await?.get_basis();
+        let receipt =
+            self.require_receipt(&realm.owner, &self.api.sign_event(&realm.owner, draft)).await?;
+        let read_log =
+            |node| self.read_log(node, &realm.owner, realm, receipt.cursor.commit_number);
+        let events = self.retry_on_nodes(&realm.owner, read_log).await?;
+        self.api.recorder.add_record(Record::FinalLog { realm: realm.id, events });
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+//! The clients of a run. They use the public API and record every request and answer.
+
+mod api;
+mod final_state;
+mod grants;
+mod load;
+mod observers;
+mod population;
+mod reads;
+mod writes;
+
+pub use api::{EventDraft, RecordedApi};
+pub use population::{Realm, Workload};

@@ -1,0 +1,213 @@
+//! The signers, realms and circles of the workload.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use foldhash::HashMap;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use realmlog_client::Credential;
+use realmlog_protocol::{
+    Action, Basis, CircleDescriptor, CircleId, CircleSecret, Genesis, RealmId, RecordKey, Role,
+    Scope, encode,
+};
+use realmlog_testkit::retry_until_ok;
+use tokio::sync::RwLock;
+
+use super::{EventDraft, RecordedApi};
+use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
+use crate::history::{NodeIndex, Record};
+
+pub(super) const CIRCLE_SECRET: CircleSecret = CircleSecret([7; 32]);
+const INITIAL_TEMPORARY_PERSON_COUNT: usize = 6;
+
+/// A realm's shape. Organizations are given by index.
+pub struct RealmPlan {
+    station: usize,
+    /// The share of the traffic.
+    weight: u32,
+    /// The organizations whose permanent person is a member. The first has the owner, and the first
+    /// two are in every circle, so each body survives the loss of one whole organization.
+    pub members: &'static [usize],
+    /// Per circle, the organizations whose temporary persons are added and removed.
+    pub(super) temporary_members: [&'static [usize]; 3],
+}
+
+/// A hot realm, one with an owner outside its station, one that organization 1 never joins, one
+/// that organization 2 joins and leaves, and a nearly idle one.
+static REALM_PLANS: [RealmPlan; 5] = [
+    RealmPlan {
+        station: 0,
+        weight: 240,
+        members: &[0, 1, 2],
+        temporary_members: [&[0, 1, 2], &[0, 1, 2], &[0, 1]],
+    },
+    RealmPlan {
+        station: 1,
+        weight: 80,
+        members: &[2, 1, 0],
+        temporary_members: [&[0, 1, 2], &[1, 2], &[2]],
+    },
+    RealmPlan {
+        station: 2,
+        weight: 50,
+        members: &[2, 0],
+        temporary_members: [&[0, 2], &[0, 2], &[2]],
+    },
+    RealmPlan { station: 0, weight: 30, members: &[1, 0], temporary_members: [&[2], &[2], &[]] },
+    RealmPlan { station: 1, weight: 1, members: &[1, 0, 2], temporary_members: [&[], &[], &[]] },
+];
+
+pub struct Realm {
+    pub id: RealmId,
+    pub plan: &'static RealmPlan,
+    /// The root circle, its child and its grandchild.
+    pub circles: Vec<CircleId>,
+    pub owner: Credential,
+}
+
+/// A temporary person or an agent. It keeps sending requests after it is revoked.
+#[derive(Clone)]
+pub(super) struct Signer {
+    pub credential: Credential,
+    pub is_revoked: bool,
+}
+
+/// What the clients of a run share.
+pub struct Workload {
+    pub api: Arc<RecordedApi>,
+    /// Every organization has a permanent member in the first realm.
+    pub realms: Vec<Realm>,
+    /// Per organization, a person who is never revoked or removed.
+    pub permanent_persons: Vec<Credential>,
+    /// Each random operation holds a read lock, so the write lock suspends the load.
+    pub load_gate: RwLock<()>,
+    /// The write lock suspends the random issuing of grants.
+    pub grant_gate: RwLock<()>,
+    pub(super) administrators: Vec<Credential>,
+    pub(super) signers: Mutex<VecDeque<Signer>>,
+    /// Per realm, the newest commits that receipts named, oldest first.
+    pub(super) recent_commits: Mutex<HashMap<RealmId, VecDeque<Basis>>>,
+    pub(super) record_versions: Mutex<HashMap<(CircleId, RecordKey), u64>>,
+    attempt_count: AtomicUsize,
+}
+
+impl Workload {
+    /// Enrols the persons and creates the realms.
+    pub async fn create(api: Arc<RecordedApi>) -> Result<Self> {
+        let mut workload = Self {
+            api: api.clone(),
+            realms: Vec::new(),
+            permanent_persons: Vec::new(),
+            load_gate: RwLock::default(),
+            grant_gate: RwLock::default(),
+            administrators: Vec::new(),
+            signers: Mutex::default(),
+            recent_commits: Mutex::default(),
+            record_versions: Mutex::default(),
+            attempt_count: AtomicUsize::new(0),
+        };
+        for organization in &api.organizations {
+            let administrator = organization.connect_administrator().await?.credential();
+            let person = workload.require_grant(&administrator).await?;
+            workload.permanent_persons.push(person);
+            workload.administrators.push(administrator);
+        }
+        let issuers = workload.administrators.iter().cycle().take(INITIAL_TEMPORARY_PERSON_COUNT);
+        let persons = try_join_all(issuers.map(|issuer| workload.require_grant(issuer))).await?;
+        let realms = REALM_PLANS.iter().map(|plan| workload.create_realm(plan, &persons));
+        workload.realms = try_join_all(realms).await?;
+        persons.into_iter().for_each(|person| workload.add_signer(person));
+        Ok(workload)
+    }
+
+    async fn create_realm(
+        &self,
+        plan: &'static RealmPlan,
+        temporary_persons: &[Credential],
+    ) -> Result<Realm> {
+        let owner = self.permanent_persons[plan.members[0]].clone();
+        let station = self.api.organizations[plan.station].id();
+        let genesis =
+            Genesis { station, owner: owner.identity(), rules_version: 1, predecessor: None };
+        let action = Action::RealmCreate(Box::new(genesis));
+        let draft = EventDraft::new(RealmId::ZERO, CircleId::ZERO, Basis::ZERO, action);
+        let root_circle = self.create_circle(&owner, draft).await?;
+        let mut realm =
+            Realm { id: RealmId(root_circle.0), plan, circles: vec![root_circle], owner };
+        for (depth, organizations) in plan.temporary_members.iter().enumerate() {
+            if depth > 0 {
+                let draft = self.draft_event(&realm, depth - 1, Action::CircleCreate);
+                realm.circles.push(self.create_circle(&realm.owner, draft).await?);
+            }
+            let permanent = if depth == 0 { &plan.members[1..] } else { &plan.members[1..2] };
+            let is_member = |person: &&Credential| {
+                organizations.contains(&self.api.get_organization_index(person))
+            };
+            let persons = permanent.iter().map(|index| &self.permanent_persons[*index]);
+            let additions =
+                persons.chain(temporary_persons.iter().filter(is_member)).map(|person| {
+                    let action =
+                        Action::MemberAdd { member: person.identity(), role: Role::Writer };
+                    self.require_commit(&realm.owner, self.draft_event(&realm, depth, action))
+                });
+            try_join_all(additions).await?;
+        }
+        let organizations =
+            plan.members.iter().map(|index| self.api.organizations[*index].id()).collect();
+        let time = self.api.recorder.get_time();
+        self.api.recorder.add_record(Record::Realm { realm: realm.id, organizations, time });
+        Ok(realm)
+    }
+
+    async fn create_circle(&self, owner: &Credential, draft: EventDraft) -> Result<CircleId> {
+        let name = "fault check";
+        let body = encode(&CircleDescriptor { secret: CIRCLE_SECRET, name: name.to_owned() });
+        Ok(CircleId(self.require_commit(owner, draft.with_body(body, name.as_bytes())).await?.0))
+    }
+
+    /// Issues an unrestricted grant below `issuer`, or fails after the liveness timeout.
+    pub async fn require_grant(&self, issuer: &Credential) -> Result<Credential> {
+        self.retry_on_nodes(issuer, |node| self.api.issue_grant(node, issuer, Scope::ANY)).await
+    }
+
+    /// Repeats `attempt` on the nodes of `caller`'s organization until the liveness timeout.
+    pub(super) async fn retry_on_nodes<T, F: Future<Output = Result<T>>>(
+        &self,
+        caller: &Credential,
+        attempt: impl Fn(NodeIndex) -> F,
+    ) -> Result<T> {
+        let nodes = self.api.list_node_indexes(self.api.get_organization_index(caller));
+        let select_node = || {
+            let offset = self.attempt_count.fetch_add(1, Ordering::Relaxed) % nodes.len();
+            let mut candidates = nodes.clone().cycle().skip(offset).take(nodes.len());
+            candidates.find(|node| self.api.nodes[*node].is_responsive()).unwrap_or(nodes.start)
+        };
+        retry_until_ok(LIVENESS_TIMEOUT, || attempt(select_node())).await
+    }
+
+    pub(super) fn choose_realm(&self, rng: &mut StdRng) -> &Realm {
+        self.realms
+            .choose_weighted(rng, |realm| realm.plan.weight)
+            .expect("the weights are positive")
+    }
+
+    /// Chooses any signer, whether or not it has the authority for what it will try.
+    pub(super) fn choose_signer(&self, rng: &mut StdRng) -> Credential {
+        if rng.random_bool(0.4) {
+            return self.permanent_persons[rng.random_range(0..ORGANIZATION_COUNT)].clone();
+        }
+        let signers = self.signers.lock();
+        signers[rng.random_range(0..signers.len())].credential.clone()
+    }
+
+    /// Chooses any node of `caller`'s organization, whether or not it is running.
+    pub(super) fn choose_own_node(&self, caller: &Credential, rng: &mut StdRng) -> NodeIndex {
+        rng.random_range(self.api.list_node_indexes(self.api.get_organization_index(caller)))
+    }
+}

@@ -1,0 +1,51 @@
+//! Pages and subscriptions, by members, former members, revoked signers and outsiders.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use realmlog_client::EventQuery;
+use realmlog_protocol::{Cursor, RealmId};
+
+use super::Workload;
+
+const NODES_PER_SUBSCRIPTION: usize = 3;
+
+impl Workload {
+    pub(super) async fn read_random_page(&self, rng: &mut StdRng) {
+        let (realm, reader) = (self.choose_realm(rng).id, self.choose_signer(rng));
+        let query = EventQuery {
+            after: rng.random_bool(0.9).then(|| self.choose_cursor(realm, rng)),
+            limit: Some(rng.random_range(1..40)),
+            min_commit: rng.random_bool(0.3).then(|| self.get_confirmed_head(realm).commit_number),
+            ..EventQuery::default()
+        };
+        let node = match rng.random_bool(0.1) {
+            true => rng.random_range(0..self.api.nodes.len()),
+            false => self.choose_own_node(&reader, rng),
+        };
+        // A failed read discloses nothing and promises nothing.
+        let _ = self.api.read_page(node, &reader, realm, query).await;
+    }
+
+    /// Follows a realm, and resumes from the last cursor on other nodes.
+    pub(super) async fn follow_random_subscription(&self, rng: &mut StdRng) {
+        let (realm, reader) = (self.choose_realm(rng).id, self.choose_signer(rng));
+        let mut after = Some(self.choose_cursor(realm, rng));
+        for _ in 0..NODES_PER_SUBSCRIPTION {
+            if self.is_load_suspended() {
+                return;
+            }
+            let node = self.choose_own_node(&reader, rng);
+            let duration = Duration::from_millis(rng.random_range(200..4_000));
+            after = self.api.follow_subscription(node, &reader, realm, after, duration).await;
+        }
+    }
+
+    fn choose_cursor(&self, realm: RealmId, rng: &mut StdRng) -> Cursor {
+        Cursor {
+            commit_number: self.choose_recent_commit(realm, rng).commit_number,
+            entry_index: 0,
+        }
+    }
+}

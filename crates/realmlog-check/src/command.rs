@@ -1,0 +1,131 @@
+//! The fault check's subcommands of `realmlog check`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use serde_json::json;
+
+use crate::checker::{Report, check_history};
+use crate::deployment::{HostArguments, list_files, start_local_federation};
+use crate::faults::ScheduleArguments;
+use crate::history::{Record, load_history, save_history};
+use crate::run::{LoadArguments, record_history};
+
+const HISTORY_FILE_NAME: &str = "history.jsonl";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Check the promises on a temporary federation, under load and a seeded fault schedule
+    Faults {
+        #[command(flatten)]
+        load: LoadArguments,
+        #[command(flatten)]
+        schedule: ScheduleArguments,
+        /// Keep history.jsonl and the nodes' logs and data in this empty directory
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: Option<PathBuf>,
+    },
+    /// Check a saved history again
+    History {
+        file: PathBuf,
+        /// Also check catch-up after these times, in milliseconds since the Unix epoch
+        #[arg(long, value_delimiter = ',', value_name = "TIME")]
+        healed_at: Vec<u64>,
+    },
+    /// On separate machines, step 1: write one node's files and print its directory
+    Provision {
+        #[command(flatten)]
+        hosts: HostArguments,
+        /// This node's index in --hosts
+        #[arg(long)]
+        node_index: usize,
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: PathBuf,
+    },
+    /// On separate machines, step 2: run and check the clients while you apply faults
+    Clients {
+        #[command(flatten)]
+        hosts: HostArguments,
+        #[command(flatten)]
+        load: LoadArguments,
+        /// Keep history.jsonl in this empty directory
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: Option<PathBuf>,
+    },
+}
+
+/// Prints the command's report, and fails if it has a violation.
+pub async fn run_command(command: Command, json: bool) -> Result<()> {
+    let (records, output_directory) = match command {
+        Command::Faults { load, schedule, output_directory } => {
+            output_directory.as_deref().map(create_empty_directory).transpose()?;
+            let federation = start_local_federation(load.seed, output_directory.clone()).await?;
+            (record_history(&federation, &load, Some(&schedule)).await?, output_directory)
+        }
+        Command::Clients { hosts, load, output_directory } => {
+            output_directory.as_deref().map(create_empty_directory).transpose()?;
+            (
+                record_history(&hosts.provision_federation(None)?, &load, None).await?,
+                output_directory,
+            )
+        }
+        Command::History { file, healed_at } => {
+            (add_heals(load_history(&file)?, &healed_at)?, None)
+        }
+        Command::Provision { hosts, node_index, output_directory } => {
+            create_empty_directory(&output_directory)?;
+            let federation = hosts.provision_federation(Some((node_index, output_directory)))?;
+            let directory = federation.list_local_nodes()[0].directory().display().to_string();
+            println!(
+                "{}",
+                if json { json!({ "directory": directory }).to_string() } else { directory }
+            );
+            return Ok(());
+        }
+    };
+    if let Some(directory) = output_directory {
+        save_history(&directory.join(HISTORY_FILE_NAME), &records)?;
+    }
+    let report = check_history(&records)?;
+    println!("{}", if json { serde_json::to_string(&report)? } else { format_report(&report) });
+    ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
+    Ok(())
+}
+
+fn create_empty_directory(path: &Path) -> Result<()> {
+    ensure!(list_files(path).is_empty(), "--output-directory {} is not empty", path.display());
+    std::fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn add_heals(mut records: Vec<Record>, heal_times_ms: &[u64]) -> Result<Vec<Record>> {
+    if let Some(&Record::Start { unix_time_ms, .. }) = records.first() {
+        for healed_at in heal_times_ms {
+            let offset_ms = healed_at.checked_sub(unix_time_ms).with_context(|| {
+                format!(
+                    "--healed-at {healed_at} is before the start of the history, {unix_time_ms}"
+                )
+            })?;
+            records.push(Record::Healed { time: offset_ms.saturating_mul(1_000) });
+        }
+    }
+    Ok(records)
+}
+
+fn format_report(report: &Report) -> String {
+    let faults: Vec<_> =
+        report.faults.iter().map(|(kind, count)| format!("{kind} {count}")).collect();
+    let mut lines = vec![
+        format!("committed events  {}", report.committed_event_count),
+        format!("faults            {}", faults.join(", ")),
+        format!("longest catch-up  {} s", report.max_catch_up_seconds),
+        format!("violations        {}", report.violation_count),
+    ];
+    for (rule, violations) in &report.violations {
+        lines.push(format!("{rule}: {}", violations.count));
+        lines.extend(
+            violations.examples.iter().map(|example| format!("  {}", example.escape_debug())),
+        );
+    }
+    lines.join("\n")
+}

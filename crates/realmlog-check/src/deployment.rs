@@ -1,0 +1,97 @@
+//! The three organizations of a run, on this machine or on a list of hosts.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use realmlog_testkit::{FederationOptions, ListenAddresses, LocalFederation, OrganizationSpec};
+
+pub const ORGANIZATION_COUNT: usize = 3;
+/// The limit of every wait for something that must happen: twice the promised catch-up time.
+pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Makes checkpoints, log truncation and snapshot transfers happen within a short run.
+const FREQUENT_CHECKPOINTS: &str =
+    "[storage]\ncheckpoint_log_bytes = 262144\ncheckpoint_interval_seconds = 2\n";
+
+/// Where the nodes of a run on separate machines listen.
+#[derive(Args)]
+pub struct HostArguments {
+    /// One host per node, 9 or 11 in all. The last six form two organizations of three
+    #[arg(long, value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// Node N listens on this port plus 2N and plus 2N + 1
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    base_port: u16,
+    /// Determines every key and operator token, so use it on a private network only
+    #[arg(long)]
+    key_seed: u64,
+}
+
+fn list_specs(
+    five_node_organization: Option<usize>,
+    has_frequent_checkpoints: bool,
+) -> Vec<OrganizationSpec> {
+    let mut specs = OrganizationSpec::list_uniform(ORGANIZATION_COUNT, 3);
+    if let Some(index) = five_node_organization {
+        specs[index].nodes.resize(5, Default::default());
+    }
+    for node in specs.iter_mut().flat_map(|spec| &mut spec.nodes) {
+        if has_frequent_checkpoints {
+            node.extra_config = FREQUENT_CHECKPOINTS.to_owned();
+        }
+    }
+    specs
+}
+
+fn create_options(directory: Option<PathBuf>, key_seed: Option<u64>) -> Result<FederationOptions> {
+    let defaults = FederationOptions::new(std::env::current_exe()?);
+    Ok(FederationOptions { directory, seed: key_seed, ready_timeout: LIVENESS_TIMEOUT, ..defaults })
+}
+
+/// Starts all nodes here. An odd `seed` gives one station five nodes, and one pair of seeds in
+/// four keeps the default checkpoint settings.
+pub async fn start_local_federation(
+    seed: u64,
+    directory: Option<PathBuf>,
+) -> Result<LocalFederation> {
+    let five_node_organization =
+        (seed % 2 == 1).then_some((seed % ORGANIZATION_COUNT as u64) as usize);
+    let specs = list_specs(five_node_organization, seed / 2 % 4 != 3);
+    let federation = LocalFederation::provision(create_options(directory, None)?, specs)?;
+    federation.start_organizations(0..ORGANIZATION_COUNT).await?;
+    Ok(federation)
+}
+
+impl HostArguments {
+    /// Describes the federation. With `local_node`, writes that node's files into the directory.
+    pub fn provision_federation(
+        &self,
+        local_node: Option<(usize, PathBuf)>,
+    ) -> Result<LocalFederation> {
+        let (host_count, (local_index, directory)) = (self.hosts.len(), local_node.unzip());
+        ensure!([9, 11].contains(&host_count), "--hosts has {host_count} items, expected 9 or 11");
+        ensure!(local_index < Some(host_count), "--node-index must be below {host_count}");
+        let mut specs = list_specs((host_count == 11).then_some(0), true);
+        for (index, node) in specs.iter_mut().flat_map(|spec| &mut spec.nodes).enumerate() {
+            let (host, port) = (self.hosts[index].as_str(), self.base_port + 2 * index as u16);
+            let peer =
+                (host, port).to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+            let peer = peer.with_context(|| format!("cannot resolve host {host:?}"))?;
+            node.addresses =
+                Some(ListenAddresses { peer, client: SocketAddr::new(peer.ip(), port + 1) });
+            node.is_local = local_index == Some(index);
+        }
+        LocalFederation::provision(create_options(directory, Some(self.key_seed))?, specs)
+    }
+}
+
+/// Lists the files below `directory` in order of path. An unreadable directory counts as empty.
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    let expand = |path: PathBuf| if path.is_dir() { list_files(&path) } else { vec![path] };
+    let mut paths: Vec<_> = entries.flat_map(|entry| expand(entry.path())).collect();
+    paths.sort();
+    paths
+}

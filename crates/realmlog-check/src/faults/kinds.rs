@@ -1,0 +1,54 @@
+//! The kinds of fault.
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[value(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    KillLeader,
+    Pause,
+    Restart,
+    PowerLoss,
+    NodePartition,
+    OneWayNodePartition,
+    PartialPartition,
+    OrganizationPartition,
+    OneWayOrganizationPartition,
+    LinkDelay,
+    ClockSkew,
+    SlowDisk,
+    FullDisk,
+    FailedSync,
+    WipedDisk,
+    StaleDisk,
+    TruncatedDisk,
+    CorruptDisk,
+    InterruptedRecovery,
+    // This kind and all below it need a healthy federation.
+    StationKeyRotation,
+    RootKeyRotation,
+    RealmTransfer,
+    StationRestore,
+    StationPowerLoss,
+    MajorityRestart,
+    EmptyVoter,
+    StaleVoter,
+    StaleVoterCopiedDuringPartition,
+    SlowLeaderLoss,
+    StaleLeader,
+    PartitionedRevocation,
+    InFlightRevocation,
+    LostReply,
+}
+
+impl FaultKind {
+    pub fn get_name(self) -> String {
+        self.to_possible_value().expect("no kind is skipped").get_name().to_owned()
+    }
+
+    /// Returns whether the fault has steps that must succeed, so that it can only open an episode.
+    pub fn needs_healthy_federation(self) -> bool {
+        self as u8 >= Self::StationKeyRotation as u8
+    }
+}

@@ -1,0 +1,262 @@
+//! The record of a run: what clients sent and received, and when faults began and ended.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use realmlog_protocol::{
+    Action, Basis, CircleId, Cursor, ErrorCode, EventId, GrantId, Hash, Identity, OrganizationId,
+    RealmId, Scope, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since the start of the run, on the one monotonic clock that all clients share.
+pub type Time = u64;
+/// An index into the `nodes` of [`Record::Start`].
+pub type NodeIndex = usize;
+
+pub const SECOND: Time = 1_000_000;
+
+/// One line of a history file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// The wall-clock time of [`Time`] zero, and each node's name and organization.
+    Start {
+        unix_time_ms: Timestamp,
+        nodes: Vec<(String, OrganizationId)>,
+    },
+    /// From `time` on, each of `organizations` always has a member in `realm`.
+    Realm {
+        realm: RealmId,
+        organizations: Vec<OrganizationId>,
+        time: Time,
+    },
+    Grant(IssuedGrant),
+    /// One attempt to revoke `grant`.
+    Revocation {
+        grant: GrantId,
+        interval: Interval,
+        is_committed: bool,
+    },
+    /// By `time`, `stations` were reported to have stored the revocation of `grant`.
+    RevocationStored {
+        grant: GrantId,
+        stations: Vec<OrganizationId>,
+        time: Time,
+    },
+    /// The grants that a node listed as live at the end of the run.
+    LiveGrants {
+        node: NodeIndex,
+        grants: Vec<GrantId>,
+    },
+    Event(SentEvent),
+    Request(Request),
+    Read(Read),
+    /// Commits from a node's operator feed. An entry count of 0 is unknown.
+    Applied {
+        node: NodeIndex,
+        commits: Vec<(RealmId, Basis, u32)>,
+    },
+    /// All heads of a node.
+    Heads {
+        node: NodeIndex,
+        interval: Interval,
+        heads: Vec<(RealmId, Basis)>,
+    },
+    /// The number of bodies of `realm` that a node says it holds.
+    BodyCount {
+        node: NodeIndex,
+        realm: RealmId,
+        body_count: u64,
+    },
+    /// A node's files hold the content of a message of `circle`.
+    BodyOnDisk {
+        node: NodeIndex,
+        realm: RealmId,
+        circle: CircleId,
+    },
+    /// The whole log, through an event that was signed after every other observation.
+    FinalLog {
+        realm: RealmId,
+        events: Vec<ReadEvent>,
+    },
+    Fault {
+        kind: String,
+        description: String,
+        time: Time,
+    },
+    LeaderKilled {
+        organization: OrganizationId,
+        time: Time,
+    },
+    /// Throughout `interval`, no majority of this organization's intact nodes was running.
+    MajorityLost {
+        organization: OrganizationId,
+        interval: Interval,
+    },
+    /// Every fault has been removed.
+    Healed {
+        time: Time,
+    },
+    /// A node crashed, or an operation that must succeed did not.
+    Failure {
+        message: String,
+    },
+}
+
+/// Contains an operation: `start` is before it was sent, and `end` after its answer arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Interval {
+    pub start: Time,
+    pub end: Time,
+}
+
+impl Interval {
+    pub fn contains(&self, other: Interval) -> bool {
+        self.start < other.start && other.end < self.end
+    }
+}
+
+/// A person's or agent's grant whose commit was confirmed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IssuedGrant {
+    pub id: GrantId,
+    pub person: Identity,
+    /// The grants from the person's down to this one.
+    pub chain: Vec<(GrantId, Scope)>,
+    pub interval: Interval,
+}
+
+/// An event that a client signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SentEvent {
+    pub id: EventId,
+    pub realm: RealmId,
+    pub circle: CircleId,
+    pub grant: GrantId,
+    pub basis: Basis,
+    pub not_after: Option<Timestamp>,
+    pub action: Action,
+    /// The CRC-32 of the content that readers must get.
+    pub content_checksum: Option<u32>,
+    /// No copy was submitted before this time.
+    pub signed_at: Time,
+}
+
+/// One submission request, for one realm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub node: NodeIndex,
+    pub interval: Interval,
+    pub answers: Vec<(EventId, Answer)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Committed(ReceiptSummary),
+    Refused(ErrorCode, String),
+    Expired,
+    /// The outcome `unknown`, or no response.
+    Unknown(ErrorCode, String),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReceiptSummary {
+    pub cursor: Cursor,
+    pub commit_hash: Hash,
+    pub previous_hash: Hash,
+    pub state_digest: Hash,
+    /// False if a Merkle path, the signature or the realm is wrong.
+    pub is_valid: bool,
+    /// The signer, unless its certificate could not be fetched.
+    pub station: Option<OrganizationId>,
+}
+
+/// A page of events, or all that one subscription delivered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub node: NodeIndex,
+    pub grant: GrantId,
+    pub realm: RealmId,
+    pub interval: Interval,
+    pub after: Option<Cursor>,
+    pub min_commit: Option<u64>,
+    /// The commit that a page reflects. A subscription has none.
+    pub head: Option<Basis>,
+    /// The server claims to have sent every readable event through this cursor.
+    pub through: Option<Cursor>,
+    pub events: Vec<ReadEvent>,
+}
+
+/// An event as a reader received it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadEvent {
+    pub cursor: Cursor,
+    pub id: EventId,
+    pub timestamp: Timestamp,
+    pub content_checksum: Option<u32>,
+}
+
+/// Collects the records of a run in memory.
+pub(crate) struct Recorder {
+    started_at: Instant,
+    records: Mutex<Vec<Record>>,
+}
+
+impl Recorder {
+    pub fn new(nodes: Vec<(String, OrganizationId)>) -> Self {
+        let start = Record::Start { unix_time_ms: realmlog_client::get_current_time(), nodes };
+        Self { started_at: Instant::now(), records: Mutex::new(vec![start]) }
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.started_at.elapsed().as_micros() as Time
+    }
+
+    pub fn get_interval_since(&self, start: Time) -> Interval {
+        Interval { start, end: self.get_time() }
+    }
+
+    pub fn add_record(&self, record: Record) {
+        self.records.lock().push(record);
+    }
+
+    pub fn add_failure(&self, message: String) {
+        self.print_progress(&message);
+        self.add_record(Record::Failure { message });
+    }
+
+    pub fn print_progress(&self, message: &str) {
+        eprintln!("{:7.2} s  {message}", self.started_at.elapsed().as_secs_f64());
+    }
+
+    pub fn take_records(&self) -> Vec<Record> {
+        std::mem::take(&mut self.records.lock())
+    }
+}
+
+/// Writes one JSON record per line.
+pub fn save_history(path: &Path, records: &[Record]) -> Result<()> {
+    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let mut writer = BufWriter::new(file);
+    for record in records {
+        serde_json::to_writer(&mut writer, record)?;
+        writer.write_all(b"\n")?;
+    }
+    Ok(writer.flush()?)
+}
+
+/// Reads a file that [`save_history`] wrote.
+pub fn load_history(path: &Path) -> Result<Vec<Record>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let parse_line = |(line_number, line): (u64, std::io::Result<String>)| {
+        serde_json::from_str(&line?)
+            .with_context(|| format!("{}: line {line_number} is not a record", path.display()))
+    };
+    (1..).zip(BufReader::new(file).lines()).map(parse_line).collect()
+}

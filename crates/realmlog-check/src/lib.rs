@@ -1,0 +1,14 @@
+//! The fault check: recorded clients, a seeded fault schedule and a history checker.
+//!
+//! `clients` and `faults` drive real node processes and write a [`history`]. [`checker`] judges
+//! that history alone, by the rules in `docs/guarantees.md`.
+
+pub mod checker;
+mod clients;
+mod command;
+mod deployment;
+mod faults;
+pub mod history;
+mod run;
+
+pub use command::{Command, run_command};

@@ -1,0 +1,106 @@
+//! The phases of a run: set-up, load with faults, recovery and the final reads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use futures::future::join_all;
+use realmlog_testkit::LocalFederation;
+
+use crate::clients::{RecordedApi, Workload};
+use crate::faults::{FaultInjector, ScheduleArguments};
+use crate::history::Record;
+
+#[derive(Args)]
+pub struct LoadArguments {
+    /// Determines the operations, the faults and the size of the stations
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How long new faults start. Recovery and the final reads follow
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    duration: u32,
+    /// New write requests per second, with 4 events on average
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    write_rate: u32,
+}
+
+/// Runs the workload and returns its history. Without `schedule`, faults come from outside and
+/// must have been removed when the duration ends.
+pub async fn record_history(
+    federation: &LocalFederation,
+    load: &LoadArguments,
+    schedule: Option<&ScheduleArguments>,
+) -> Result<Vec<Record>> {
+    let api = Arc::new(RecordedApi::new(federation)?);
+    let workload = Arc::new(Workload::create(api.clone()).await?);
+    workload.wait_for_members().await?;
+    api.recorder.print_progress(&format!("the load starts on {} nodes", api.nodes.len()));
+    let mut injector = FaultInjector::new(federation, &workload);
+    let result = tokio::select! {
+        result = run_under_load(&workload, &mut injector, load, schedule) => result,
+        never = workload.generate_load(load.seed, load.write_rate) => match never {},
+        never = api.observe_nodes() => match never {},
+    };
+    let final_results = tokio::select! {
+        results = join_all(workload.realms.iter().map(|realm| workload.record_final_log(realm))) => results,
+        never = injector.supervise_nodes() => match never {},
+    };
+    for error in [result].into_iter().chain(final_results).filter_map(Result::err) {
+        api.recorder.add_failure(format!("{error:#}"));
+    }
+    record_panics(&api);
+    Ok(api.recorder.take_records())
+}
+
+async fn run_under_load(
+    workload: &Workload,
+    injector: &mut FaultInjector<'_>,
+    load: &LoadArguments,
+    schedule: Option<&ScheduleArguments>,
+) -> Result<()> {
+    let duration = Duration::from_secs(load.duration.into());
+    let result = match schedule {
+        Some(schedule) => injector.run_schedule(schedule, load.seed, duration).await,
+        None => {
+            tokio::time::sleep(duration).await;
+            workload.wait_for_recovery().await
+        }
+    };
+    if result.is_err() {
+        save_statuses(&workload.api).await;
+        injector.remove_faults().await?;
+    }
+    // The guard is never released, so no operation starts after the running ones have finished.
+    std::mem::forget(workload.load_gate.write().await);
+    result?;
+    let result = tokio::select! {
+        result = workload.record_node_states() => result,
+        never = injector.supervise_nodes() => match never {},
+    };
+    save_statuses(&workload.api).await;
+    result
+}
+
+/// Writes `status.json` beside the log of each local node that answers, as a debugging aid.
+async fn save_statuses(api: &RecordedApi) {
+    for node in api.nodes.iter().filter(|node| node.spec().is_local) {
+        if let Ok(status) = node.get_status().await {
+            let _ = std::fs::write(
+                node.directory().join("status.json"),
+                serde_json::json!(status).to_string(),
+            );
+        }
+    }
+}
+
+fn record_panics(api: &RecordedApi) {
+    for node in &api.nodes {
+        let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
+        let lines: Vec<_> =
+            log.lines().skip_while(|line| !line.contains("panicked at")).take(2).collect();
+        if !lines.is_empty() {
+            api.recorder.add_failure(format!("{node}: {}", lines.join(" ")));
+        }
+    }
+}
