@@ -20,6 +20,7 @@ mod views;
 use std::sync::Arc;
 
 use axum::Router;
+use futures::future::BoxFuture;
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::OrganizationId;
 use realmlog_station::Station;
@@ -37,6 +38,8 @@ pub trait NodeView: Send + Sync + 'static {
     fn list_organizations(&self) -> Vec<(OrganizationId, String)>;
     /// Returns station health and peer lag. Every authenticated client can read it.
     fn get_status(&self) -> serde_json::Value;
+    /// Applies the commits that the node has received and deferred. Called before each read.
+    fn prepare_for_read(&self) -> BoxFuture<'_, ()>;
 }
 
 /// The parts of an [`Api`].
@@ -83,6 +86,12 @@ impl Api {
             views: ViewCache::default(),
         });
         Self { router: routes::build_router(state.clone(), extra_routes), state }
+    }
+
+    /// Returns a function that says whether any subscription or read is waiting for a commit.
+    pub fn create_reader_probe(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let hub = Arc::downgrade(&self.state.hub);
+        move || hub.upgrade().is_some_and(|hub| hub.has_readers())
     }
 
     /// Returns the number of open subscriptions.

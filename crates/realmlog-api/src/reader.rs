@@ -57,6 +57,7 @@ impl FromRequestParts<Arc<ApiState>> for Reader {
             Ok(bundle)
                 if bundle.get_organization() == organization && token.is_signed_by(&bundle.key) =>
             {
+                state.node.prepare_for_read().await;
                 Ok(Self { bundle, token_expiry: token.expires_at })
             }
             Err(rejection) if rejection.code.is_retryable() => Err(rejection.into()),

@@ -72,6 +72,10 @@ impl PeerServices for FederationAdapter {
 }
 
 impl NodeView for Node {
+    fn prepare_for_read(&self) -> BoxFuture<'_, ()> {
+        self.federation.prepare_for_read().boxed()
+    }
+
     fn get_leader_url(&self) -> Option<String> {
         let leader = NodeId { index: self.transport.gateway()?, ..self.transport.local_node() };
         Some(self.transport.directory().get_address(leader)?.client_url)

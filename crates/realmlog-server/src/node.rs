@@ -81,6 +81,7 @@ pub async fn run_node(
         node: node.clone(),
         extra_routes: operator::build_router(&node, &secrets.operator_token),
     });
+    node.federation.set_reader_probe(api.create_reader_probe());
     tasks::spawn_tasks(&node);
     node.transport.start(peer_listener);
     tokio::spawn(client_listener.serve(api));

@@ -81,6 +81,10 @@ impl Hub {
         hub
     }
 
+    pub fn has_readers(&self) -> bool {
+        !self.state.lock().feeds.is_empty()
+    }
+
     pub fn get_subscription_count(&self) -> usize {
         self.state.lock().subscription_count
     }
