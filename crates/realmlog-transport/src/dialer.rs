@@ -1,5 +1,7 @@
 //! Opens connections, and keeps sibling and organization links connected.
 
+mod pacer;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -9,6 +11,7 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::pacer::DialPacer;
 use crate::handshake::{
     Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, Verdict, read_message, write_message,
 };
@@ -140,7 +143,8 @@ impl LinkDialer {
             let hint_position =
                 candidates.iter().position(|&index| Some(index) == self.gateway_hint);
             let Some(index) = candidates.remove(hint_position.unwrap_or(0)) else { return };
-            if self.in_flight.insert(index) {
+            if !self.in_flight.contains(&index) && self.wait_for_turn().await {
+                self.in_flight.insert(index);
                 self.start_attempt(index);
                 let deadline = Instant::now() + NEXT_CANDIDATE_DELAY;
                 while self.receive_result(deadline).await.is_some_and(|finished| finished != index)
@@ -148,6 +152,14 @@ impl LinkDialer {
                 }
             }
         }
+    }
+
+    /// Returns whether the link still needs an attempt. Siblings never wait behind other organizations.
+    async fn wait_for_turn(&self) -> bool {
+        let is_needed =
+            || self.shared.is_gateway() && self.shared.sessions.get(self.link).is_none();
+        matches!(self.link, Link::Sibling(_))
+            || self.shared.sessions.dial_pacer.wait_for_turn(is_needed).await
     }
 
     /// An attempt runs to its end even if the link connects meanwhile: the peer may already have

@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
+use crate::dialer::DialPacer;
 use crate::dialer::ensure_link;
 use crate::handshake::SessionInfo;
 use crate::link::{Link, NodeIndex};
@@ -33,6 +34,7 @@ pub struct LinkStatus {
 
 #[derive(Default)]
 pub(crate) struct SessionTable {
+    pub dial_pacer: DialPacer,
     state: RwLock<TableState>,
     pub session_opened: Notify,
 }

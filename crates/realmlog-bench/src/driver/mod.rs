@@ -4,6 +4,7 @@
 //! its own connections. Every submission passes through [`Worker::submit_events`], which checks the
 //! answer and records it with the observer.
 
+mod arrival_queues;
 mod churn;
 mod content;
 mod control;

@@ -31,10 +31,11 @@ use crate::observer::{EventClass, RealmMembership};
 
 /// Grants or events in one request.
 const SETUP_BATCH_SIZE: usize = 256;
-/// Requests in flight per organization.
-const SETUP_CONCURRENCY: usize = 4;
+/// Requests in flight per worker. More would only time out if the servers are short of CPU time.
+pub(super) const SETUP_CONCURRENCY: usize = 8;
 /// Events in one request of the history.
 const HISTORY_BATCH_SIZE: usize = 16;
+/// History requests in flight per worker.
 const HISTORY_CONCURRENCY: usize = 128;
 
 /// What the other parts need to know about an organization's keys.
@@ -102,9 +103,11 @@ impl Generator {
             }
         }
         let arrivals = Mutex::new(arrivals);
+        let request_count = (HISTORY_CONCURRENCY * self.workers.len())
+            .div_ceil(self.driver.local_organizations.len().max(1));
         let histories = self.run_per_organization(|worker, organization| {
             let realms = std::mem::take(&mut arrivals.lock()[organization]);
-            worker.submit_history(organization, realms)
+            worker.submit_history(organization, realms, request_count)
         });
         histories.await.map(drop).context("cannot commit the history")
     }
@@ -204,8 +207,10 @@ impl Worker {
 
     /// Like [`Self::issue_grants`], with several requests in flight.
     pub async fn issue_all_grants(&self, issuers: Vec<Arc<Signer>>) -> Result<Vec<Arc<Signer>>> {
-        let requests: Vec<_> =
-            issuers.chunks(SETUP_BATCH_SIZE).map(|issuers| self.issue_grants(issuers)).collect();
+        let requests: Vec<_> = issuers
+            .chunks(SETUP_BATCH_SIZE)
+            .map(|issuers| self.limit_concurrency(self.issue_grants(issuers)))
+            .collect();
         stream::iter(requests).buffered(SETUP_CONCURRENCY).try_concat().await
     }
 
@@ -216,10 +221,15 @@ impl Worker {
     ) -> Result<Vec<CommittedEvent>> {
         let requests: Vec<_> = events
             .chunks(SETUP_BATCH_SIZE)
-            .map(|events| self.submit_events(events.to_vec()))
+            .map(|events| self.limit_concurrency(self.submit_events(events.to_vec())))
             .collect();
         let results: Vec<_> = stream::iter(requests).buffered(SETUP_CONCURRENCY).concat().await;
         Ok(results.into_iter().collect::<Result<_, _>>()?)
+    }
+
+    async fn limit_concurrency<T>(&self, request: impl Future<Output = T>) -> T {
+        let _permit = self.setup_permits.acquire().await;
+        request.await
     }
 
     /// Creates the realms of `station` level by level, because an event's basis must follow the circle that it uses.
@@ -306,6 +316,7 @@ impl Worker {
         self: Arc<Self>,
         organization: usize,
         mut realms: Vec<u32>,
+        request_count: usize,
     ) -> Result<()> {
         self.create_revoked_key(organization).await?;
         let mut rng =
@@ -313,7 +324,7 @@ impl Worker {
         realms.shuffle(&mut rng);
         let mut dispatcher = Dispatcher::new(self, Some(HISTORY_BATCH_SIZE));
         for realm in realms {
-            dispatcher.wait_for_capacity(HISTORY_CONCURRENCY, Micros::MAX).await;
+            dispatcher.wait_for_capacity(request_count, Micros::MAX).await;
             dispatcher.dispatch_operation(Draw::new(realm as usize, organization, &mut rng)).await;
         }
         dispatcher.drain_requests(Micros::MAX).await;

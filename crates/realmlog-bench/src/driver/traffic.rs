@@ -9,10 +9,10 @@ use realmlog_protocol::ErrorCode;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::arrival_queues::ArrivalQueues;
 use super::content::ContentEvent;
 use super::{Draw, FailedEvent, Generator, Worker};
 use crate::clock::{get_time, sleep_until, to_instant};
-use crate::model::arrivals::{Arrival, ArrivalProcess, compute_rank_epoch};
 use crate::model::distribution::{SeededRng, create_rng};
 use crate::model::operations::Operation;
 use crate::model::{Micros, seconds_to_micros};
@@ -24,6 +24,8 @@ const MAX_OPEN_LOOP_REQUESTS: usize = 400_000;
 pub(super) const MAX_REQUEST_EVENTS: usize = 1024;
 /// The most events that a worker signs before it reads responses again.
 const MAX_EVENTS_PER_YIELD: usize = 128;
+/// How much of the schedule a closed-loop worker takes at a time.
+const CLOSED_LOOP_STEP: Micros = 10_000;
 
 /// When arrivals are submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,8 +66,9 @@ impl Generator {
         let duration = seconds_to_micros(
             event_count as f64 / self.driver.model.workload.scale.events_per_second,
         );
+        let arrivals = ArrivalQueues::new(self);
         let sign_events = |worker: Arc<Worker>| {
-            let shard_workers = self.shard_workers.clone();
+            let arrivals = arrivals.clone();
             async move {
                 let sign_event = |mut draw: Draw| match worker
                     .driver
@@ -76,8 +79,7 @@ impl Generator {
                     Operation::Content(kind) => worker.driver.create_content_event(kind, &mut draw),
                     _ => None,
                 };
-                let draws =
-                    ArrivalSource::new(&worker, &shard_workers).take_draws(duration, get_time());
+                let draws = arrivals.take_draws(worker.index, duration, get_time());
                 *worker.presigned_events.lock() =
                     draws.into_iter().filter_map(sign_event).collect();
                 Ok(())
@@ -95,10 +97,10 @@ impl Generator {
         end_time: watch::Receiver<Micros>,
         drain_duration: Micros,
     ) -> Result<()> {
+        let arrivals = ArrivalQueues::new(self);
         let run_worker = |worker: Arc<Worker>| {
-            let (shard_workers, end_time) = (self.shard_workers.clone(), end_time.clone());
+            let (arrivals, end_time) = (arrivals.clone(), end_time.clone());
             async move {
-                let mut source = ArrivalSource::new(&worker, &shard_workers);
                 let mut dispatcher = Dispatcher::new(worker.clone(), options.batch_size);
                 let get_end_time = || *end_time.borrow();
                 sleep_until(start_time).await;
@@ -106,7 +108,7 @@ impl Generator {
                     Pacing::OpenLoop => {
                         dispatcher
                             .run_open_loop(
-                                &mut source,
+                                &arrivals,
                                 options.dispatch_interval,
                                 start_time,
                                 get_end_time,
@@ -115,9 +117,10 @@ impl Generator {
                             .await;
                     }
                     Pacing::ClosedLoop { request_count } => {
-                        let request_count = (request_count * source.count_own_shards())
-                            .div_ceil(shard_workers.iter().flatten().count());
-                        dispatcher.run_closed_loop(&mut source, request_count, get_end_time).await;
+                        let request_count = (request_count as f64
+                            * arrivals.compute_share(worker.index))
+                        .ceil() as usize;
+                        dispatcher.run_closed_loop(&arrivals, request_count, get_end_time).await;
                     }
                 }
                 dispatcher.drain_requests(get_end_time() + drain_duration).await;
@@ -125,40 +128,6 @@ impl Generator {
             }
         };
         self.run_per_worker(run_worker).await.map(drop)
-    }
-}
-
-/// One worker's share of the arrival process.
-struct ArrivalSource<'a> {
-    worker: &'a Worker,
-    shard_workers: &'a [Vec<usize>],
-    process: ArrivalProcess<'a>,
-    time: Micros,
-}
-
-impl<'a> ArrivalSource<'a> {
-    fn new(worker: &'a Worker, shard_workers: &'a [Vec<usize>]) -> Self {
-        Self { worker, shard_workers, process: ArrivalProcess::new(&worker.driver.model), time: 0 }
-    }
-
-    /// Returns the worker's arrivals in the next `duration` of a schedule that started at `start_time`.
-    fn take_draws(&mut self, duration: Micros, start_time: Micros) -> Vec<Draw> {
-        let (mut draws, rank_epoch) =
-            (Vec::new(), compute_rank_epoch(&self.worker.driver.model, self.time));
-        self.time += duration;
-        self.process.advance_to(self.time, |arrival: Arrival| {
-            let workers = &self.shard_workers[arrival.organization];
-            if !workers.is_empty()
-                && workers[arrival.seed as usize % workers.len()] == self.worker.index
-            {
-                draws.push(Draw::from_arrival(arrival, start_time, rank_epoch));
-            }
-        });
-        draws
-    }
-
-    fn count_own_shards(&self) -> usize {
-        self.shard_workers.iter().flatten().filter(|worker| **worker == self.worker.index).count()
     }
 }
 
@@ -188,16 +157,18 @@ impl Dispatcher {
 
     async fn run_open_loop(
         &mut self,
-        source: &mut ArrivalSource<'_>,
+        arrivals: &ArrivalQueues,
         interval: Micros,
         start_time: Micros,
         get_end_time: impl Fn() -> Micros,
         drain_duration: Micros,
     ) {
-        while let Some(remaining @ 1..) = get_end_time().checked_sub(start_time + source.time) {
-            let draws = source.take_draws(interval.min(remaining), start_time);
+        let mut schedule_time = 0;
+        while let Some(remaining @ 1..) = get_end_time().checked_sub(start_time + schedule_time) {
+            schedule_time += interval.min(remaining);
+            let draws = arrivals.take_draws(self.worker.index, schedule_time, start_time);
             let (due_time, deadline) =
-                (start_time + source.time, get_end_time().saturating_add(drain_duration));
+                (start_time + schedule_time, get_end_time().saturating_add(drain_duration));
             if get_time() < due_time {
                 sleep_until(due_time).await;
             }
@@ -217,7 +188,7 @@ impl Dispatcher {
 
     async fn run_closed_loop(
         &mut self,
-        source: &mut ArrivalSource<'_>,
+        arrivals: &ArrivalQueues,
         request_count: usize,
         get_end_time: impl Fn() -> Micros,
     ) {
@@ -235,8 +206,10 @@ impl Dispatcher {
         }
         // Freeing the rest now would delay the answers that are still in flight.
         *self.worker.presigned_events.lock() = presigned_events;
+        let mut schedule_time = 0;
         while request_count > 0 && get_time() < get_end_time() {
-            for draw in source.take_draws(1000, 0) {
+            schedule_time += CLOSED_LOOP_STEP;
+            for draw in arrivals.take_draws(self.worker.index, schedule_time, 0) {
                 if self.wait_for_capacity(request_count, get_end_time()).await {
                     self.dispatch_operation(Draw { scheduled_time: get_time(), ..draw }).await;
                 }

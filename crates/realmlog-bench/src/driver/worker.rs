@@ -7,13 +7,14 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use realmlog_client::{Connection, ConnectionOptions};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::content::ContentEvent;
 use super::read_back::BodyReservoir;
 use super::receipts::ReceiptVerifier;
 use super::retry::RetryLimiter;
+use super::setup::SETUP_CONCURRENCY;
 use super::{Driver, OrganizationAccess, Tally};
 use crate::hosts::balance_loads;
 use crate::model::expected::compute_organization_fractions;
@@ -38,6 +39,7 @@ pub struct Worker {
     pub(super) backlog_retry_limiter: RetryLimiter,
     pub(super) body_samples: Mutex<BodyReservoir>,
     pub(super) presigned_events: Mutex<Vec<ContentEvent>>,
+    pub(super) setup_permits: Semaphore,
     runtime: Handle,
 }
 
@@ -88,6 +90,7 @@ impl Generator {
                 retry_limiter: RetryLimiter::default(),
                 body_samples: Mutex::default(),
                 presigned_events: Mutex::default(),
+                setup_permits: Semaphore::new(SETUP_CONCURRENCY),
                 runtime: handle,
             }));
         }

@@ -1,12 +1,13 @@
 //! The open-loop arrival process: when each event is due, in which realm and from which organization.
 //!
 //! Every realm is a gamma renewal process on its class's virtual clock, which a burst accelerates.
-//! Each generator thread runs the whole process and keeps its own share, so the traffic does not
-//! depend on how it is divided among threads and hosts.
+//! Each generator host runs the whole process and keeps its own share, so the traffic does not
+//! depend on how it is divided among hosts.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -32,33 +33,33 @@ pub struct Arrival {
 }
 
 /// The endless arrival process of a model.
-pub struct ArrivalProcess<'a> {
-    model: &'a Model,
+pub struct ArrivalProcess {
+    model: Arc<Model>,
     classes: Vec<ClassProcess>,
     organization_ranks: Zipf,
     time: Micros,
     rank_epoch: u64,
 }
 
-impl<'a> ArrivalProcess<'a> {
+impl ArrivalProcess {
     /// Creates the process at time 0.
-    pub fn new(model: &'a Model) -> Self {
+    pub fn new(model: Arc<Model>) -> Self {
         let exponent = model.workload.common.traffic.organization_zipf_exponent;
         Self {
-            model,
             classes: (0..model.topology.class_ranges.len())
-                .map(|class| ClassProcess::new(model, class))
+                .map(|class| ClassProcess::new(&model, class))
                 .collect(),
             organization_ranks: Zipf::new(exponent, model.topology.organizations.len()),
             time: 0,
             rank_epoch: 0,
+            model,
         }
     }
 
     /// Calls `emit` for the arrivals of every whole time step that ends by `end`.
     pub fn advance_to(&mut self, end: Micros, mut emit: impl FnMut(Arrival)) {
         while self.time + TIME_STEP <= end {
-            let rank_epoch = compute_rank_epoch(self.model, self.time);
+            let rank_epoch = compute_rank_epoch(&self.model, self.time);
             if std::mem::replace(&mut self.rank_epoch, rank_epoch) != rank_epoch {
                 self.classes.iter_mut().for_each(ClassProcess::shuffle_ranks);
             }
@@ -202,8 +203,8 @@ mod tests {
     use crate::model::create_test_model;
     use crate::workload::{Burst, Target};
 
-    fn collect_arrivals(model: &Model, end: Micros, step: Micros) -> Vec<Arrival> {
-        let (mut process, mut arrivals) = (ArrivalProcess::new(model), Vec::new());
+    fn collect_arrivals(model: &Arc<Model>, end: Micros, step: Micros) -> Vec<Arrival> {
+        let (mut process, mut arrivals) = (ArrivalProcess::new(model.clone()), Vec::new());
         for time in (0..end).step_by(step as usize).chain([end]) {
             process.advance_to(time, |arrival| arrivals.push(arrival));
         }
@@ -219,9 +220,9 @@ mod tests {
 
     #[test]
     fn arrivals_have_the_configured_rate_for_any_polling_interval() {
-        let model = create_test_model(|workload| {
+        let model = Arc::new(create_test_model(|workload| {
             workload.common.traffic.rank_shuffle_interval_seconds = 0.25
-        });
+        }));
         let arrivals = collect_arrivals(&model, 2_000_000, 1000);
         assert_near(arrivals.len() as f64, 100_000.0 * 1.0192, 0.02);
         assert!(arrivals == collect_arrivals(&model, 2_000_000, 7777));
@@ -229,7 +230,7 @@ mod tests {
 
     #[test]
     fn gaps_of_one_realm_have_the_configured_variation() {
-        let model = create_test_model(|workload| workload.scale.bursts.clear());
+        let model = Arc::new(create_test_model(|workload| workload.scale.bursts.clear()));
         let arrivals = collect_arrivals(&model, 14_000_000, 1_000_000);
         let times: Vec<_> = arrivals
             .iter()
@@ -257,7 +258,7 @@ mod tests {
                 rate_multiplier: 3.0,
                 target,
             };
-            let model = create_test_model(|workload| workload.scale.bursts = vec![burst]);
+            let model = Arc::new(create_test_model(|workload| workload.scale.bursts = vec![burst]));
             let mut counts = [[0.0; 2]; 2];
             for arrival in collect_arrivals(&model, 6_000_000, 1_000_000) {
                 counts[usize::from(is_target(&arrival))][usize::from(arrival.time >= 3_000_000)] +=

@@ -114,11 +114,11 @@ mod tests {
 
     #[test]
     fn profile_matches_generated_arrivals() {
-        let model = create_test_model(|workload| {
+        let model = std::sync::Arc::new(create_test_model(|workload| {
             workload.common.traffic.rank_shuffle_interval_seconds = 0.02
-        });
+        }));
         let (mut count, mut deliveries, mut busiest_count) = (0.0, 0.0, 0.0);
-        ArrivalProcess::new(&model).advance_to(3_000_000, |arrival| {
+        ArrivalProcess::new(model.clone()).advance_to(3_000_000, |arrival| {
             count += 1.0;
             deliveries += (model.topology.realms[arrival.realm].participants.len() - 1) as f64;
             busiest_count += f64::from(arrival.organization == 0);
