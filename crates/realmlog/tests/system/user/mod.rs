@@ -5,6 +5,7 @@ mod commands;
 mod confidentiality;
 mod console;
 mod enrolment;
+mod example;
 mod http;
 mod mcp;
 mod pipelining;

@@ -1,0 +1,39 @@
+"""The Python SDK of realmlog. Start with `connect`."""
+
+from .circle import Circle
+from .client import Client
+from .connection import Connection
+from .contexts import connect
+from .credential import Credential
+from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
+from .types import (
+    Author,
+    Committed,
+    Event,
+    ExpectedVersion,
+    Explanation,
+    Head,
+    Identity,
+    Record,
+    Role,
+)
+
+__all__ = [
+    "Author",
+    "Circle",
+    "Client",
+    "Committed",
+    "Connection",
+    "Credential",
+    "Event",
+    "ExpectedVersion",
+    "Explanation",
+    "Head",
+    "Identity",
+    "InvalidResponseError",
+    "RealmlogError",
+    "Record",
+    "Role",
+    "UnknownOutcomeError",
+    "connect",
+]

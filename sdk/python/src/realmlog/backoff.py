@@ -1,0 +1,31 @@
+"""Retry delays."""
+
+import asyncio
+import random
+import time
+
+from .errors import RealmlogError
+
+MIN_DELAY_SECONDS = 0.005
+MAX_DELAY_SECONDS = 0.4
+
+
+class Backoff:
+    """Exponential backoff with jitter, for at most `timeout` seconds."""
+
+    def __init__(self, timeout: float) -> None:
+        self._deadline = time.monotonic() + timeout
+        self._delay = MIN_DELAY_SECONDS
+
+    async def wait(self) -> bool:
+        """Sleep before the next attempt. Return `False` at once if the timeout has passed."""
+        if time.monotonic() >= self._deadline:
+            return False
+        await asyncio.sleep(self._delay * random.uniform(0.5, 1))
+        self._delay = min(self._delay * 2, MAX_DELAY_SECONDS)
+        return True
+
+    async def wait_or_raise(self, error: RealmlogError) -> None:
+        """Sleep before the next attempt, or raise `error` if there should be none."""
+        if not (error.retryable and await self.wait()):
+            raise error

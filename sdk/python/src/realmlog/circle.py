@@ -1,0 +1,222 @@
+"""The operations on one circle: messages, records, members and dry runs."""
+
+import asyncio
+import secrets
+from collections.abc import AsyncGenerator, Callable
+from typing import Literal
+
+from .claims import claim_pending_records
+from .connection import Request
+from .errors import RealmlogError
+from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
+from .records import fetch_record, fetch_records, follow_records
+from .session import RealmSession
+from .submission import Draft
+from .subscription import follow_events
+from .types import (
+    Committed,
+    Content,
+    Event,
+    ExpectedVersion,
+    Explanation,
+    Head,
+    Identity,
+    Record,
+    Role,
+    encode_content,
+    get_time_after,
+    parse_event,
+)
+from .writer import Writer
+
+
+def create_descriptor(name: str) -> bytes:
+    """Return the body of a new realm or circle, with a random secret."""
+    return CIRCLE_DESCRIPTOR.encode({"secret": secrets.token_hex(32), "name": name})
+
+
+def create_record_action(
+    action_type: str,
+    hashed_key: str,
+    expected: ExpectedVersion = "any",
+    hold_until: int | None = None,
+    override_hold: bool = False,
+) -> Fields:
+    action = {
+        "type": action_type,
+        "key": hashed_key,
+        "expected": expected,
+        "override_hold": override_hold,
+    }
+    return {**action, "hold_until": hold_until} if action_type == "record.put" else action
+
+
+class Circle:
+    """A circle as one client sees it. Get one from `Client.open_circle`.
+
+    A write returns after its receipt is verified. Concurrent writes are batched, in no particular
+    order. Durations are in seconds.
+    """
+
+    def __init__(self, session: RealmSession, writer: Writer, circle_id: str) -> None:
+        self.realm_id = session.realm_id
+        self.id = circle_id
+        self._session = session
+        self._writer = writer
+        self._secret: str | None = None
+        self._secret_request: asyncio.Task[str] | None = None
+
+    async def get_head(self, min_commit: int | None = None) -> Head:
+        """Return the realm's head, once the node has the commit `min_commit`."""
+        return await self._session.get_head(min_commit)
+
+    async def send_action(self, action: Fields, content: Content | None = None) -> Committed:
+        """Commit any action of docs/protocol.md, such as `{"type": "member.leave"}`."""
+        body = None if content is None else encode_content(content)
+        return await self._writer.enqueue_draft(Draft(self.id, action, body))
+
+    async def post_message(self, content: Content) -> Committed:
+        """Commit a message."""
+        return await self.send_action({"type": "message.post"}, content)
+
+    async def create_circle(self, name: str) -> "Circle":
+        """Create a child circle that the signer owns."""
+        committed = await self.send_action({"type": "circle.create"}, create_descriptor(name))
+        return Circle(self._session, self._writer, committed.event_id)
+
+    async def add_member(self, member: Identity, role: Role = "writer") -> Committed:
+        """Add `member`, who must be in the parent circle if there is one."""
+        return await self.send_action({"type": "member.add", "member": member, "role": role})
+
+    async def remove_member(self, member: Identity) -> Committed:
+        """Remove `member` from this circle and its descendants."""
+        return await self.send_action({"type": "member.remove", "member": member})
+
+    def subscribe(
+        self, after: str | None = None, *, all_circles: bool = False
+    ) -> AsyncGenerator[Event, None]:
+        """Yield each event after the cursor `after` once, in order, across node failures.
+
+        With `all_circles`, include every circle of the realm that the signer may read.
+        """
+        return follow_events(self._session, None if all_circles else self.id, after)
+
+    async def get_event(self, event_id: str) -> Event:
+        """Return an event of the realm, or fail with `not_found`."""
+        return parse_event((await self._session.fetch_json(f"/events/{event_id}"))["event"])
+
+    async def get_record(self, key: str) -> Record | None:
+        """Read a record, and verify the station's proof of its value or absence."""
+        return await fetch_record(self._session, self.id, key, await self._hash_key(key))
+
+    async def list_records(self, prefix: str = "") -> list[Record]:
+        """Return the records whose key starts with `prefix`, sorted by key, without proofs."""
+        records, _ = await fetch_records(self._session, self.id, prefix)
+        return sorted(records.values(), key=lambda record: record.key)
+
+    def watch_records(self, prefix: str = "") -> AsyncGenerator[Record, None]:
+        """Yield the records whose key starts with `prefix`, then every change, with no gap."""
+        return follow_records(self._session, self.id, prefix)
+
+    async def put_record(
+        self,
+        key: str,
+        value: Content,
+        *,
+        expected: ExpectedVersion = "any",
+        hold_until: int | None = None,
+        override_hold: bool = False,
+    ) -> Committed:
+        """Write a record whose version is `expected`. Without `hold_until`, end any own hold."""
+        hashed_key = await self._hash_key(key)
+        action = create_record_action("record.put", hashed_key, expected, hold_until, override_hold)
+        return await self.send_action(
+            action, RECORD_BODY.encode({"key": key, "value": encode_content(value)})
+        )
+
+    async def delete_record(
+        self, key: str, *, expected: ExpectedVersion = "any", override_hold: bool = False
+    ) -> Committed:
+        """Delete a record whose version is `expected`."""
+        hashed_key = await self._hash_key(key)
+        action = create_record_action("record.delete", hashed_key, expected, None, override_hold)
+        return await self.send_action(action, RECORD_BODY.encode({"key": key, "value": b""}))
+
+    async def update_record(
+        self, record: Record, value: Content, *, hold: float | None = None
+    ) -> Record | None:
+        """Compare and set. Return `None` if `record` is outdated or another actor holds it."""
+        hold_until = None if hold is None else get_time_after(hold)
+        try:
+            committed = await self.put_record(
+                record.key, value, expected=record.version, hold_until=hold_until
+            )
+        except RealmlogError as error:
+            if error.code in ("version_conflict", "record_held"):
+                return None
+            raise
+        return Record(record.key, encode_content(value), committed.version, hold_until)
+
+    async def claim_record(self, record: Record, *, hold: float) -> Record | None:
+        """Hold `record` for `hold` seconds, or extend a hold. Return `None` if the claim lost."""
+        return await self.update_record(record, record.value or b"", hold=hold)
+
+    def claim_records(
+        self, is_pending: Callable[[Record], bool], *, hold: float, prefix: str = ""
+    ) -> AsyncGenerator[Record, None]:
+        """Claim and yield pending records one at a time, including those whose hold has ended.
+
+        Complete each with `update_record`, which fails if another agent has claimed it since.
+        """
+        return claim_pending_records(
+            self.watch_records(prefix),
+            is_pending,
+            lambda record: self.claim_record(record, hold=hold),
+        )
+
+    async def explain_action(
+        self,
+        action: Literal["read", "message.post", "record.put", "record.delete"] | Fields,
+        *,
+        key: str | None = None,
+    ) -> Explanation:
+        """Ask whether `action` would be allowed, and if not why. `key` selects a record."""
+        fields = {"type": action} if isinstance(action, str) else action
+        if isinstance(action, str) and action.startswith("record."):
+            fields = create_record_action(
+                action, ZERO_HASH if key is None else await self._hash_key(key)
+            )
+        session = self._session
+        body = {
+            "realm": self.realm_id,
+            "circle": self.id,
+            "action": None if action == "read" else fields,
+            "min_commit": session.min_commit,
+        }
+        request = Request("/v1/explain", {}, body, session.signer.get_authorization())
+        explanation: Explanation = await session.connection.fetch_json(request)
+        return explanation
+
+    async def _hash_key(self, key: str) -> str:
+        if self._secret is None:
+            # Concurrent callers share one request, and a failed request is not reused.
+            if self._secret_request is None or self._secret_request.done():
+                self._secret_request = asyncio.create_task(self._fetch_secret())
+            self._secret = await asyncio.shield(self._secret_request)
+        return hash_record_key(self._secret, key)
+
+    async def _fetch_secret(self) -> str:
+        backoff = self._session.connection.start_backoff()
+        while True:
+            circles = (await self._session.fetch_json("/circles"))["circles"]
+            view = next((view for view in circles if view["id"] == self.id), None)
+            if view is None:
+                raise RealmlogError("not_circle_member", f"circle {self.id} is not visible")
+            if view["secret"] is not None:
+                return str(view["secret"])
+            if view["name"] is not None:
+                raise RealmlogError(
+                    "out_of_scope", f"the scope excludes records of circle {self.id}"
+                )
+            message = f"the node has not received the secret of circle {self.id}"
+            await backoff.wait_or_raise(RealmlogError("replica_behind", message, retryable=True))

@@ -1,0 +1,81 @@
+"""Turns a record watch into a work queue that competing agents share."""
+
+import asyncio
+import random
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing, suppress
+from dataclasses import dataclass
+
+from .types import Record, get_time_after
+
+# The watch normally reports the winner's write sooner. This covers a hold that has ended by the
+# local clock but not by the station's.
+LOST_CLAIM_DELAY_SECONDS = 1
+
+
+@dataclass(slots=True)
+class Candidate:
+    """A pending record and the earliest time at which to claim it."""
+
+    record: Record
+    available_at: int
+
+
+class CandidatePool:
+    """The pending records of a watch."""
+
+    def __init__(self) -> None:
+        self._candidates: dict[str, Candidate] = {}
+        self._changed = asyncio.Event()
+
+    async def track_records(
+        self, records: AsyncGenerator[Record, None], is_pending: Callable[[Record], bool]
+    ) -> None:
+        try:
+            async with aclosing(records):
+                async for record in records:
+                    if record.value is not None and is_pending(record):
+                        self._candidates[record.key] = Candidate(record, record.hold_until or 0)
+                        self._changed.set()
+                    else:
+                        self._candidates.pop(record.key, None)
+        finally:
+            self._changed.set()
+
+    def select_candidate(self) -> Candidate | None:
+        """Choose at random, so that competing agents seldom claim the same record."""
+        now = get_time_after(0)
+        available = [item for item in self._candidates.values() if item.available_at <= now]
+        return random.choice(available) if available else None
+
+    async def wait_for_change(self) -> None:
+        """Return when a record becomes pending, a hold ends or the watch fails."""
+        next_time = min((item.available_at for item in self._candidates.values()), default=None)
+        timeout = None if next_time is None else (next_time - get_time_after(0)) / 1000
+        self._changed.clear()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._changed.wait()
+
+
+async def claim_pending_records(
+    records: AsyncGenerator[Record, None],
+    is_pending: Callable[[Record], bool],
+    claim_record: Callable[[Record], Awaitable[Record | None]],
+) -> AsyncGenerator[Record, None]:
+    pool = CandidatePool()
+    watcher = asyncio.create_task(pool.track_records(records, is_pending))
+    try:
+        while not watcher.done():
+            candidate = pool.select_candidate()
+            if candidate is None:
+                await pool.wait_for_change()
+            elif claimed := await claim_record(candidate.record):
+                candidate.available_at = claimed.hold_until or 0
+                yield claimed
+            else:
+                candidate.available_at = get_time_after(LOST_CLAIM_DELAY_SECONDS)
+        watcher.result()
+    finally:
+        watcher.cancel()
+        await asyncio.gather(watcher, return_exceptions=True)

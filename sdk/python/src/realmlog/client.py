@@ -1,0 +1,172 @@
+"""One signer's entry point: finding circles, creating realms and delegating."""
+
+import asyncio
+import re
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn, Self
+
+from .circle import Circle, create_descriptor
+from .connection import Connection, Request
+from .credential import Credential, Signer
+from .errors import RealmlogError, UnknownOutcomeError
+from .grants import commit_control_action, derive_agent_id, issue_agent_grant
+from .protocol import RULES_VERSION, ZERO_HASH, Fields, hash_name
+from .session import ZERO_BASIS, RealmSession
+from .submission import Draft, sign_draft, submit_events
+from .types import get_time_after
+from .writer import Writer
+
+DEFAULT_LIFETIME_SECONDS = 3600
+RENEWAL_RETRY_DELAY_SECONDS = 1
+
+
+def select_by_name(kind: str, reference: str, views: list[Fields]) -> Fields:
+    """A reference in the form of an id never matches a name, so a name cannot capture an id."""
+    field = "id" if re.fullmatch("[0-9a-f]{64}", reference) else "name"
+    matches = [view for view in views if view[field] == reference]
+    if not matches:
+        raise RealmlogError("not_found", f"no {kind} {reference!r} is visible to this credential")
+    if len(matches) > 1:
+        ids = ", ".join(view["id"] for view in matches)
+        raise RealmlogError(
+            "invalid_request", f"{kind} {reference!r} is ambiguous; use one of {ids}"
+        )
+    return matches[0]
+
+
+class Client:
+    """Reads and writes as one person or agent. Leaving `async with` closes the connection.
+
+    If `credential` is a path, the client follows that file, so a renewal needs no restart. Every
+    read reflects the newest commit that this client has written or read, on any node.
+    """
+
+    def __init__(self, connection: Connection, credential: Credential | str | Path) -> None:
+        self.connection = connection
+        self._signer = Signer(credential)
+        self._realms: dict[str, tuple[RealmSession, Writer]] = {}
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.connection.close()
+
+    @property
+    def credential(self) -> Credential:
+        """The credential in use. Assigning one stops following the credential file."""
+        return self._signer.get_credential()
+
+    @credential.setter
+    def credential(self, credential: Credential) -> None:
+        self._signer.set_credential(credential)
+
+    def get_circle(self, realm_id: str, circle_id: str | None = None) -> Circle:
+        """Return a circle by id, without a request. The default is the realm's root circle."""
+        return Circle(*self._get_realm(realm_id), circle_id or realm_id)
+
+    async def open_circle(self, path: str) -> Circle:
+        """Find `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id."""
+        realm_name, *circle_names = path.rstrip("/").split("/")
+        request = Request("/v1/realms", authorization=self._signer.get_authorization())
+        realm = select_by_name("realm", realm_name, await self.connection.fetch_json(request))
+        session, _ = self._get_realm(realm["id"])
+        listing = await session.fetch_json("/circles", min_commit=realm["head"]["commit_number"])
+        circle_id = realm["id"]
+        for name in circle_names:
+            children = [view for view in listing["circles"] if view["parent"] == circle_id]
+            circle_id = select_by_name("circle", name, children)["id"]
+        return self.get_circle(realm["id"], circle_id)
+
+    async def create_realm(self, name: str) -> Circle:
+        """Create a realm at the signer's organization and return its root circle."""
+        credential = self.credential
+        station = credential.identity["organization"]
+        action = {
+            "type": "realm.create",
+            "station": station,
+            "owner": credential.identity,
+            "rules_version": RULES_VERSION,
+            "predecessor": None,
+        }
+        draft = Draft(ZERO_HASH, action, create_descriptor(name))
+        submission = sign_draft(credential, ZERO_HASH, ZERO_BASIS, draft)
+        (outcome,) = await submit_events(self.connection, [submission])
+        session, _ = self._get_realm(submission.event_id)
+        await session.accept_outcome(submission, outcome, station)
+        return self.get_circle(submission.event_id)
+
+    async def delegate_agent(
+        self,
+        name: str,
+        *,
+        circles: Sequence[Circle],
+        actions: Sequence[str],
+        lifetime: float = DEFAULT_LIFETIME_SECONDS,
+        include_descendants: bool = False,
+    ) -> Credential:
+        """Create an agent or sub-agent that may do `actions` in `circles` for `lifetime` seconds.
+
+        An action is `read` or an action type, such as `record.put`. The agent never has more
+        rights than this client.
+        """
+        issuer = self.credential
+        if issuer.grant["delegation_depth"] == 0:
+            raise RealmlogError("invalid_grant", f"grant {issuer.grant_id} has delegation_depth 0")
+        salt = secrets.token_hex(16)
+        scope = {
+            "realms": sorted({circle.realm_id for circle in circles}),
+            "circles": [
+                {"circle": circle.id, "include_descendants": include_descendants}
+                for circle in circles
+            ],
+            "actions": list(actions),
+        }
+        terms = {
+            "identity_nonce": secrets.token_hex(16),
+            "name_hash": hash_name(salt, name),
+            "scope": scope,
+            "expires_at": get_time_after(lifetime),
+            "delegation_depth": issuer.grant["delegation_depth"] - 1,
+        }
+        return await issue_agent_grant(self.connection, issuer, terms, {"salt": salt, "text": name})
+
+    async def renew_grant(
+        self, credential: Credential, lifetime: float = DEFAULT_LIFETIME_SECONDS
+    ) -> Credential:
+        """As its issuer, give an agent a new key. It keeps its id, scope and holds."""
+        issuer, grant = self.credential, credential.grant
+        if derive_agent_id(issuer.grant, grant["identity_nonce"]) != grant["agent"]:
+            message = f"only the issuer of grant {credential.grant_id} can renew it"
+            raise RealmlogError("invalid_request", message)
+        terms = {**grant, "expires_at": get_time_after(lifetime)}
+        return await issue_agent_grant(self.connection, issuer, terms)
+
+    async def run_renewal(
+        self, issuer: "Client", lifetime: float = DEFAULT_LIFETIME_SECONDS
+    ) -> NoReturn:
+        """Have `issuer` renew this client's grant whenever under half of `lifetime` remains.
+
+        Run it as a task. It raises only if a renewal is refused.
+        """
+        while True:
+            remaining = ((self.credential.grant["expires_at"] or 0) - get_time_after(0)) / 1000
+            await asyncio.sleep(max(0, remaining - lifetime / 2))
+            try:
+                self.credential = await issuer.renew_grant(self.credential, lifetime)
+            except RealmlogError as error:
+                if not (error.retryable or isinstance(error, UnknownOutcomeError)):
+                    raise
+                await asyncio.sleep(RENEWAL_RETRY_DELAY_SECONDS)
+
+    async def revoke_grant(self, grant_id: str) -> None:
+        """Revoke one grant and its descendants. Other grants of a renewed agent stay valid."""
+        await commit_control_action(self.connection, self.credential, {"revoke": grant_id})
+
+    def _get_realm(self, realm_id: str) -> tuple[RealmSession, Writer]:
+        if realm_id not in self._realms:
+            session = RealmSession(self.connection, self._signer, realm_id)
+            self._realms[realm_id] = session, Writer(session)
+        return self._realms[realm_id]

@@ -1,0 +1,198 @@
+"""HTTP requests to the nodes of one organization: node selection, failover and retries."""
+
+import asyncio
+import io
+import ipaddress
+import json
+import ssl
+import time
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import aiohttp
+
+from .backoff import Backoff
+from .errors import (
+    ApiError,
+    InvalidResponseError,
+    RealmlogError,
+    TransportError,
+    convert_parse_errors,
+)
+from .proofs import Station, verify_station_identity
+from .protocol import Fields
+
+FAILED_NODE_AVOIDANCE_SECONDS = 10
+MAX_RESPONSE_BYTES = 256 * 1024 * 1024
+MAX_CACHED_STATIONS = 4096
+
+
+@dataclass
+class Request:
+    """A GET, or with `body` a POST. A body that is not `bytes` is sent as JSON."""
+
+    path: str
+    query: Fields = field(default_factory=dict)
+    body: Any = None
+    authorization: str | None = None
+
+
+def validate_endpoint(url: str) -> str:
+    parts = urlsplit(url)
+    try:
+        is_loopback = ipaddress.ip_address(parts.hostname or "").is_loopback
+    except ValueError:
+        is_loopback = parts.hostname == "localhost"
+    if parts.scheme != "https" and not (parts.scheme == "http" and is_loopback):
+        message = f"endpoint {url!r} must use https, or http on a loopback address"
+        raise RealmlogError("invalid_request", message)
+    return url.rstrip("/")
+
+
+def parse_problem(document: bytes) -> ApiError:
+    """Parse a problem document. Anything else, such as a proxy's error page, is an I/O error."""
+    try:
+        problem = json.loads(document)
+        return ApiError(
+            problem["code"],
+            problem["detail"],
+            retryable=problem["retryable"],
+            status=problem["status"],
+        )
+    except (ValueError, KeyError, TypeError) as error:
+        raise ConnectionError(f"expected a problem document, got {document[:80]!r}") from error
+
+
+async def read_body(response: aiohttp.ClientResponse) -> bytes:
+    body = bytearray()
+    async for chunk in response.content.iter_any():
+        body += chunk
+        if len(body) > MAX_RESPONSE_BYTES:
+            raise InvalidResponseError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
+    return bytes(body)
+
+
+class Connection:
+    """The nodes of one organization. Any number of clients on one event loop can share it.
+
+    One attempt may take `request_timeout` seconds, and attempts start for `retry_timeout` seconds.
+    `ca_certificate` is a PEM file of the certificates to trust instead of the system's.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        ca_certificate: str | Path | None = None,
+        request_timeout: float = 10,
+        retry_timeout: float = 30,
+    ) -> None:
+        if not endpoints:
+            raise RealmlogError("invalid_request", "endpoints is empty")
+        self.endpoints = [validate_endpoint(url) for url in endpoints]
+        self.request_timeout = request_timeout
+        self.retry_timeout = retry_timeout
+        self.preferred_index = 0
+        self._avoided_until = dict.fromkeys(self.endpoints, 0.0)
+        self._stations: dict[str, Station] = {}
+        self._tls = ssl.create_default_context(cafile=ca_certificate) if ca_certificate else None
+        self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    async def close(self) -> None:
+        """Close all sockets. Later requests fail with the code `closed`."""
+        self._is_closed = True
+        if self._session:
+            await self._session.close()
+
+    def start_backoff(self) -> Backoff:
+        return Backoff(self.retry_timeout)
+
+    def prefer_next_node(self, failed_index: int) -> None:
+        """Prefer the node after `failed_index`, unless another request has already moved on."""
+        if self.preferred_index == failed_index:
+            self.preferred_index = (failed_index + 1) % len(self.endpoints)
+
+    @asynccontextmanager
+    async def open_response(self, request: Request) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Make one attempt. An I/O error or timeout inside the block also counts as the node's."""
+        index = self.preferred_index
+        url = self.endpoints[index]
+        try:
+            async with asyncio.timeout(self.request_timeout):
+                response = await self._send_request(url, request)
+            async with response:
+                yield response
+        except ApiError as error:
+            if error.retryable:
+                self.prefer_next_node(index)
+            raise
+        except (aiohttp.ClientError, OSError) as error:
+            self._avoided_until[url] = time.monotonic() + FAILED_NODE_AVOIDANCE_SECONDS
+            self.prefer_next_node(index)
+            was_sent = not isinstance(error, aiohttp.ClientConnectorError)
+            raise TransportError(url, error, was_sent=was_sent) from error
+
+    async def send_once(self, request: Request) -> bytes:
+        """Make one attempt and return the response body."""
+        async with self.open_response(request) as response, asyncio.timeout(self.request_timeout):
+            return await read_body(response)
+
+    async def fetch_json(self, request: Request) -> Any:
+        """Repeat an idempotent request until it succeeds, fails permanently or times out."""
+        backoff = self.start_backoff()
+        while True:
+            try:
+                body = await self.send_once(request)
+                with convert_parse_errors(f"the response to {request.path}"):
+                    return json.loads(body)
+            except RealmlogError as error:
+                await backoff.wait_or_raise(error)
+
+    async def get_station(self, certificate_id: str) -> Station:
+        """Fetch a station certificate and verify it from its organization's genesis."""
+        if certificate_id not in self._stations:
+            identity = await self.fetch_json(Request(f"/v1/station-certificates/{certificate_id}"))
+            if len(self._stations) >= MAX_CACHED_STATIONS:
+                self._stations.clear()
+            with convert_parse_errors(f"station certificate {certificate_id}"):
+                self._stations[certificate_id] = verify_station_identity(identity, certificate_id)
+        return self._stations[certificate_id]
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._is_closed:
+            raise RealmlogError("closed", "the connection is closed")
+        if self._session is None:
+            # Each subscription occupies a socket, so a socket limit would block writes.
+            connector = aiohttp.TCPConnector(limit=0, ssl=self._tls or True)
+            self._session = aiohttp.ClientSession(
+                connector=connector, timeout=aiohttp.ClientTimeout()
+            )
+        return self._session
+
+    async def _send_request(self, url: str, request: Request) -> aiohttp.ClientResponse:
+        is_binary = isinstance(request.body, bytes)
+        response = await self._get_session().request(
+            "GET" if request.body is None else "POST",
+            url + request.path,
+            params={name: value for name, value in request.query.items() if value is not None},
+            headers={"authorization": request.authorization} if request.authorization else {},
+            data=io.BytesIO(request.body) if is_binary else None,
+            json=None if is_binary else request.body,
+            allow_redirects=False,
+        )
+        if response.status != 200:
+            async with response:
+                raise parse_problem(await read_body(response))
+        if request.body is not None:
+            self._follow_leader_hint(response.headers.get("realmlog-leader", ""))
+        return response
+
+    def _follow_leader_hint(self, url: str) -> None:
+        """A hint selects among the configured endpoints. It never adds one."""
+        if url in self.endpoints and time.monotonic() >= self._avoided_until[url]:
+            self.preferred_index = self.endpoints.index(url)

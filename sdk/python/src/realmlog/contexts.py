@@ -1,0 +1,44 @@
+"""Creates clients from the command line's contexts and environment variables."""
+
+import os
+import tomllib
+from pathlib import Path
+
+from .client import Client
+from .connection import Connection
+from .credential import Credential
+from .errors import RealmlogError
+from .protocol import Fields
+
+
+def load_context(name: str | None) -> Fields:
+    config_directory = Path(os.getenv("XDG_CONFIG_HOME") or Path.home() / ".config")
+    path = Path(os.getenv("REALMLOG_HOME") or config_directory / "realmlog") / "contexts.toml"
+    try:
+        document = tomllib.loads(path.read_text("utf-8-sig")) if path.exists() else {}
+    except (OSError, ValueError) as error:
+        raise RealmlogError("invalid_request", f"cannot load {path}: {error}") from error
+    name = name or os.getenv("REALMLOG_CONTEXT") or document.get("current")
+    contexts: dict[str, Fields] = document.get("contexts", {})
+    if name is not None and name not in contexts:
+        raise RealmlogError("invalid_request", f"{path} has no context {name!r}")
+    return {} if name is None else contexts[name]
+
+
+def connect(
+    context: str | None = None, *, credential: Credential | str | Path | None = None
+) -> Client:
+    """Create a client from a context of the `realmlog` command; by default, the current one.
+
+    `REALMLOG_ENDPOINTS`, `REALMLOG_CREDENTIAL` and `REALMLOG_CA_CERTIFICATE` override the context,
+    and `credential` overrides both.
+    """
+    settings = load_context(context)
+    endpoint_list = os.getenv("REALMLOG_ENDPOINTS")
+    endpoints = endpoint_list.split(",") if endpoint_list else settings.get("endpoints")
+    credential = credential or os.getenv("REALMLOG_CREDENTIAL") or settings.get("credential_path")
+    if not endpoints or not credential:
+        message = "run `realmlog context add`, or set REALMLOG_ENDPOINTS and REALMLOG_CREDENTIAL"
+        raise RealmlogError("invalid_request", f"no endpoints or no credential; {message}")
+    ca_certificate = os.getenv("REALMLOG_CA_CERTIFICATE") or settings.get("ca_certificate_path")
+    return Client(Connection(endpoints, ca_certificate=ca_certificate), credential)

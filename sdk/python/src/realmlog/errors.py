@@ -1,0 +1,57 @@
+"""The exceptions of the SDK."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+
+class RealmlogError(Exception):
+    """A failure with a stable `code`, such as `version_conflict`.
+
+    A write that raises it did not commit and never will, unless it is an `UnknownOutcomeError`.
+    """
+
+    def __init__(self, code: str, message: str, *, retryable: bool = False) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.retryable = retryable
+
+
+class TransportError(RealmlogError):
+    """A node did not answer. `was_sent` is false if it cannot have received the request."""
+
+    def __init__(self, url: str, cause: BaseException, *, was_sent: bool) -> None:
+        super().__init__("unreachable", f"{url}: {type(cause).__name__} {cause}", retryable=True)
+        self.was_sent = was_sent
+
+
+class ApiError(RealmlogError):
+    """A node answered with a problem document."""
+
+    def __init__(self, code: str, message: str, *, retryable: bool, status: int) -> None:
+        super().__init__(code, message, retryable=retryable)
+        self.status = status
+
+
+class InvalidResponseError(RealmlogError):
+    """A response is malformed, or its receipt or proof does not verify."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__("invalid_response", message)
+
+
+class UnknownOutcomeError(RealmlogError):
+    """The event `event_id` may have committed or may still commit. Do not repeat it blindly."""
+
+    def __init__(self, event_id: str, reason: BaseException) -> None:
+        super().__init__("unknown_outcome", f"event {event_id} may or may not commit ({reason})")
+        self.event_id = event_id
+        self.reason = reason
+
+
+@contextmanager
+def convert_parse_errors(subject: str) -> Iterator[None]:
+    """Report a failure to parse `subject` as an `InvalidResponseError`."""
+    try:
+        yield
+    except (ValueError, LookupError, TypeError, OverflowError) as error:
+        raise InvalidResponseError(f"{subject} is malformed: {error!r}") from error

@@ -1,0 +1,126 @@
+"""Record reads: proven lookups, listings and list-then-watch."""
+
+import base64
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from typing import Any
+
+from .errors import InvalidResponseError, RealmlogError, convert_parse_errors
+from .proofs import verify_state_value
+from .protocol import (
+    MAX_ENTRIES_PER_COMMIT,
+    RECORD_BODY,
+    RECORD_STATE,
+    RECORD_STATE_TAG,
+    STATE_PROOF,
+    Fields,
+    compute_body_digest,
+    compute_record_version,
+)
+from .session import RealmSession
+from .subscription import follow_events
+from .types import Record, parse_content, parse_event
+
+
+def parse_record(key: str, view: Fields) -> Record:
+    hold_until = view["hold"] and view["hold"]["until"]
+    return Record(key, parse_content(view["value"]), view["version"], hold_until)
+
+
+async def fetch_with_bodies(
+    session: RealmSession,
+    path: str,
+    list_views: Callable[[Fields], list[Fields | None]],
+    **query: Any,
+) -> Fields:
+    """Repeat a read until the node has the body of each record or event in the response."""
+    backoff = session.connection.start_backoff()
+    while True:
+        response: Fields = await session.fetch_json(path, **query)
+        if not any(view and view["body_status"] == "unavailable" for view in list_views(response)):
+            return response
+        message = f"the node has not received a body for {path}"
+        await backoff.wait_or_raise(RealmlogError("replica_behind", message, retryable=True))
+
+
+def verify_record_body(record: Record, view: Fields) -> None:
+    if record.value is not None:
+        content = RECORD_BODY.encode({"key": record.key, "value": record.value})
+        if compute_body_digest({"salt": view["salt"], "content": content}) != view["body_digest"]:
+            raise InvalidResponseError(f"the value of record {record.key!r} has another digest")
+
+
+async def fetch_record(
+    session: RealmSession, circle: str, key: str, hashed_key: str
+) -> Record | None:
+    min_commit = session.min_commit or 0
+    response = await fetch_with_bodies(
+        session, f"/circles/{circle}/record", lambda body: [body["record"]], key=key, proof="true"
+    )
+    view, record, state_value = response["record"], None, None
+    with convert_parse_errors(f"the state proof of record {key!r}"):
+        if view is not None:
+            record = parse_record(key, view)
+            verify_record_body(record, view)
+            state_value = RECORD_STATE_TAG + RECORD_STATE.encode(view)
+        proof = STATE_PROOF.decode(base64.b64decode(response["proof"]))
+        state_key = RECORD_STATE_TAG + bytes.fromhex(circle + hashed_key)
+        header = verify_state_value(proof, state_key, state_value)
+    if header["number"] < min_commit:
+        raise InvalidResponseError(f"proof at commit {header['number']} precedes {min_commit}")
+    station = response["former_station"] or response["head"]["station"]
+    await session.verify_commit(header, proof["certificate"], station)
+    return record
+
+
+async def fetch_records(
+    session: RealmSession, circle: str, prefix: str
+) -> tuple[dict[str, Record], str]:
+    """Return the records by hashed key, and the cursor at the end of the first page's commit."""
+    records: dict[str, Record] = {}
+    cursor = after = None
+    while True:
+        page = await fetch_with_bodies(
+            session,
+            f"/circles/{circle}/records",
+            lambda body: body["records"],
+            prefix=prefix,
+            after=after,
+        )
+        cursor = cursor or f"{page['head']['commit_number']}.{MAX_ENTRIES_PER_COMMIT - 1}"
+        for view in page["records"]:
+            if view["key"] is not None:
+                records[view["hashed_key"]] = parse_record(view["key"], view)
+        after = page["next"]
+        if after is None:
+            return records, cursor
+
+
+async def follow_records(
+    session: RealmSession, circle: str, prefix: str
+) -> AsyncGenerator[Record, None]:
+    listed, cursor = await fetch_records(session, circle, prefix)
+    # Later pages can already reflect events after `cursor`, and a deletion need not name its key.
+    known = {hashed_key: (record.key, record.version) for hashed_key, record in listed.items()}
+    while listed:
+        yield listed.popitem()[1]
+    async with aclosing(follow_events(session, circle, cursor)) as events:
+        async for event in events:
+            action = event.action
+            is_deleted = action["type"] == "record.delete"
+            if action["type"] != "record.put" and not is_deleted:
+                continue
+            if event.body_status == "unavailable" and not is_deleted:
+                path = f"/events/{event.event_id}"
+                detail = await fetch_with_bodies(session, path, lambda body: [body["event"]])
+                event = parse_event(detail["event"])
+            key, known_version = known.get(action["key"], (event.key, -1))
+            version = compute_record_version(event.cursor)
+            if key is None or not key.startswith(prefix) or version <= known_version:
+                continue
+            if is_deleted:
+                known.pop(action["key"], None)
+                yield Record(key, None, version, is_deleted=True)
+            else:
+                known[action["key"]] = key, version
+                yield Record(key, event.content, version, action["hold_until"])

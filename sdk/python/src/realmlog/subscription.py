@@ -1,0 +1,66 @@
+"""A stream of a realm's events that resumes on any node with no gap or repeat."""
+
+import asyncio
+import json
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+
+from .connection import Connection, Request, parse_problem
+from .errors import InvalidResponseError, RealmlogError
+from .session import RealmSession
+from .types import Event, parse_event
+
+IDLE_TIMEOUT_SECONDS = 9
+MAX_MESSAGE_BYTES = 16 * 1024 * 1024
+
+
+async def read_messages(
+    connection: Connection, request: Request
+) -> AsyncGenerator[tuple[bytes, bytes], None]:
+    """Yield each server-sent event's name and single data line. It ends only with an error."""
+    async with connection.open_response(request) as response:
+        buffer = name = data = b""
+        while len(buffer) <= MAX_MESSAGE_BYTES:
+            async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+                chunk = await response.content.readany()
+            if not chunk:
+                raise ConnectionError("the subscription ended without a close message")
+            *lines, buffer = (buffer + chunk).split(b"\n")
+            for line in lines:
+                if line.startswith(b"event:"):
+                    name = line.removeprefix(b"event:").strip()
+                elif line.startswith(b"data:"):
+                    data = line.removeprefix(b"data:")
+                elif not line.strip():
+                    if name == b"close":
+                        raise parse_problem(data)
+                    yield name, data
+                    name = data = b""
+        raise InvalidResponseError(f"a subscription message exceeds {MAX_MESSAGE_BYTES} bytes")
+
+
+async def follow_events(
+    session: RealmSession, circle: str | None, after: str | None
+) -> AsyncGenerator[Event, None]:
+    """Yield the events after the cursor `after`, until access ends or `retry_timeout` passes."""
+    min_commit = backoff = None
+    while True:
+        request = session.create_request(
+            "/subscription", circle=circle, after=after, min_commit=min_commit
+        )
+        try:
+            async with aclosing(read_messages(session.connection, request)) as messages:
+                async for name, data in messages:
+                    backoff = None
+                    if name == b"event":
+                        event = parse_event(json.loads(data))
+                        after = event.cursor
+                        yield event
+                    elif name == b"progress":
+                        progress = json.loads(data)
+                        after, min_commit = progress["cursor"], progress["min_commit"]
+        except RealmlogError as error:
+            # A token or grant that has been renewed since the stream opened gets a new attempt.
+            if request.authorization == session.signer.get_authorization():
+                backoff = backoff or session.connection.start_backoff()
+                await backoff.wait_or_raise(error)

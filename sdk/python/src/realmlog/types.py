@@ -1,0 +1,139 @@
+"""The public value types. Ids are hexadecimal, and times are milliseconds since the Unix epoch."""
+
+import base64
+import time
+from dataclasses import dataclass, field
+from typing import Literal, TypedDict
+
+from .protocol import Fields, compute_record_version
+
+Content = str | bytes
+ExpectedVersion = int | Literal["any", "absent"]
+Role = Literal["reader", "writer", "admin", "owner"]
+BodyStatus = Literal["available", "none", "unavailable", "redacted", "malformed"]
+
+
+class Identity(TypedDict):
+    """A person, as realms name their members."""
+
+    organization: str
+    person: str
+
+
+class Author(Identity):
+    """An event's signer. Person and agent names are `None` outside their organization."""
+
+    agent: str | None
+    organization_name: str | None
+    person_name: str | None
+    agent_name: str | None
+
+
+class Head(TypedDict):
+    """The newest commit of a realm on one node."""
+
+    commit_number: int
+    commit_hash: str
+    state_digest: str
+    timestamp: int
+    event_count: int
+    station: str
+
+
+class Rejection(TypedDict):
+    """A stable error code and its explanation."""
+
+    code: str
+    message: str
+
+
+class GrantView(TypedDict):
+    """A link of a delegation chain."""
+
+    id: str
+    name: str | None
+    grant: Fields
+
+
+class Explanation(TypedDict):
+    """The result of a dry run against commit `commit_number`."""
+
+    allowed: bool
+    commit_number: int | None
+    rule: str | None
+    error: Rejection | None
+    failing_link: GrantView | None
+    remedy: str | None
+
+
+@dataclass(slots=True)
+class Committed:
+    """A committed event and its verified receipt."""
+
+    event_id: str
+    commit_number: int
+    cursor: str
+    receipt: Fields = field(repr=False)
+
+    @property
+    def version(self) -> int:
+        """The record's new version, if the event is a `record.put`."""
+        return compute_record_version(self.cursor)
+
+
+@dataclass(slots=True)
+class Event:
+    """A committed event. `content` is a message, a record's value or a new circle's name."""
+
+    cursor: str
+    event_id: str
+    timestamp: int
+    circle: str
+    author: Author
+    action: Fields
+    message_id: str | None
+    body_status: BodyStatus
+    key: str | None
+    content: bytes | None
+
+    @property
+    def text(self) -> str:
+        """`content` as UTF-8 with invalid bytes replaced; empty if there is none."""
+        return (self.content or b"").decode(errors="replace")
+
+
+@dataclass(slots=True)
+class Record:
+    """One version of a record. `value` is `None` if it is deleted or its body is malformed."""
+
+    key: str
+    value: bytes | None
+    version: int
+    hold_until: int | None = None
+    is_deleted: bool = False
+
+    @property
+    def text(self) -> str:
+        """`value` as UTF-8 with invalid bytes replaced; empty if there is none."""
+        return (self.value or b"").decode(errors="replace")
+
+
+def encode_content(content: Content) -> bytes:
+    return content.encode() if isinstance(content, str) else bytes(memoryview(content))
+
+
+def parse_content(content: Fields | None) -> bytes | None:
+    if content is None:
+        return None
+    return str.encode(content["text"]) if "text" in content else base64.b64decode(content["base64"])
+
+
+def parse_event(view: Fields) -> Event:
+    fields = {name: view[name] for name in Event.__dataclass_fields__}
+    fields["content"] = parse_content(view["content"])
+    return Event(**fields)
+
+
+def get_time_after(seconds: float) -> int:
+    """Return the protocol time that is `seconds` from now, by the local clock."""
+    return int((time.time() + seconds) * 1000)

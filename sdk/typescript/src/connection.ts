@@ -1,0 +1,175 @@
+/** HTTP requests to the nodes of one organization: node selection, failover and retries. */
+
+import { readFileSync } from "node:fs";
+import { Agent, type Dispatcher } from "undici";
+import { Backoff } from "./backoff.js";
+import {
+  ApiError,
+  convertParseErrors,
+  InvalidResponseError,
+  RealmlogError,
+  TransportError,
+} from "./errors.js";
+import { type Station, verifyStationIdentity } from "./proofs.js";
+import type { StationIdentity } from "./protocol.js";
+import { parseJson } from "./types.js";
+
+const FAILED_NODE_AVOIDANCE_MS = 10_000;
+const MAX_RESPONSE_BYTES = 256 * 1024 * 1024;
+const MAX_CACHED_STATIONS = 4096;
+
+export type Query = Record<string, string | number | null | undefined>;
+
+/** A GET, or with `body` a POST. A body that is not a `Buffer` is sent as JSON. */
+export interface Request {
+  path: string;
+  query?: Query;
+  body?: object;
+  authorization?: string;
+  signal?: AbortSignal;
+}
+
+export interface ConnectionOptions {
+  /** A PEM file of the certificates to trust instead of the default ones. */
+  caCertificate?: string;
+  /** How long a node may stay silent during one attempt. The default is 10 s. */
+  requestTimeoutMs?: number;
+  /** How long new attempts start. The default is 30 s. */
+  retryTimeoutMs?: number;
+}
+
+function parseEndpoint(endpoint: string): string {
+  const url = URL.canParse(endpoint) ? new URL(endpoint) : null;
+  const isLoopback = /^(localhost|127(\.\d+){3}|\[::1])$/.test(url?.hostname ?? "");
+  if (url?.protocol === "https:" || (url?.protocol === "http:" && isLoopback)) return url.origin;
+  const message = `endpoint "${endpoint}" must use https, or http on a loopback address`;
+  throw new RealmlogError("invalid_request", message);
+}
+
+async function readBody(chunks: AsyncIterable<Buffer>): Promise<Buffer> {
+  const parts = [];
+  let byteCount = 0;
+  for await (const chunk of chunks) {
+    parts.push(chunk);
+    byteCount += chunk.length;
+    if (byteCount > MAX_RESPONSE_BYTES) {
+      throw new InvalidResponseError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+    }
+  }
+  return Buffer.concat(parts);
+}
+
+/** The nodes of one organization. Any number of clients can share it. */
+export class Connection {
+  readonly endpoints: string[];
+  preferredIndex = 0;
+  readonly #agent: Agent;
+  readonly #retryTimeoutMs: number;
+  readonly #avoidedUntil: number[];
+  readonly #stations = new Map<string, Station>();
+  #isClosed = false;
+
+  constructor(endpoints: string[], options: ConnectionOptions = {}) {
+    const { caCertificate, requestTimeoutMs: timeout = 10_000, retryTimeoutMs = 30_000 } = options;
+    if (endpoints.length === 0) throw new RealmlogError("invalid_request", "endpoints is empty");
+    this.endpoints = endpoints.map(parseEndpoint);
+    this.#avoidedUntil = endpoints.map(() => 0);
+    this.#retryTimeoutMs = retryTimeoutMs;
+    const connect = { ca: caCertificate ? readFileSync(caCertificate) : undefined, timeout };
+    this.#agent = new Agent({ connect, headersTimeout: timeout, bodyTimeout: timeout });
+  }
+
+  /** Closes all sockets. Subscriptions and later requests fail with the code `closed`. */
+  async close(): Promise<void> {
+    this.#isClosed = true;
+    await this.#agent.destroy();
+  }
+
+  startBackoff(): Backoff {
+    return new Backoff(this.#retryTimeoutMs);
+  }
+
+  /** Prefers the node after `failedIndex`, unless another request has already moved on. */
+  preferNextNode(failedIndex: number): void {
+    if (this.preferredIndex === failedIndex) {
+      this.preferredIndex = (failedIndex + 1) % this.endpoints.length;
+    }
+  }
+
+  /** Makes one attempt and yields the response body. With `idleTimeoutMs`, it must not end. */
+  async *streamResponse(request: Request, idleTimeoutMs?: number): AsyncGenerator<Buffer> {
+    const index = this.preferredIndex;
+    try {
+      yield* (await this.#sendRequest(this.endpoints[index], request, idleTimeoutMs)).body;
+      if (idleTimeoutMs) throw new Error("the stream ended without a close message");
+    } catch (error) {
+      request.signal?.throwIfAborted();
+      if (this.#isClosed) throw new RealmlogError("closed", "the connection is closed");
+      if (error instanceof ApiError) {
+        if (error.retryable) this.preferNextNode(index);
+        throw error;
+      }
+      this.#avoidedUntil[index] = performance.now() + FAILED_NODE_AVOIDANCE_MS;
+      this.preferNextNode(index);
+      throw new TransportError(this.endpoints[index], error);
+    }
+  }
+
+  /** Makes one attempt and returns the response body. */
+  sendOnce(request: Request): Promise<Buffer> {
+    return readBody(this.streamResponse(request));
+  }
+
+  /** Repeats an idempotent request until it succeeds, fails permanently or times out. */
+  async fetchJson<T>(request: Request): Promise<T> {
+    const backoff = this.startBackoff();
+    for (;;) {
+      try {
+        const text = (await this.sendOnce(request)).toString();
+        return convertParseErrors(`the response to ${request.path}`, () => parseJson<T>(text));
+      } catch (error) {
+        await backoff.waitOrThrow(error);
+      }
+    }
+  }
+
+  /** Fetches the station certificate `id` and verifies it from its organization's genesis. */
+  async getStation(id: string): Promise<Station> {
+    let station = this.#stations.get(id);
+    if (!station) {
+      const path = `/v1/station-certificates/${id}`;
+      const identity = await this.fetchJson<StationIdentity>({ path });
+      station = convertParseErrors(path, () => verifyStationIdentity(identity, id));
+      if (this.#stations.size >= MAX_CACHED_STATIONS) this.#stations.clear();
+      this.#stations.set(id, station);
+    }
+    return station;
+  }
+
+  async #sendRequest(
+    origin: string,
+    { path, query = {}, body, authorization, signal }: Request,
+    bodyTimeout?: number,
+  ): Promise<Dispatcher.ResponseData> {
+    const isJson = body !== undefined && !Buffer.isBuffer(body);
+    const response = await this.#agent.request({
+      origin,
+      path,
+      signal,
+      bodyTimeout,
+      method: body ? "POST" : "GET",
+      query: Object.fromEntries(Object.entries(query).filter(([, value]) => value != null)),
+      headers: { authorization, "content-type": isJson ? "application/json" : undefined },
+      body: isJson ? JSON.stringify(body) : body,
+    });
+    if (response.statusCode !== 200) throw new ApiError((await readBody(response.body)).toString());
+    if (body) this.#followLeaderHint(String(response.headers["realmlog-leader"]));
+    return response;
+  }
+
+  /** A hint selects among the configured endpoints. It never adds one. */
+  #followLeaderHint(url: string): void {
+    const index = this.endpoints.indexOf(url);
+    if (index >= 0 && performance.now() >= this.#avoidedUntil[index]) this.preferredIndex = index;
+  }
+}

@@ -1,0 +1,75 @@
+/** The errors of the SDK. */
+
+/**
+ * A failure with a stable `code`, such as `version_conflict`. A write that throws it did not commit
+ * and never will, unless it is an {@link UnknownOutcomeError}.
+ */
+export class RealmlogError extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+    readonly retryable = false,
+  ) {
+    super(`${code}: ${message}`);
+  }
+}
+
+/** A node did not answer. */
+export class TransportError extends RealmlogError {
+  /** False if the node cannot have received the request. */
+  readonly wasSent: boolean;
+
+  constructor(
+    url: string,
+    override readonly cause: unknown,
+  ) {
+    super("unreachable", `${url}: ${cause}`, true);
+    this.wasSent = (cause as NodeJS.ErrnoException).code !== "ECONNREFUSED";
+  }
+}
+
+/** A node answered with a problem document. */
+export class ApiError extends RealmlogError {
+  readonly status: number;
+
+  /** Throws if `document` is something else, such as a proxy's error page. */
+  constructor(document: string) {
+    const { code, detail, retryable, status } = JSON.parse(document);
+    if (typeof code !== "string" || typeof retryable !== "boolean") {
+      throw new TypeError(`expected a problem document, got ${document.slice(0, 80)}`);
+    }
+    super(code, detail, retryable);
+    this.status = status;
+  }
+}
+
+/** A response is malformed, or its receipt or proof does not verify. */
+export class InvalidResponseError extends RealmlogError {
+  constructor(message: string) {
+    super("invalid_response", message);
+  }
+}
+
+/** The event `eventId` may have committed or may still commit. Do not repeat it blindly. */
+export class UnknownOutcomeError extends RealmlogError {
+  constructor(
+    readonly eventId: string,
+    override readonly cause: unknown,
+  ) {
+    super("unknown_outcome", `event ${eventId} may or may not commit (${cause})`);
+  }
+}
+
+export function isRetryable(error: unknown): boolean {
+  return error instanceof RealmlogError && error.retryable;
+}
+
+/** Reports a failure to parse `subject` as an {@link InvalidResponseError}. */
+export function convertParseErrors<T>(subject: string, parse: () => T): T {
+  try {
+    return parse();
+  } catch (error) {
+    if (error instanceof RealmlogError) throw error;
+    throw new InvalidResponseError(`${subject} is malformed: ${error}`);
+  }
+}

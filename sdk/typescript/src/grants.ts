@@ -1,0 +1,82 @@
+/** Signs and submits the events of the control realm. */
+
+import { encode } from "./borsh.js";
+import type { Connection } from "./connection.js";
+import { Credential } from "./credential.js";
+import { convertParseErrors, isRetryable, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { generateHex, SigningKey } from "./keys.js";
+import {
+  AGENT,
+  type Basis,
+  CONTROL_EVENT,
+  type ControlAction,
+  computeHash,
+  defineSigned,
+  GRANT,
+  type Grant,
+  type SaltedName,
+} from "./protocol.js";
+
+type GrantTerms = Pick<
+  Grant,
+  "identity_nonce" | "name_hash" | "scope" | "expires_at" | "delegation_depth"
+>;
+type ControlOutcome =
+  | { status: "committed"; bundle: string | null }
+  | { status: "refused" | "unknown"; error: { code: string; message: string } };
+
+export function deriveAgentId(parent: Grant, identityNonce: string): string {
+  return computeHash(AGENT, { ...parent, identity_nonce: identityNonce });
+}
+
+/** Control events are idempotent, so an unknown outcome is retried until `retryTimeoutMs`. */
+export async function commitControlAction(
+  connection: Connection,
+  issuer: Credential,
+  action: ControlAction,
+  name: SaltedName | null = null,
+): Promise<{ bundle: string | null }> {
+  const signed = issuer.key.signObject(CONTROL_EVENT, {
+    organization: issuer.identity.organization,
+    signer: issuer.grantId,
+    basis: await connection.fetchJson<Basis>({ path: "/v1/control/head" }),
+    action,
+  });
+  const event = encode(defineSigned(CONTROL_EVENT), signed).toString("base64");
+  const request = { path: "/v1/control/events", body: [{ event, name }] };
+  const backoff = connection.startBackoff();
+  for (;;) {
+    const nodeIndex = connection.preferredIndex;
+    const [outcome] = await connection.fetchJson<ControlOutcome[]>(request).catch((error) => {
+      throw isRetryable(error) ? new UnknownOutcomeError(signed.hash, error) : error;
+    });
+    if (outcome.status === "committed") return outcome;
+    const error = new RealmlogError(outcome.error.code, outcome.error.message);
+    if (outcome.status === "refused") throw error;
+    connection.preferNextNode(nodeIndex);
+    if (!(await backoff.wait())) throw new UnknownOutcomeError(signed.hash, error);
+  }
+}
+
+/** Generates a key and grants it `terms`. */
+export async function issueAgentGrant(
+  connection: Connection,
+  issuer: Credential,
+  terms: GrantTerms,
+  name?: SaltedName,
+): Promise<Credential> {
+  const key = new SigningKey();
+  const grant = issuer.key.signObject(GRANT, {
+    ...terms,
+    ...issuer.identity,
+    kind: "agent",
+    parent: issuer.grantId,
+    subject_key: key.publicKey,
+    agent: deriveAgentId(issuer.grant, terms.identity_nonce),
+    enrolling_key: null,
+    nonce: generateHex(16),
+  });
+  const outcome = await commitControlAction(connection, issuer, { grant }, name);
+  const bundle = Buffer.from(outcome.bundle ?? "", "base64");
+  return convertParseErrors(`the bundle of grant ${grant.hash}`, () => new Credential(key, bundle));
+}

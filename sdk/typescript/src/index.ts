@@ -1,0 +1,18 @@
+/** The TypeScript SDK of realmlog. Start with `connect`. */
+
+export { Circle, type DeleteOptions, type PutOptions, type SubscribeOptions } from "./circle.js";
+export { Client, type DelegationOptions } from "./client.js";
+export { Connection, type ConnectionOptions } from "./connection.js";
+export { connect } from "./contexts.js";
+export { Credential } from "./credential.js";
+export { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
+export type {
+  Action,
+  ExpectedVersion,
+  Grant,
+  Identity,
+  Permission,
+  Receipt,
+  Role,
+} from "./protocol.js";
+export type { Author, Committed, Explanation, Head, RealmEvent, RealmRecord } from "./types.js";

@@ -1,0 +1,110 @@
+/**
+ * The public value types. Ids are hexadecimal, and times are milliseconds since the Unix epoch.
+ * Fields have the names that the HTTP API gives them.
+ */
+
+import { parse } from "lossless-json";
+import type { Action, Basis, Grant, Identity, Receipt } from "./protocol.js";
+
+export type Content = string | Uint8Array;
+export type ContentView = { text: string } | { base64: string } | null;
+export type BodyStatus = "available" | "none" | "unavailable" | "redacted" | "malformed";
+
+/** An event's signer. Person and agent names are null outside their organization. */
+export interface Author extends Identity {
+  agent: string | null;
+  organization_name: string | null;
+  person_name: string | null;
+  agent_name: string | null;
+}
+
+/** The newest commit of a realm on one node. */
+export interface Head extends Basis {
+  commit_hash: string;
+  timestamp: number;
+  event_count: number;
+  station: string;
+}
+
+/** The result of a dry run against commit `commit_number`. */
+export interface Explanation {
+  allowed: boolean;
+  commit_number: number | null;
+  rule: string | null;
+  error: { code: string; message: string } | null;
+  failing_link: { id: string; name: string | null; grant: Grant } | null;
+  remedy: string | null;
+}
+
+/** A committed event and its verified receipt. */
+export interface Committed {
+  event_id: string;
+  commit_number: number;
+  cursor: string;
+  /** The record's new version, if the event is a `record.put`. */
+  version: number;
+  receipt: Receipt;
+}
+
+/** A committed event. */
+export interface RealmEvent {
+  cursor: string;
+  event_id: string;
+  timestamp: number;
+  circle: string;
+  author: Author;
+  action: Action;
+  message_id: string | null;
+  body_status: BodyStatus;
+  key: string | null;
+  /** A message, a record's value or a new circle's name. */
+  content: Buffer | null;
+  /** `content` as UTF-8 with invalid bytes replaced; empty if there is none. */
+  text: string;
+}
+export type EventView = Omit<RealmEvent, "content" | "text"> & { content: ContentView };
+
+/** One version of a record. */
+export interface RealmRecord {
+  key: string;
+  /** Null if the record is deleted or its body is malformed. */
+  value: Buffer | null;
+  /** `value` as UTF-8 with invalid bytes replaced; empty if there is none. */
+  text: string;
+  version: number;
+  hold_until: number | null;
+  is_deleted: boolean;
+}
+
+export function createRecord(
+  key: string,
+  value: Buffer | null,
+  version: number,
+  holdUntil: number | bigint | null = null,
+): RealmRecord {
+  const hold_until = holdUntil === null ? null : Number(holdUntil);
+  return { key, value, text: value?.toString() ?? "", version, hold_until, is_deleted: false };
+}
+
+/** Parses a response. An integer of 2^53 or more, such as an endless hold, becomes a `bigint`. */
+export function parseJson<T>(text: string): T {
+  if (!/":\d{16}/.test(text)) return JSON.parse(text);
+  return parse(text, null, (digits) =>
+    /^\d+$/.test(digits) && !Number.isSafeInteger(Number(digits)) ? BigInt(digits) : Number(digits),
+  ) as T;
+}
+
+export function parseContent(content: ContentView): Buffer | null {
+  if (content === null) return null;
+  return "text" in content ? Buffer.from(content.text) : Buffer.from(content.base64, "base64");
+}
+
+export function parseEvent(view: EventView): RealmEvent {
+  const content = parseContent(view.content);
+  return { ...view, content, text: content?.toString() ?? "" };
+}
+
+/** Returns the protocol time that is `durationMs` from now, by the local clock. */
+export function getTimeAfter(durationMs: number): number {
+  return Date.now() + Math.round(durationMs);
+}

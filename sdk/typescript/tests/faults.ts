@@ -1,0 +1,118 @@
+/** Lost, refused and falsified responses, injected by a proxy. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decode, encode } from "../dist/borsh.js";
+import type { Request } from "../dist/connection.js";
+import { ERROR_CODES } from "../dist/error-codes.js";
+import { OUTCOMES } from "../dist/protocol.js";
+import { createProject, type Handler, readLog, startProxy } from "./support.js";
+
+function createRejection(type: "refused" | "expired" | "unknown", name: string): Handler {
+  const code = Number(Object.entries(ERROR_CODES).find((entry) => entry[1] === name)?.[0]);
+  return async () => encode(OUTCOMES, [{ type, code, message: "injected" }]);
+}
+
+test("a lost response repeats the same bytes", async (context) => {
+  const { circle, proxied, handlers, batches } = await startProxy(context);
+  const dropResponse: Handler = (forwardRequest) => forwardRequest().then(() => Promise.reject());
+  handlers.batch = [dropResponse, createRejection("refused", "overloaded")];
+  const { cursor } = await proxied.postMessage("once");
+  assert(batches.length >= 3 && new Set(batches).size === 1);
+  const cursors = (await readLog(circle, "message.post")).map((event) => event.cursor);
+  assert.deepEqual(cursors, [cursor]);
+});
+
+test("an expired event is replaced", async (context) => {
+  const { circle, proxied, handlers, batches } = await startProxy(context);
+  handlers.batch = [
+    createRejection("unknown", "timeout"),
+    createRejection("expired", "stale_basis"),
+  ];
+  await proxied.postMessage("once");
+  assert(batches[0] === batches[1] && batches[1] !== batches[2]);
+  assert.equal((await readLog(circle, "message.post")).length, 1);
+});
+
+for (const [refusal, expected, code] of [
+  ["grant_revoked", "any", "unknown_outcome"],
+  ["stale_basis", "any", "unknown_outcome"],
+  ["version_conflict", "absent", "unknown_outcome"],
+  ["version_conflict", 1, "version_conflict"],
+  ["role_newer_than_basis", "any", "role_newer_than_basis"],
+] as const) {
+  test(`${refusal} after unknown gives ${code} and no replacement`, async (context) => {
+    const { proxied, handlers, batches } = await startProxy(context);
+    handlers.batch = [createRejection("unknown", "timeout"), createRejection("refused", refusal)];
+    await assert.rejects(proxied.putRecord("key", "value", { expected }), { code });
+    assert.equal(new Set(batches).size, 1);
+  });
+}
+
+test("an event with an outdated grant or basis is replaced", async (context) => {
+  const { alice, circle, client, proxied, handlers } = await startProxy(context);
+  const renewed = await alice.delegateAgent("renewed", {
+    circles: [circle],
+    actions: ["message.post"],
+  });
+  const refuseAfterRenewal: Handler = (forwardRequest) => {
+    client.credential = renewed;
+    return createRejection("refused", "grant_expired")(forwardRequest);
+  };
+  handlers.batch = [refuseAfterRenewal, createRejection("refused", "role_newer_than_basis")];
+  await proxied.postMessage("once");
+  const names = (await readLog(circle, "message.post")).map((event) => event.author.agent_name);
+  assert.deepEqual(names, ["renewed"]);
+});
+
+test("false receipts are not accepted", async (context) => {
+  const { circle, proxied, handlers } = await startProxy(context);
+  const { receipt } = await circle.postMessage("other");
+  const replayReceipt: Handler = async () => encode(OUTCOMES, [{ ...receipt, type: "committed" }]);
+  const changeHeader: Handler = async (forwardRequest) => {
+    const [outcome] = decode(OUTCOMES, await forwardRequest());
+    if (outcome.type === "committed") outcome.header.number++;
+    return encode(OUTCOMES, [outcome]);
+  };
+  for (const handler of [replayReceipt, changeHeader]) {
+    handlers.batch = [handler];
+    await assert.rejects(proxied.postMessage("text"), {
+      code: "unknown_outcome",
+      message: /invalid_response/,
+    });
+  }
+});
+
+test("false records are not accepted", async (context) => {
+  const { proxied, handlers } = await startProxy(context);
+  await proxied.putRecord("key", "value");
+  for (const changes of [null, { value: { text: "false" } }, { version: 1 }]) {
+    const changeRecord: Handler = async (forwardRequest) => {
+      const response = JSON.parse((await forwardRequest()).toString());
+      return JSON.stringify({ ...response, record: changes && { ...response.record, ...changes } });
+    };
+    handlers.record = [changeRecord];
+    await assert.rejects(proxied.getRecord("key"), { code: "invalid_response" });
+  }
+});
+
+test("a watch has no gap or repeat if records change between pages", async (context) => {
+  const { alice, circle } = await createProject(context);
+  const keys = Array.from({ length: 1100 }, (_, index) => `task-${index}`);
+  await Promise.all(keys.map((key) => circle.putRecord(key, "old")));
+  const fetchJson = alice.connection.fetchJson.bind(alice.connection);
+  context.mock.method(alice.connection, "fetchJson", async (request: Request) => {
+    if (request.path.endsWith("/records") && request.query?.after) {
+      await Promise.all([...keys, "unrelated"].map((key) => circle.putRecord(key, "new")));
+    }
+    return fetchJson(request);
+  });
+  const histories = new Map<string, string>();
+  for await (const record of circle.watchRecords("task-")) {
+    if (histories.size === 0) await circle.deleteRecord("task-0");
+    if (record.is_deleted && record.key === "task-0") break;
+    histories.set(record.key, `${histories.get(record.key) ?? ""}${record.text};`);
+  }
+  assert.deepEqual(new Set(histories.keys()), new Set(keys));
+  assert.deepEqual(new Set(histories.values()), new Set(["old;new;", "new;"]));
+});
