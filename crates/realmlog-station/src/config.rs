@@ -22,7 +22,7 @@ impl Default for StationConfig {
     fn default() -> Self {
         Self {
             request_timeout: Duration::from_secs(4),
-            max_cycle_interval: Duration::from_millis(10),
+            max_cycle_interval: Duration::from_millis(25),
             max_queued_bytes: 64 << 20,
             max_rules_version: RULES_VERSION,
         }

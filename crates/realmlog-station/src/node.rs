@@ -14,7 +14,8 @@ use crate::counters::Counters;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::scheduling::{Budget, SendWindows, WorkQueue};
+use crate::replication::DeferredProposals;
+use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue};
 use crate::{PeerServices, StationConfig};
 
 pub(crate) struct Node {
@@ -29,6 +30,8 @@ pub(crate) struct Node {
     pub keys: KeyRing,
     pub peers: OnceLock<Arc<dyn PeerServices>>,
     pub queue: WorkQueue,
+    pub pacing: Pacing,
+    pub deferred_proposals: DeferredProposals,
     pub send_windows: SendWindows,
     /// Bounds the events that wait for each unreachable station, so that it delays no other.
     pub retry_budget: Arc<Budget<OrganizationId>>,

@@ -1,7 +1,13 @@
 //! Proposes commands together with the evidence that the replicated state still lacks.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use foldhash::HashSet;
-use realmlog_consensus::Priority;
+use parking_lot::Mutex;
+use realmlog_consensus::{PendingProposal, Priority};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection};
 
@@ -11,6 +17,13 @@ use crate::node::Node;
 
 /// Evidence beyond this size is replicated in proposals of its own.
 const MAX_EVIDENCE_BYTES_PER_PROPOSAL: usize = 1 << 20;
+
+const MAX_DEFERRED_BYTES: usize = 32 << 10;
+/// How long a deferred proposal waits beyond the time at which the next cycle can start.
+const CYCLE_START_TIMEOUT: Duration = Duration::from_millis(8);
+
+/// Payloads that wait for the next proposal. Each caller holds a share of a bounded budget.
+pub(crate) type DeferredProposals = Mutex<Vec<(Bytes, oneshot::Sender<PendingProposal<Result<Applied, Rejection>>>)>>;
 
 /// Gathers evidence that is not yet in the governed ledger, dependencies first and each object once.
 #[derive(Default)]
@@ -83,6 +96,32 @@ impl Node {
         priority: Priority,
     ) -> Result<Applied, Rejection> {
         let payload = proposal.encode_with_entries(&entries);
+        self.submit_deferred_proposals();
         self.proposer.propose(payload, priority, entries).await.map_err(convert_consensus_error)?
+    }
+
+    /// Like [`Self::replicate`], but under load a small proposal shares the next cycle's Raft round.
+    pub async fn replicate_with_next_cycle(&self, proposal: Proposal) -> Result<Applied, Rejection> {
+        let delay = self.pacing.compute_delay(Instant::now());
+        if delay.is_zero() || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES) {
+            return self.replicate(proposal, Vec::new(), Priority::Normal).await;
+        }
+        let (sender, mut receiver) = oneshot::channel();
+        self.deferred_proposals.lock().push((proposal.encode_with_entries(&[]), sender));
+        let submitted = match timeout(delay + CYCLE_START_TIMEOUT, &mut receiver).await {
+            Ok(submitted) => submitted,
+            Err(_) => {
+                self.submit_deferred_proposals();
+                receiver.await
+            }
+        };
+        submitted.expect("every deferred proposal is submitted").await.map_err(convert_consensus_error)?
+    }
+
+    pub fn submit_deferred_proposals(&self) {
+        for (payload, sender) in self.deferred_proposals.lock().drain(..) {
+            // The proposal goes on if its caller has gone.
+            let _ = sender.send(self.proposer.propose(payload, Priority::Normal, Vec::new()));
+        }
     }
 }

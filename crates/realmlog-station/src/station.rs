@@ -27,7 +27,7 @@ use crate::machine::{Machine, RecordKey, SharedState, publish_if_changed};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
-use crate::scheduling::{Budget, SendWindows, WorkQueue, run_dispatcher};
+use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue, register_probe_handler, run_dispatcher};
 use crate::submission::register_submission_handler;
 use crate::{
     AuthorityView, ControlReceipt, Leadership, PeerServices, RevocationReport, StationConfig,
@@ -86,6 +86,8 @@ impl Station {
             keys: KeyRing::new(keys),
             peers: OnceLock::new(),
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
+            pacing: Pacing::new(config.max_cycle_interval),
+ deferred_proposals: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
             retry_budget: Budget::new(config.max_queued_bytes / 2),
             control_limits: Default::default(),
@@ -290,6 +292,7 @@ fn register_handlers(node: &Arc<Node>) {
     register_submission_handler(node);
     register_leader_handler(node);
     register_intake(node);
+    register_probe_handler(node);
     register_notice_handler(node);
     let weak_node = Arc::downgrade(node);
     node.ledgers.governed.set_corruption_handler(Box::new(move |description| {

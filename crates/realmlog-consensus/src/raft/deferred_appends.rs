@@ -11,7 +11,7 @@ use crate::records::{RaftId, get_index_or_zero, get_node_index};
 use crate::replica::Replica;
 
 /// A merged request is sent once it has this many bytes or entries.
-const MAX_DEFERRED_BYTES: usize = 256 << 10;
+const MAX_DEFERRED_BYTES: usize = 512 << 10;
 const MAX_DEFERRED_ENTRIES: usize = 64;
 
 struct Deferred {

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The longest deferral. Entries that follow one another within this time count as load.
-const MAX_DELAY: Duration = Duration::from_millis(50);
+/// Entries that follow one another within this time count as load.
+const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(80);
+/// The longest deferral.
+const MAX_DELAY: Duration = Duration::from_millis(200);
 /// A standby gets its entries at once if one stays uncommitted for this many mean commit latencies.
 const HEDGE_FACTOR: u32 = 3;
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(10);
@@ -30,7 +32,7 @@ impl SendPolicy {
     /// Records a request with entries through `last_index`, and returns whether it may wait.
     pub fn record_entries(&mut self, last_index: u64, now: Instant) -> bool {
         self.is_busy =
-            self.last_entries_at.replace(now).is_some_and(|previous| now - previous < MAX_DELAY);
+            self.last_entries_at.replace(now).is_some_and(|previous| now - previous < MAX_BUSY_INTERVAL);
         self.uncommitted.push_back((last_index, now));
         self.is_busy && self.is_standby
     }

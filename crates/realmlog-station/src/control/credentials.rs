@@ -5,7 +5,6 @@
 //! fails in between, the client's retry builds it under a later control commit.
 
 use foldhash::HashMap;
-use realmlog_consensus::Priority;
 use realmlog_core::ControlState;
 use realmlog_protocol::{
     CommitCertificate, EvidenceBundle, EvidenceId, EvidenceObject, GrantId, Rejection, decode,
@@ -46,7 +45,7 @@ impl Node {
             .map(|(grant_id, id)| (RecordKey::Credential(*grant_id), encode(id).into()));
         let proposal =
             Proposal { evidence: parts.objects, ..Command::PutRecords(records.collect()).into() };
-        self.replicate(proposal, Vec::new(), Priority::Normal).await.map(drop)
+        self.replicate_with_next_cycle(proposal).await.map(drop)
     }
 
     fn build_parts(&self, grant_ids: &[GrantId]) -> Result<NewParts, Rejection> {

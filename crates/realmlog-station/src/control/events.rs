@@ -11,7 +11,7 @@ use realmlog_protocol::{
     require,
 };
 
-use crate::machine::{Command, RecordKey};
+use crate::machine::{Applied, Command, RecordKey};
 use crate::node::{Node, run_computation};
 use crate::scheduling::{Budget, MAX_REQUEST_BYTES};
 
@@ -41,13 +41,14 @@ pub struct ControlReceipt {
 pub(crate) struct ControlLimits {
     grants: Arc<Budget<Option<GrantId>>>,
     revocations: Arc<Budget<Option<GrantId>>>,
+    annotations: Arc<Budget<()>>,
 }
 
 impl Default for ControlLimits {
     fn default() -> Self {
         Self {
             grants: Budget::new(CONTROL_BUDGET_BYTES),
-            revocations: Budget::new(CONTROL_BUDGET_BYTES),
+            revocations: Budget::new(CONTROL_BUDGET_BYTES), annotations: Budget::new(CONTROL_BUDGET_BYTES),
         }
     }
 }
@@ -68,8 +69,10 @@ impl Node {
             budget.try_reserve(signer, measure_control_request(&events)?).ok_or_else(|| {
                 reject!(Overloaded, "too many control events of this signer are in progress")
             })?;
-        // A refusal or an original's receipt needs no proposal, so the state must be current.
-        self.wait_for_authority().await?;
+        if self.read_state().control.resolve_signer_keys(&events).iter().any(Result::is_err) {
+            // Such an event is refused without a proposal, so the state must be current.
+            self.wait_for_authority().await?;
+        }
         let mut results = Vec::with_capacity(events.len());
         for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
             let verdicts = self.decide_control_events(events, priority).await?;
@@ -115,14 +118,12 @@ impl Node {
                 Err(rejection) => *verdict = Some(Err(rejection)),
             }
         }
-        let mut applied_verdicts = match verified_events.is_empty() {
-            true => Vec::new().into_iter(),
-            false => self
-                .replicate_command(Command::Control(verified_events), priority)
-                .await?
-                .control_verdicts
-                .into_iter(),
+        let applied = match priority {
+            _ if verified_events.is_empty() => Applied::default(),
+            Priority::High => self.replicate_command(Command::Control(verified_events), priority).await?,
+            Priority::Normal => self.replicate_with_next_cycle(Command::Control(verified_events).into()).await?,
         };
+        let mut applied_verdicts = applied.control_verdicts.into_iter();
         Ok(verdicts
             .into_iter()
             .filter_map(|verdict| verdict.or_else(|| applied_verdicts.next()))
@@ -170,9 +171,11 @@ impl Node {
         &self,
         annotations: Vec<(Hash, Bytes)>,
     ) -> Result<(), Rejection> {
+        let byte_count = borsh::object_length(&annotations).unwrap_or(0);
+        let _reservation = self.control_limits.annotations.try_reserve((), byte_count).ok_or_else(|| reject!(Overloaded, "too many annotations are in progress"))?;
         let records =
             annotations.into_iter().map(|(key, value)| (RecordKey::Annotation(key), value));
-        self.replicate_command(Command::PutRecords(records.collect()), Priority::Normal)
+        self.replicate_with_next_cycle(Command::PutRecords(records.collect()).into())
             .await
             .map(drop)
     }

@@ -13,6 +13,10 @@ use super::{
     Applied, EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
 };
 
+/// Commits whose state is brought into the processor's cache together. More would evict each other.
+const PREFETCHED_GROUP_COUNT: usize = 48;
+const MAX_PREFETCHED_ENTRIES: usize = 512;
+
 /// The entries of one future commit.
 struct Group {
     realm: RealmId,
@@ -103,7 +107,14 @@ impl Machine {
             groups[group_index].indexes.push(index);
             groups[group_index].entries.push(entry);
         }
-        groups.into_iter().try_for_each(|group| self.commit_group(batch, group, applied))
+        let mut groups = groups.into_iter();
+        while groups.len() > 0 {
+            let chunk = &groups.as_slice()[..groups.len().min(PREFETCHED_GROUP_COUNT)];
+            let entries = chunk.iter().flat_map(|group| &group.entries).map(|(entry, _)| entry);
+            self.ledger.prefetch_entries(entries.take(MAX_PREFETCHED_ENTRIES));
+            groups.by_ref().take(PREFETCHED_GROUP_COUNT).try_for_each(|group| self.commit_group(batch, group, applied))?;
+        }
+        Ok(())
     }
 
     /// Applies the station's own rules, which are stricter than the realm's. The positions in the

@@ -9,6 +9,7 @@ mod verification;
 mod wire;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use intake::register_intake;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
@@ -16,10 +17,14 @@ use realmlog_protocol::{Entry, SignedEvent};
 pub(crate) use receipts::Lookup;
 
 use crate::node::{Node, run_computation};
-use crate::scheduling::{CyclePermit, Job, Request, Work, reject_jobs};
+use crate::scheduling::{CyclePermit, Job, Request, Sender, Work, observe_remote_traffic, reject_jobs};
 
 /// A cycle with more signatures than this takes over 1 ms to verify, and leaves the async threads.
 const MAX_INLINE_SIGNATURES: usize = 256;
+
+/// The events that a cycle forwards wait this long for its outcomes and commits, so that all
+/// share one socket write per peer.
+const MAX_FLUSH_DELAY: Duration = Duration::from_millis(8);
 
 /// The events of one cycle by stage. Each list keeps the order of every request.
 #[derive(Default)]
@@ -46,10 +51,13 @@ impl Cycle {
 /// Gives every event of `requests` an outcome, or sends it on to another organization.
 pub(crate) async fn run_cycle(node: Arc<Node>, requests: Vec<Request>, permit: CyclePermit) {
     node.counters.cycles.add(1);
+    node.transport.delay_flush(MAX_FLUSH_DELAY);
     let mut cycle = Cycle::default();
     let requests = intake::defer_requests_without_evidence(&node, requests);
     requests.into_iter().flat_map(|request| request.jobs).for_each(|job| cycle.add_job(job));
-    let has_peer_entries = !cycle.peer_entries.is_empty();
+    if let Some(Sender::Peer(peer)) = cycle.peer_entries.first().map(|job| job.slot.get_sender()) {
+        observe_remote_traffic(&node, peer);
+    }
 
     // Promise P5 rests on this barrier: it begins after every event of the cycle has arrived.
     let mut admission_time = None;
@@ -76,9 +84,12 @@ pub(crate) async fn run_cycle(node: Arc<Node>, requests: Vec<Request>, permit: C
     let messages = admission_time
         .map(|time| admission::admit_events(&node, &mut cycle, time))
         .unwrap_or_default();
-    permit.report_remote_events(has_peer_entries || !messages.is_empty());
+    if let Some(largest) = messages.iter().max_by_key(|message| message.jobs.len()) {
+        observe_remote_traffic(&node, largest.route.organization);
+    }
     for message in messages {
         forwarding::send_message(&node, message);
     }
     sequencing::order_entries(&node, cycle.verified_entries, cycle.lookups, permit).await;
+    node.transport.flush_now();
 }

@@ -19,7 +19,7 @@ pub(super) async fn order_entries(
     permit: CyclePermit,
 ) {
     if jobs.is_empty() && lookups.is_empty() {
-        return;
+        return node.submit_deferred_proposals();
     }
     let mut evidence = EvidenceCollector::default();
     let checkpoints = node.collect_pending_checkpoints(&mut evidence);

@@ -1,17 +1,11 @@
-//! Decides when a cycle starts.
-//!
-//! A cycle costs a read barrier, a Raft round and an fsync on each replica, whatever it holds. A
-//! lone request starts one at once. The more requests the last cycle held, the longer the next
-//! one waits for others, up to a limit; a full cycle never waits.
+//! Takes requests from the queue and starts cycles, as often as pacing and their limit allow.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use super::Request;
 use super::work_queue::{FULL_CYCLE_BYTES, Lanes, take_requests};
+use super::{Pacing, Request};
 use crate::node::Node;
 use crate::pipeline::run_cycle;
 
@@ -20,34 +14,25 @@ use crate::pipeline::run_cycle;
 const MAX_CONTENT_CYCLES: usize = 4;
 /// The same limit for cycles that hold only urgent requests.
 const MAX_SHARED_CYCLES: usize = MAX_CONTENT_CYCLES + 2;
-/// The wait that each request of a cycle, after the first, adds before the next cycle.
-const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(2);
-/// The longest interval while no event crosses organizations, so that no round trip hides it.
-const MAX_LOCAL_INTERVAL: Duration = Duration::from_micros(500);
 
 /// Occupies one of the limited cycles until it is dropped.
 pub(crate) struct CyclePermit {
     node: Arc<Node>,
     pub is_isolated: bool,
-    has_remote_events: Arc<AtomicBool>,
-}
-
-impl CyclePermit {
-    /// Records whether this cycle had events from or for other organizations.
-    pub fn report_remote_events(&self, has_remote_events: bool) {
-        self.has_remote_events.store(has_remote_events, Ordering::Relaxed);
-    }
 }
 
 impl Drop for CyclePermit {
     fn drop(&mut self) {
         let mut lanes = self.node.queue.lanes.lock();
+        let was_at_limit = self.is_isolated || lanes.shared_cycle_count >= MAX_CONTENT_CYCLES;
         match self.is_isolated {
             true => lanes.has_isolated_cycle = false,
             false => lanes.shared_cycle_count -= 1,
         }
         drop(lanes);
-        self.node.queue.changed.notify_one();
+        if was_at_limit {
+            self.node.queue.changed.notify_one();
+        }
     }
 }
 
@@ -57,21 +42,18 @@ enum Decision {
     WaitForChange,
 }
 
-struct Pacer {
-    last_start_time: Instant,
-    last_request_count: usize,
+#[derive(Default)]
+struct Dispatcher {
     /// The content lane that filled the last cycle first.
     first_lane_index: usize,
+    has_delayed: bool,
 }
 
-impl Pacer {
-    fn decide_next_step(&mut self, lanes: &mut Lanes, max_interval: Duration) -> Decision {
+impl Dispatcher {
+    fn decide_next_step(&mut self, lanes: &mut Lanes, pacing: &Pacing) -> Decision {
         if !lanes.isolated.is_empty() && !lanes.has_isolated_cycle {
             lanes.has_isolated_cycle = true;
-            return Decision::Start {
-                requests: take_requests([&mut lanes.isolated]),
-                is_isolated: true,
-            };
+            return Decision::Start { requests: take_requests([&mut lanes.isolated]), is_isolated: true };
         }
         let content_bytes: usize = lanes.content.iter().map(|lane| lane.get_total_bytes()).sum();
         let has_content = content_bytes > 0 && lanes.shared_cycle_count < MAX_CONTENT_CYCLES;
@@ -79,47 +61,36 @@ impl Pacer {
         if !has_content && !has_urgent {
             return Decision::WaitForChange;
         }
-        let concurrent_count = self.last_request_count.saturating_sub(1) + lanes.shared_cycle_count;
-        let start_time =
-            self.last_start_time + max_interval.min(INTERVAL_PER_REQUEST * concurrent_count as u32);
-        let is_full = has_content && content_bytes >= FULL_CYCLE_BYTES;
         let now = Instant::now();
-        if now < start_time && !is_full {
-            return Decision::WaitUntil(start_time);
+        let (delay, is_full) = (pacing.compute_delay(now), has_content && content_bytes >= FULL_CYCLE_BYTES);
+        if !delay.is_zero() && !is_full {
+            self.has_delayed = true;
+            return Decision::WaitUntil(now + delay);
         }
-        let first_lane_index = (self.first_lane_index + 1) % lanes.content.len();
-        let (last_lanes, first_lanes) = lanes.content.split_at_mut(first_lane_index);
+        self.first_lane_index = (self.first_lane_index + 1) % lanes.content.len();
+        let (last_lanes, first_lanes) = lanes.content.split_at_mut(self.first_lane_index);
         let content_lanes = first_lanes.iter_mut().chain(last_lanes).filter(|_| has_content);
         let requests = take_requests(std::iter::once(&mut lanes.urgent).chain(content_lanes));
         lanes.shared_cycle_count += 1;
-        *self = Self { last_start_time: now, last_request_count: requests.len(), first_lane_index };
+        match std::mem::take(&mut self.has_delayed) && requests.len() == 1 && !is_full {
+            true => pacing.refill_bucket(now),
+            false => pacing.charge_cycle(now),
+        }
         Decision::Start { requests, is_isolated: false }
     }
 }
 
 /// Starts cycles until the task is aborted.
 pub(crate) async fn run_dispatcher(node: Arc<Node>) {
-    let mut pacer =
-        Pacer { last_start_time: Instant::now(), last_request_count: 0, first_lane_index: 0 };
-    let has_remote_events = Arc::new(AtomicBool::new(false));
+    let mut dispatcher = Dispatcher::default();
     loop {
-        let max_interval = match has_remote_events.load(Ordering::Relaxed) {
-            true => node.config.max_cycle_interval,
-            false => node.config.max_cycle_interval.min(MAX_LOCAL_INTERVAL),
-        };
-        let decision = pacer.decide_next_step(&mut node.queue.lanes.lock(), max_interval);
+        let decision = dispatcher.decide_next_step(&mut node.queue.lanes.lock(), &node.pacing);
         match decision {
             Decision::Start { requests, is_isolated } => {
-                let permit = CyclePermit {
-                    node: node.clone(),
-                    is_isolated,
-                    has_remote_events: has_remote_events.clone(),
-                };
+                let permit = CyclePermit { node: node.clone(), is_isolated };
                 tokio::spawn(run_cycle(node.clone(), requests, permit));
             }
-            Decision::WaitUntil(start_time) => {
-                drop(tokio::time::timeout_at(start_time, node.queue.changed.notified()).await)
-            }
+            Decision::WaitUntil(start_time) => drop(timeout_at(start_time, node.queue.changed.notified()).await),
             Decision::WaitForChange => node.queue.changed.notified().await,
         }
     }

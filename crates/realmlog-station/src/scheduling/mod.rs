@@ -3,6 +3,7 @@
 mod budget;
 mod dispatcher;
 mod fair_queue;
+mod pacing;
 mod request;
 mod send_window;
 mod suspects;
@@ -10,6 +11,7 @@ mod work_queue;
 
 pub(crate) use budget::Budget;
 pub(crate) use dispatcher::{CyclePermit, run_dispatcher};
+pub(crate) use pacing::{Pacing, observe_remote_traffic, register_probe_handler};
 pub(crate) use request::{
     Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, estimate_job_bytes, reject_jobs,
 };
