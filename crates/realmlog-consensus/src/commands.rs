@@ -17,6 +17,7 @@ pub(crate) async fn route_command(node: &Node, command: Command) -> Result<(), C
     if executor == node.config.node_index {
         return execute_command(node, command).await;
     }
+    let is_recovery = matches!(command, Command::ForceRecovery { .. });
     let mut responses = node.responses.open_queue();
     let message = Message {
         header: Header::default(),
@@ -26,9 +27,14 @@ pub(crate) async fn route_command(node: &Node, command: Command) -> Result<(), C
     if !node.send_message(executor, &message) {
         return Err(ConsensusError::NoQuorum);
     }
-    match responses.receive_within(FORWARDING_TIMEOUT).await {
-        Some(Response::Command(result)) => result,
-        _ => Err(ConsensusError::OutcomeUnknown),
+    let mut health = node.health.subscribe();
+    tokio::select! {
+        response = responses.receive_within(FORWARDING_TIMEOUT) => match response {
+            Some(Response::Command(result)) => result,
+            _ => Err(ConsensusError::OutcomeUnknown),
+        },
+        // A recovered station changes its key, and the response can be lost with the connection.
+        _ = health.wait_for(|health| health.leader.is_some()), if is_recovery => Ok(()),
     }
 }
 

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use realmlog_consensus::{PendingProposal, Priority};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 use crate::errors::{convert_consensus_error, convert_ledger_error};
 use crate::machine::{Applied, Command, EntryWithBody, Proposal};
@@ -23,7 +23,8 @@ const MAX_DEFERRED_BYTES: usize = 32 << 10;
 const CYCLE_START_TIMEOUT: Duration = Duration::from_millis(8);
 
 /// Payloads that wait for the next proposal. Each caller holds a share of a bounded budget.
-pub(crate) type DeferredProposals = Mutex<Vec<(Bytes, oneshot::Sender<PendingProposal<Result<Applied, Rejection>>>)>>;
+pub(crate) type DeferredProposals =
+    Mutex<Vec<(Bytes, oneshot::Sender<PendingProposal<Result<Applied, Rejection>>>)>>;
 
 /// Gathers evidence that is not yet in the governed ledger, dependencies first and each object once.
 #[derive(Default)]
@@ -101,9 +102,14 @@ impl Node {
     }
 
     /// Like [`Self::replicate`], but under load a small proposal shares the next cycle's Raft round.
-    pub async fn replicate_with_next_cycle(&self, proposal: Proposal) -> Result<Applied, Rejection> {
+    pub async fn replicate_with_next_cycle(
+        &self,
+        proposal: Proposal,
+    ) -> Result<Applied, Rejection> {
         let delay = self.pacing.compute_delay(Instant::now());
-        if delay.is_zero() || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES) {
+        if delay.is_zero()
+            || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES)
+        {
             return self.replicate(proposal, Vec::new(), Priority::Normal).await;
         }
         let (sender, mut receiver) = oneshot::channel();
@@ -115,7 +121,10 @@ impl Node {
                 receiver.await
             }
         };
-        submitted.expect("every deferred proposal is submitted").await.map_err(convert_consensus_error)?
+        submitted
+            .expect("every deferred proposal is submitted")
+            .await
+            .map_err(convert_consensus_error)?
     }
 
     pub fn submit_deferred_proposals(&self) {

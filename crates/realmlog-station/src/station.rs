@@ -27,7 +27,9 @@ use crate::machine::{Machine, RecordKey, SharedState, publish_if_changed};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
-use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue, register_probe_handler, run_dispatcher};
+use crate::scheduling::{
+    Budget, Pacing, SendWindows, WorkQueue, register_probe_handler, run_dispatcher,
+};
 use crate::submission::register_submission_handler;
 use crate::{
     AuthorityView, ControlReceipt, Leadership, PeerServices, RevocationReport, StationConfig,
@@ -87,7 +89,7 @@ impl Station {
             peers: OnceLock::new(),
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
             pacing: Pacing::new(config.max_cycle_interval),
- deferred_proposals: Default::default(),
+            deferred_proposals: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
             retry_budget: Budget::new(config.max_queued_bytes / 2),
             control_limits: Default::default(),

@@ -24,6 +24,8 @@ type FlushHook = Arc<dyn Fn() + Send + Sync>;
 #[derive(Default)]
 pub(crate) struct FlushTick {
     is_urgent: AtomicBool,
+    /// Only an urgent request starts a tick before this instant.
+    delayed_until: Mutex<Option<Instant>>,
     is_requested: AtomicBool,
     is_running_hooks: AtomicBool,
     requested: Notify,
@@ -51,6 +53,10 @@ impl FlushTick {
         }
     }
 
+    pub fn delay_flush(&self, delay: Duration) {
+        self.delayed_until.lock().get_or_insert(Instant::now() + delay);
+    }
+
     pub fn request_urgent_flush(&self) {
         self.is_urgent.store(true, Ordering::Release);
         self.is_requested.store(true, Ordering::Release);
@@ -73,11 +79,18 @@ impl FlushTick {
         let mut pacer = Pacer::new(WRITE_COST, max_interval);
         loop {
             self.requested.notified().await;
-            let delay = pacer.compute_delay(Instant::now());
-            if !delay.is_zero() && !self.is_urgent.load(Ordering::Acquire) {
+            while !self.is_urgent.load(Ordering::Acquire) {
+                let now = Instant::now();
+                let requested_delay =
+                    self.delayed_until.lock().map_or(Duration::ZERO, |end| end - now);
+                let delay = pacer.compute_delay(now).max(requested_delay);
+                if delay.is_zero() {
+                    break;
+                }
                 // While `is_requested` is set, only an urgent request notifies.
                 let _ = tokio::time::timeout(delay, self.requested.notified()).await;
             }
+            *self.delayed_until.lock() = None;
             self.is_urgent.store(false, Ordering::Release);
             pacer.charge_batch(Instant::now(), self.flush_sessions());
         }

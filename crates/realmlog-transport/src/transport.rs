@@ -229,6 +229,12 @@ impl Transport {
         self.0.flush_tick.request_flush();
     }
 
+    /// Postpones the next flush tick until [`Self::flush_now`], which must follow, or for `delay`.
+    /// A second call before that tick does not extend the delay.
+    pub fn delay_flush(&self, delay: Duration) {
+        self.0.flush_tick.delay_flush(delay);
+    }
+
     /// Runs the flush tick without its delay. For a caller that paces its own batches.
     pub fn flush_now(&self) {
         self.0.flush_tick.request_urgent_flush();

@@ -31,8 +31,10 @@ pub(super) struct SendPolicy {
 impl SendPolicy {
     /// Records a request with entries through `last_index`, and returns whether it may wait.
     pub fn record_entries(&mut self, last_index: u64, now: Instant) -> bool {
-        self.is_busy =
-            self.last_entries_at.replace(now).is_some_and(|previous| now - previous < MAX_BUSY_INTERVAL);
+        self.is_busy = self
+            .last_entries_at
+            .replace(now)
+            .is_some_and(|previous| now - previous < MAX_BUSY_INTERVAL);
         self.uncommitted.push_back((last_index, now));
         self.is_busy && self.is_standby
     }

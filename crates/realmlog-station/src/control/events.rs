@@ -48,7 +48,8 @@ impl Default for ControlLimits {
     fn default() -> Self {
         Self {
             grants: Budget::new(CONTROL_BUDGET_BYTES),
-            revocations: Budget::new(CONTROL_BUDGET_BYTES), annotations: Budget::new(CONTROL_BUDGET_BYTES),
+            revocations: Budget::new(CONTROL_BUDGET_BYTES),
+            annotations: Budget::new(CONTROL_BUDGET_BYTES),
         }
     }
 }
@@ -120,8 +121,12 @@ impl Node {
         }
         let applied = match priority {
             _ if verified_events.is_empty() => Applied::default(),
-            Priority::High => self.replicate_command(Command::Control(verified_events), priority).await?,
-            Priority::Normal => self.replicate_with_next_cycle(Command::Control(verified_events).into()).await?,
+            Priority::High => {
+                self.replicate_command(Command::Control(verified_events), priority).await?
+            }
+            Priority::Normal => {
+                self.replicate_with_next_cycle(Command::Control(verified_events).into()).await?
+            }
         };
         let mut applied_verdicts = applied.control_verdicts.into_iter();
         Ok(verdicts
@@ -172,7 +177,11 @@ impl Node {
         annotations: Vec<(Hash, Bytes)>,
     ) -> Result<(), Rejection> {
         let byte_count = borsh::object_length(&annotations).unwrap_or(0);
-        let _reservation = self.control_limits.annotations.try_reserve((), byte_count).ok_or_else(|| reject!(Overloaded, "too many annotations are in progress"))?;
+        let _reservation = self
+            .control_limits
+            .annotations
+            .try_reserve((), byte_count)
+            .ok_or_else(|| reject!(Overloaded, "too many annotations are in progress"))?;
         let records =
             annotations.into_iter().map(|(key, value)| (RecordKey::Annotation(key), value));
         self.replicate_with_next_cycle(Command::PutRecords(records.collect()).into())

@@ -112,7 +112,10 @@ impl Machine {
             let chunk = &groups.as_slice()[..groups.len().min(PREFETCHED_GROUP_COUNT)];
             let entries = chunk.iter().flat_map(|group| &group.entries).map(|(entry, _)| entry);
             self.ledger.prefetch_entries(entries.take(MAX_PREFETCHED_ENTRIES));
-            groups.by_ref().take(PREFETCHED_GROUP_COUNT).try_for_each(|group| self.commit_group(batch, group, applied))?;
+            groups
+                .by_ref()
+                .take(PREFETCHED_GROUP_COUNT)
+                .try_for_each(|group| self.commit_group(batch, group, applied))?;
         }
         Ok(())
     }

@@ -17,7 +17,9 @@ use realmlog_protocol::{Entry, SignedEvent};
 pub(crate) use receipts::Lookup;
 
 use crate::node::{Node, run_computation};
-use crate::scheduling::{CyclePermit, Job, Request, Sender, Work, observe_remote_traffic, reject_jobs};
+use crate::scheduling::{
+    CyclePermit, Job, Request, Sender, Work, observe_remote_traffic, reject_jobs,
+};
 
 /// A cycle with more signatures than this takes over 1 ms to verify, and leaves the async threads.
 const MAX_INLINE_SIGNATURES: usize = 256;

@@ -9,22 +9,26 @@ use super::{Pacing, Request};
 use crate::node::Node;
 use crate::pipeline::run_cycle;
 
-/// Cycles of content that may be between their start and their Raft commit. It bounds the work
-/// that is ahead of a revocation, and keeps the backlog in the fair queue.
-const MAX_CONTENT_CYCLES: usize = 4;
-/// The same limit for cycles that hold only urgent requests.
-const MAX_SHARED_CYCLES: usize = MAX_CONTENT_CYCLES + 2;
+/// Cycles that hold only urgent requests may exceed the limit on content by this many.
+const URGENT_CYCLE_COUNT: usize = 2;
+
+/// Returns how many cycles of content may be between their start and their Raft commit. The limit
+/// bounds the work that is ahead of a revocation, and keeps the backlog in the fair queue.
+fn get_max_content_cycles() -> usize {
+    (2 * tokio::runtime::Handle::current().metrics().num_workers()).clamp(4, 16)
+}
 
 /// Occupies one of the limited cycles until it is dropped.
 pub(crate) struct CyclePermit {
     node: Arc<Node>,
+    max_content_cycles: usize,
     pub is_isolated: bool,
 }
 
 impl Drop for CyclePermit {
     fn drop(&mut self) {
         let mut lanes = self.node.queue.lanes.lock();
-        let was_at_limit = self.is_isolated || lanes.shared_cycle_count >= MAX_CONTENT_CYCLES;
+        let was_at_limit = self.is_isolated || lanes.shared_cycle_count >= self.max_content_cycles;
         match self.is_isolated {
             true => lanes.has_isolated_cycle = false,
             false => lanes.shared_cycle_count -= 1,
@@ -42,8 +46,8 @@ enum Decision {
     WaitForChange,
 }
 
-#[derive(Default)]
 struct Dispatcher {
+    max_content_cycles: usize,
     /// The content lane that filled the last cycle first.
     first_lane_index: usize,
     has_delayed: bool,
@@ -53,16 +57,21 @@ impl Dispatcher {
     fn decide_next_step(&mut self, lanes: &mut Lanes, pacing: &Pacing) -> Decision {
         if !lanes.isolated.is_empty() && !lanes.has_isolated_cycle {
             lanes.has_isolated_cycle = true;
-            return Decision::Start { requests: take_requests([&mut lanes.isolated]), is_isolated: true };
+            return Decision::Start {
+                requests: take_requests([&mut lanes.isolated]),
+                is_isolated: true,
+            };
         }
         let content_bytes: usize = lanes.content.iter().map(|lane| lane.get_total_bytes()).sum();
-        let has_content = content_bytes > 0 && lanes.shared_cycle_count < MAX_CONTENT_CYCLES;
-        let has_urgent = !lanes.urgent.is_empty() && lanes.shared_cycle_count < MAX_SHARED_CYCLES;
+        let has_content = content_bytes > 0 && lanes.shared_cycle_count < self.max_content_cycles;
+        let has_urgent = !lanes.urgent.is_empty()
+            && lanes.shared_cycle_count < self.max_content_cycles + URGENT_CYCLE_COUNT;
         if !has_content && !has_urgent {
             return Decision::WaitForChange;
         }
         let now = Instant::now();
-        let (delay, is_full) = (pacing.compute_delay(now), has_content && content_bytes >= FULL_CYCLE_BYTES);
+        let (delay, is_full) =
+            (pacing.compute_delay(now), has_content && content_bytes >= FULL_CYCLE_BYTES);
         if !delay.is_zero() && !is_full {
             self.has_delayed = true;
             return Decision::WaitUntil(now + delay);
@@ -82,15 +91,18 @@ impl Dispatcher {
 
 /// Starts cycles until the task is aborted.
 pub(crate) async fn run_dispatcher(node: Arc<Node>) {
-    let mut dispatcher = Dispatcher::default();
+    let max_content_cycles = get_max_content_cycles();
+    let mut dispatcher = Dispatcher { max_content_cycles, first_lane_index: 0, has_delayed: false };
     loop {
         let decision = dispatcher.decide_next_step(&mut node.queue.lanes.lock(), &node.pacing);
         match decision {
             Decision::Start { requests, is_isolated } => {
-                let permit = CyclePermit { node: node.clone(), is_isolated };
+                let permit = CyclePermit { node: node.clone(), max_content_cycles, is_isolated };
                 tokio::spawn(run_cycle(node.clone(), requests, permit));
             }
-            Decision::WaitUntil(start_time) => drop(timeout_at(start_time, node.queue.changed.notified()).await),
+            Decision::WaitUntil(start_time) => {
+                drop(timeout_at(start_time, node.queue.changed.notified()).await)
+            }
             Decision::WaitForChange => node.queue.changed.notified().await,
         }
     }

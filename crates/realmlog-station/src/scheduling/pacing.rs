@@ -50,7 +50,12 @@ impl State {
 
 impl Pacing {
     pub fn new(max_interval: Duration) -> Self {
-        let state = State { refilled_at: Instant::now(), round_trips: VecDeque::new(), remote_interval: LOCAL_INTERVAL, last_probe_time: None };
+        let state = State {
+            refilled_at: Instant::now(),
+            round_trips: VecDeque::new(),
+            remote_interval: LOCAL_INTERVAL,
+            last_probe_time: None,
+        };
         Self { max_interval, state: Mutex::new(state) }
     }
 
@@ -64,7 +69,8 @@ impl Pacing {
     pub fn charge_cycle(&self, now: Instant) {
         let mut state = self.state.lock();
         let interval = state.get_interval(now);
-        state.refilled_at = state.refilled_at.clamp(now, now + interval * BURST_CYCLE_COUNT) + interval;
+        state.refilled_at =
+            state.refilled_at.clamp(now, now + interval * BURST_CYCLE_COUNT) + interval;
     }
 
     /// Refills the bucket after a delay that gathered no second request, as with a single client
@@ -89,14 +95,20 @@ impl Pacing {
         state.round_trips.push_front(round_trip);
         let mut sorted = Vec::from(state.round_trips.clone());
         sorted.sort_unstable();
-        state.remote_interval = sorted[sorted.len() / 2].mul_f64(ROUND_TRIP_FRACTION).max(LOCAL_INTERVAL).min(self.max_interval);
+        state.remote_interval = sorted[sorted.len() / 2]
+            .mul_f64(ROUND_TRIP_FRACTION)
+            .max(LOCAL_INTERVAL)
+            .min(self.max_interval);
     }
 }
 
 pub(crate) fn register_probe_handler(node: &Arc<Node>) {
     let weak_node = Arc::downgrade(node);
     let handle_frames = move |_: &Session, frames: Vec<Frame>| {
-        frames.into_iter().filter_map(|frame| frame.responder).for_each(|responder| responder.respond(&[]));
+        frames
+            .into_iter()
+            .filter_map(|frame| frame.responder)
+            .for_each(|responder| responder.respond(&[]));
         weak_node.upgrade().inspect(|node| node.transport.flush_now());
     };
     node.transport.register(PROBE_CHANNEL, Arc::new(handle_frames));
