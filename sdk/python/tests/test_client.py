@@ -1,6 +1,8 @@
 """The public API against a running federation."""
 
 import asyncio
+import subprocess
+import sys
 import time
 from contextlib import aclosing
 
@@ -121,6 +123,21 @@ async def test_client_follows_a_credential_file_that_the_cli_renews(alice, circl
         await asyncio.sleep(1.1)
         await agent.get_circle(circle.realm_id, circle.id).post_message("renewed")
         assert agent.credential.grant_id != credential.grant_id
+
+
+def test_unclosed_iterators_exit_without_warnings(federation):
+    program = """
+import asyncio, realmlog
+async def main():
+    async with realmlog.connect() as client:
+        circle = await client.create_realm("unclosed")
+        await circle.put_record("key", "value")
+        iterators = [circle.subscribe(), circle.watch_records(), circle.claim_records(bool, hold=1)]
+        print(len([await anext(iterator) for iterator in iterators]))
+asyncio.run(main())
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (result.stdout, result.stderr) == ("3\n", "")
 
 
 async def test_leader_failure_loses_and_repeats_nothing(circle):

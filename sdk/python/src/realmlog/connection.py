@@ -6,8 +6,8 @@ import ipaddress
 import json
 import ssl
 import time
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -117,16 +117,13 @@ class Connection:
         if self.preferred_index == failed_index:
             self.preferred_index = (failed_index + 1) % len(self.endpoints)
 
-    @asynccontextmanager
-    async def open_response(self, request: Request) -> AsyncIterator[aiohttp.ClientResponse]:
-        """Make one attempt. An I/O error or timeout inside the block also counts as the node's."""
+    @contextmanager
+    def use_node(self) -> Iterator[str]:
+        """Yield the URL for one attempt. A transient failure in the block selects another node."""
         index = self.preferred_index
         url = self.endpoints[index]
         try:
-            async with asyncio.timeout(self.request_timeout):
-                response = await self._send_request(url, request)
-            async with response:
-                yield response
+            yield url
         except ApiError as error:
             if error.retryable:
                 self.prefer_next_node(index)
@@ -139,8 +136,12 @@ class Connection:
 
     async def send_once(self, request: Request) -> bytes:
         """Make one attempt and return the response body."""
-        async with self.open_response(request) as response, asyncio.timeout(self.request_timeout):
-            return await read_body(response)
+        with self.use_node() as url:
+            async with (
+                asyncio.timeout(self.request_timeout),
+                await self.open_response(url, request) as response,
+            ):
+                return await read_body(response)
 
     async def fetch_json(self, request: Request) -> Any:
         """Repeat an idempotent request until it succeeds, fails permanently or times out."""
@@ -174,7 +175,8 @@ class Connection:
             )
         return self._session
 
-    async def _send_request(self, url: str, request: Request) -> aiohttp.ClientResponse:
+    async def open_response(self, url: str, request: Request) -> aiohttp.ClientResponse:
+        """Return once a successful response's headers arrive. The caller sets the timeout."""
         is_binary = isinstance(request.body, bytes)
         response = await self._get_session().request(
             "GET" if request.body is None else "POST",

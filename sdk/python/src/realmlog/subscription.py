@@ -5,6 +5,8 @@ import json
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
+from aiohttp import ClientResponse
+
 from .connection import Connection, Request, parse_problem
 from .errors import InvalidResponseError, RealmlogError
 from .session import RealmSession
@@ -14,29 +16,37 @@ IDLE_TIMEOUT_SECONDS = 9
 MAX_MESSAGE_BYTES = 16 * 1024 * 1024
 
 
+async def parse_messages(response: ClientResponse) -> AsyncGenerator[tuple[bytes, bytes], None]:
+    """Yield each server-sent event's name and single data line. It ends only with an error."""
+    buffer = name = data = b""
+    while len(buffer) <= MAX_MESSAGE_BYTES:
+        async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+            chunk = await response.content.readany()
+        if not chunk:
+            raise ConnectionError("the subscription ended without a close message")
+        *lines, buffer = (buffer + chunk).split(b"\n")
+        for line in lines:
+            if line.startswith(b"event:"):
+                name = line.removeprefix(b"event:").strip()
+            elif line.startswith(b"data:"):
+                data = line.removeprefix(b"data:")
+            elif not line.strip():
+                if name == b"close":
+                    raise parse_problem(data)
+                yield name, data
+                name = data = b""
+    raise InvalidResponseError(f"a subscription message exceeds {MAX_MESSAGE_BYTES} bytes")
+
+
 async def read_messages(
     connection: Connection, request: Request
 ) -> AsyncGenerator[tuple[bytes, bytes], None]:
-    """Yield each server-sent event's name and single data line. It ends only with an error."""
-    async with connection.open_response(request) as response:
-        buffer = name = data = b""
-        while len(buffer) <= MAX_MESSAGE_BYTES:
-            async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
-                chunk = await response.content.readany()
-            if not chunk:
-                raise ConnectionError("the subscription ended without a close message")
-            *lines, buffer = (buffer + chunk).split(b"\n")
-            for line in lines:
-                if line.startswith(b"event:"):
-                    name = line.removeprefix(b"event:").strip()
-                elif line.startswith(b"data:"):
-                    data = line.removeprefix(b"data:")
-                elif not line.strip():
-                    if name == b"close":
-                        raise parse_problem(data)
-                    yield name, data
-                    name = data = b""
-        raise InvalidResponseError(f"a subscription message exceeds {MAX_MESSAGE_BYTES} bytes")
+    with connection.use_node() as url:
+        async with asyncio.timeout(connection.request_timeout):
+            response = await connection.open_response(url, request)
+        async with response, aclosing(parse_messages(response)) as messages:
+            async for message in messages:
+                yield message
 
 
 async def follow_events(
