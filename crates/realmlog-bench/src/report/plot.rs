@@ -97,7 +97,12 @@ impl Plot {
         for latency_ms in (0..=self.decade_count as i32).map(|decade| 10_f64.powi(decade)) {
             let y = self.compute_y(latency_ms);
             self.elements.push(format!(r##"<path d="M{LEFT} {y:.1}H{RIGHT}" stroke="#cccccc"/>"##));
-            self.add_text(LEFT - 6.0, y + 4.0, r#"text-anchor="end""#, &format!("{latency_ms} ms"));
+            let label = if latency_ms < 1000.0 {
+                format!("{latency_ms} ms")
+            } else {
+                format!("{} s", latency_ms / 1000.0)
+            };
+            self.add_text(LEFT - 6.0, y + 4.0, r#"text-anchor="end""#, &label);
         }
         let mut steps = (0..).flat_map(|decade| [1, 2, 5].map(|step| step * 10_usize.pow(decade)));
         let step = steps.find(|step| (step * 15) as f64 >= self.end_seconds).unwrap_or(1);
