@@ -9,6 +9,7 @@ pub mod commands;
 pub mod deployment;
 pub mod driver;
 pub mod hosts;
+mod mock_faults;
 pub mod model;
 pub mod observer;
 pub mod part;

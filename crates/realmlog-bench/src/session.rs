@@ -19,6 +19,7 @@ use crate::deployment::Deployment;
 use crate::deployment::cores::set_process_affinity;
 use crate::driver::{Backlog, Driver, Generator, TrafficOptions};
 use crate::hosts::Exchange;
+use crate::mock_faults::MockFaults;
 use crate::model::Micros;
 use crate::model::schedule::ScheduledFault;
 use crate::observer::{FeedSession, NodeKey, Observer};
@@ -49,6 +50,7 @@ pub struct LoadSession {
     replica_counts: BTreeMap<usize, usize>,
     /// The signed events of `backlog_revocation` faults, by fault index.
     backlogs: BTreeMap<usize, Backlog>,
+    mock_faults: MockFaults,
     /// Set-up events without a receipt that may have committed.
     unresolved_count: u64,
     _feed_tasks: JoinSet<()>,
@@ -91,6 +93,7 @@ impl LoadSession {
             generator,
             replica_counts,
             backlogs: BTreeMap::new(),
+            mock_faults: MockFaults::default(),
             unresolved_count: 0,
             _feed_tasks: feed_tasks,
         };
@@ -99,6 +102,7 @@ impl LoadSession {
             result = session.populate(exchange) => (session.unresolved_count, session.backlogs) = result?,
             error = session.wait_for_stall() => return Err(error),
         }
+        session.mock_faults = MockFaults::prepare(deployment, &session.generator).await?;
         Ok(session)
     }
 
@@ -142,6 +146,7 @@ impl LoadSession {
         // Events in doubt may commit during the first wait, so the heads are shared again with the receipts.
         let _ = self.wait_for_convergence(exchange, None).await;
         problems.extend(self.wait_for_convergence(exchange, Some(start_time)).await.err());
+        problems.extend(self.mock_faults.check_results(driver).await.err());
         self.generator.read_back_bodies().await?;
         let mut tally = self.generator.take_tally();
         tally.unresolved_count += self.unresolved_count;
@@ -268,6 +273,9 @@ impl LoadSession {
                         &Vec::from_iter(fault.joining_organizations.clone()),
                     )
                     .await
+            }
+            (FaultKind::InvalidRelay | FaultKind::InvalidStation, _) => {
+                self.mock_faults.run_fault(&generator.driver, index, fault).await
             }
             (_, Some(backlog)) => {
                 generator

@@ -185,6 +185,11 @@ impl Session {
 
 /// The interface to the rest of this crate.
 impl Session {
+    /// Queues a one-way frame without checking any bound, and without scheduling a flush.
+    pub(crate) fn push_unchecked_frame(&self, channel: Channel, payload: &[u8]) {
+        self.0.state.lock().encoder.push_frame(channel, FrameKind::OneWay, payload);
+    }
+
     pub(crate) fn new(info: SessionInfo, flush_tick: Arc<FlushTick>) -> Self {
         Self(Arc::new(SharedSession {
             id: NEXT_SESSION_ID.fetch_add(1, Ordering::Relaxed),

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use realmlog_protocol::{Signable, SigningKey, StationIdentity, VerifyingKey};
 
 use crate::{
-    AddressRecord, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry, NodeAddress,
-    Transport, TransportConfig,
+    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry,
+    NodeAddress, Session, Transport, TransportConfig,
 };
 
 /// A consortium whose transports all know each other. Dropping it shuts them down.
@@ -108,6 +108,12 @@ impl Drop for TestNetwork {
     fn drop(&mut self) {
         self.nodes.get_mut().iter().for_each(|node| node.transport.shutdown());
     }
+}
+
+/// Sends `payload` even if it exceeds the frame limit, followed by an empty frame that flushes it.
+pub fn send_unchecked_frame(session: &Session, channel: Channel, payload: &[u8]) {
+    session.push_unchecked_frame(channel, payload);
+    let _ = session.send(channel, &[]);
 }
 
 fn bind_node(index: u16) -> (TcpListener, NodeAddress) {

@@ -316,7 +316,7 @@ pub enum FaultKind {
 impl FaultKind {
     /// Returns whether the runner can apply this kind.
     pub fn is_supported(self) -> bool {
-        !matches!(self, Self::InvalidRelay | Self::InvalidStation | Self::Unknown)
+        self != Self::Unknown
     }
 }
 

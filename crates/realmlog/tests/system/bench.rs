@@ -31,6 +31,8 @@ async fn workload_with_churn_invalid_events_and_faults_passes() {
     };
     let faults = [
         (0.0, "backlog_revocation", "organization_rank:1", 1),
+        (0.0, "invalid_relay", "class:largest", 2),
+        (0.0, "invalid_station", "all", 2),
         (0.2, "new_signers", "class:largest", 10),
         (0.4, "mass_key_rotation", "all", 10),
         (0.6, "server_join", "class:largest", 1),

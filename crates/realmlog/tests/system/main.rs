@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod byzantine;
 mod demo;
 mod dev;
 mod disk;

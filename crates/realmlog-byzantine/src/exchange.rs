@@ -1,0 +1,148 @@
+//! What a mock peer serves to one organization, and its record of what that organization sent.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use foldhash::HashMap;
+use realmlog_federation::wire::{
+    AnnouncedHead, HeadsKind, Message, MisbehaviourProof, PageRequest, Request, Response,
+    RunWithBodies, STREAM_CHANNEL, StreamDecoder, StreamEncoder, decode_compact_runs, encode_page,
+};
+use realmlog_protocol::{
+    CertifiedRun, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
+    encode, reject,
+};
+use realmlog_transport::{Session, SessionId};
+
+use crate::runs::{attach_bodies, build_body, skip_commits};
+use crate::station_wire::EventItem;
+
+type BuildOutcome = Box<dyn Fn(&Entry) -> Outcome + Send>;
+
+/// What a mock serves to one organization, and what it has received from it.
+#[derive(Default)]
+pub struct Exchange {
+    pub served_runs: HashMap<RealmId, Vec<CertifiedRun>>,
+    /// The answer to a request for each id, which need not hash to that id.
+    pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
+    /// Answers each admitted event. The default is a refusal.
+    pub build_outcome: Option<BuildOutcome>,
+    /// All but the heads and cursors. Compact runs are stored as [`Message::Runs`].
+    pub messages: Vec<Message>,
+    pub requests: Vec<Request>,
+    pub admitted_entries: Vec<Entry>,
+    pub codecs: HashMap<SessionId, (StreamEncoder, StreamDecoder)>,
+}
+
+impl Exchange {
+    /// Lists the received runs of `realm`.
+    pub fn list_runs(&self, realm: RealmId) -> impl Iterator<Item = &RunWithBodies> {
+        let runs = self.messages.iter().flat_map(|message| match message {
+            Message::Runs(runs) => runs.as_slice(),
+            _ => &[],
+        });
+        runs.filter(move |run| run.certified.run.realm == realm)
+    }
+
+    /// Whether a received run holds the commit with `header`.
+    pub fn has_commit(&self, header: &CommitHeader) -> bool {
+        let mut commits = self.list_runs(header.realm).flat_map(|run| &run.certified.run.commits);
+        commits.any(|commit| commit.state_digest == header.state_digest)
+    }
+
+    pub fn find_proof(&self, realm: RealmId) -> Option<Arc<MisbehaviourProof>> {
+        self.messages.iter().find_map(|message| match message {
+            Message::Proof(proof) if proof.get_realm() == Some(realm) => Some(proof.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn has_history_request(&self, realm: RealmId) -> bool {
+        self.requests
+            .iter()
+            .any(|request| matches!(request, Request::History(page) if page.realm == realm))
+    }
+
+    pub fn count_evidence_requests(&self, id: EvidenceId) -> usize {
+        let items = self.requests.iter().flat_map(|request| match request {
+            Request::Evidence(items) => items.as_slice(),
+            _ => &[],
+        });
+        items.filter(|item| item.id == id).count()
+    }
+
+    pub fn handle_message(&mut self, session: &Session, payload: &[u8]) -> Result<Vec<u8>> {
+        match decode(payload)? {
+            Message::Subscribe(_) => {
+                let heads = self.served_runs.values().filter_map(|runs| find_head(runs)).collect();
+                let message = Message::Heads { kind: HeadsKind::Changed, heads };
+                // If this session has closed, the next one subscribes again.
+                let _ = session.send(STREAM_CHANNEL, &encode(&message));
+            }
+            Message::CompactRuns(bytes) => {
+                let (_, decoder) = self.codecs.entry(session.id()).or_default();
+                self.messages.push(Message::Runs(decode_compact_runs(&bytes, decoder)?));
+            }
+            Message::Heads { .. } | Message::Cursor(_) => {}
+            message => self.messages.push(message),
+        }
+        Ok(Vec::new())
+    }
+
+    pub fn handle_request(&mut self, _: &Session, payload: &[u8]) -> Result<Vec<u8>> {
+        let request = decode(payload)?;
+        let response = match &request {
+            Request::History(page) => {
+                self.find_page(page).map_or(Response::NotFound, Response::History)
+            }
+            Request::Evidence(items) => Response::Evidence(
+                items
+                    .iter()
+                    .filter_map(|item| self.served_evidence.get(&item.id))
+                    .cloned()
+                    .collect(),
+            ),
+            Request::Bodies { cursors, .. } => {
+                Response::Bodies(vec![Some(build_body()); cursors.len()])
+            }
+            Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
+        };
+        self.requests.push(request);
+        Ok(encode(&response))
+    }
+
+    fn find_page(&self, request: &PageRequest) -> Option<Vec<u8>> {
+        self.served_runs.get(&request.realm)?.iter().find_map(|certified| {
+            let skipped_count = request.first_number.checked_sub(certified.run.first_number)?;
+            (skipped_count < certified.run.commits.len().max(1) as u64).then(|| {
+                let run = skip_commits(&certified.run, skipped_count as usize);
+                let certificate = certified.certificate.clone();
+                encode_page(&attach_bodies(&CertifiedRun { run, certificate }))
+            })
+        })
+    }
+
+    pub fn handle_events(&mut self, _: &Session, payload: &[u8]) -> Result<Vec<u8>> {
+        let items: Vec<EventItem> = decode(payload)?;
+        let refusal = Outcome::Refused(reject!(Forbidden, "the mock station refuses the event"));
+        let mut outcomes = vec![refusal; items.len()];
+        for (item, outcome) in items.into_iter().zip(&mut outcomes) {
+            let EventItem::Admitted(entry, _) = item else { continue };
+            if let Some(build_outcome) = &self.build_outcome {
+                *outcome = build_outcome(&entry);
+            }
+            self.admitted_entries.push(*entry);
+        }
+        Ok(encode(&outcomes))
+    }
+}
+
+/// Returns the claim that the last of `runs` ends the log.
+pub fn find_head(runs: &[CertifiedRun]) -> Option<AnnouncedHead> {
+    let run = &runs.last()?.run;
+    Some(AnnouncedHead {
+        realm: run.realm,
+        number: run.first_number + run.commits.len().saturating_sub(1) as u64,
+        state_digest: run.commits.last().map(|commit| commit.state_digest),
+    })
+}

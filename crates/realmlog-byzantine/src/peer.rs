@@ -1,0 +1,251 @@
+//! A consortium member with a real transport, which sends and serves whatever it is given.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use realmlog_core::testing::TestOrganization;
+use realmlog_federation::wire::{
+    HeadsKind, Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL, encode_compact_run,
+};
+use realmlog_protocol::{
+    CertifiedRun, CommitHeader, Entry, EvidenceObject, OrganizationId, Outcome, Signable,
+    SigningKey, VerifyingKey, decode, encode,
+};
+use realmlog_testkit::{LocalFederation, retry_until_ok};
+use realmlog_transport::{
+    AddressRecord, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry, Frame, Link,
+    NodeAddress, Session, Transport, TransportConfig,
+};
+use tokio::net::TcpListener;
+
+use crate::TIMEOUT;
+use crate::exchange::{Exchange, find_head};
+use crate::runs::attach_bodies;
+use crate::station_wire::{EVENT_CHANNEL, EventItem};
+
+/// One mock organization of one node. Dropping it closes its connections.
+pub struct MockPeer {
+    pub id: OrganizationId,
+    /// The seed of its [`TestOrganization`].
+    pub seed: u64,
+    pub transport: Transport,
+    exchanges: Arc<Mutex<HashMap<OrganizationId, Exchange>>>,
+}
+
+impl MockPeer {
+    /// Listens on `address` with a membership that `consortium_key` signs.
+    pub async fn start(
+        federation: &LocalFederation,
+        consortium_key: &SigningKey,
+        address: IpAddr,
+        seed: u64,
+    ) -> Result<Arc<Self>> {
+        let TestOrganization { id, identity, station_key, .. } =
+            TestOrganization::new(seed, &Arc::default());
+        let listener = TcpListener::bind((address, 0)).await?;
+        let peer_address = listener.local_addr()?.to_string();
+        let nodes = vec![NodeAddress { index: 0, peer_address, client_url: String::new() }];
+        let name = format!("mock-{seed:016x}");
+        let membership = ConsortiumMembership { organization: id, name, version: 0 };
+        let pinned_key = federation.derive_consortium_key().public_key();
+        let transport = Transport::new(TransportConfig {
+            node_index: 0,
+            entry: DirectoryEntry {
+                addresses: AddressRecord { identity, version: 0, nodes }.sign(&station_key),
+                membership: Some(membership.sign(consortium_key)),
+            },
+            station_key,
+            consortium_key: Some(VerifyingKey::parse(&pinned_key)?),
+            max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+        })?;
+        for organization in federation.list_organizations() {
+            transport.directory().insert_entry(organization.directory_entry().clone())?;
+        }
+        let peer = Self { id, seed, transport, exchanges: Arc::default() };
+        peer.register_handlers();
+        peer.transport.start(listener);
+        peer.transport.set_gateway(Some(0), 1);
+        Ok(Arc::new(peer))
+    }
+
+    fn register_handlers(&self) {
+        type HandleFrame = fn(&mut Exchange, &Session, &[u8]) -> Result<Vec<u8>>;
+        let handlers: [(_, HandleFrame); 3] = [
+            (STREAM_CHANNEL, Exchange::handle_message),
+            (REQUEST_CHANNEL, Exchange::handle_request),
+            (EVENT_CHANNEL, Exchange::handle_events),
+        ];
+        for (channel, handle_frame) in handlers {
+            let exchanges = self.exchanges.clone();
+            let handle_frames = move |session: &Session, frames: Vec<Frame>| {
+                let mut exchanges = exchanges.lock();
+                let exchange = exchanges.entry(session.peer().organization).or_default();
+                for Frame { payload, responder } in frames {
+                    match (handle_frame(exchange, session, &payload), responder) {
+                        (Ok(response), Some(responder)) => responder.respond(&response),
+                        (Ok(_), None) => {}
+                        (Err(error), _) => {
+                            eprintln!("a mock dropped a frame on {channel:?}: {error}")
+                        }
+                    }
+                }
+            };
+            self.transport.register(channel, Arc::new(handle_frames));
+        }
+    }
+
+    pub fn lock_exchange(&self, organization: OrganizationId) -> MappedMutexGuard<'_, Exchange> {
+        MutexGuard::map(self.exchanges.lock(), |all| all.entry(organization).or_default())
+    }
+
+    /// Waits until `find` returns a value for the exchange with `organization`.
+    pub async fn wait_for<T>(
+        &self,
+        organization: OrganizationId,
+        description: &str,
+        find: impl Fn(&Exchange) -> Option<T>,
+    ) -> Result<T> {
+        retry_until_ok(TIMEOUT, || async {
+            find(&self.lock_exchange(organization))
+                .with_context(|| format!("the mock has not received {description}"))
+        })
+        .await
+    }
+
+    /// Waits until `organization` has pushed the commit with `header`.
+    pub async fn wait_for_commit(
+        &self,
+        organization: OrganizationId,
+        header: &CommitHeader,
+    ) -> Result<()> {
+        let description = format!("commit {}", header.number);
+        self.wait_for(organization, &description, |exchange| {
+            exchange.has_commit(header).then_some(())
+        })
+        .await
+    }
+
+    /// Returns the session with the gateway of `organization`.
+    pub async fn connect(&self, organization: OrganizationId) -> Result<Session> {
+        self.transport.maintain_link(organization);
+        retry_until_ok(TIMEOUT, || async {
+            let session = self.transport.connect(Link::Organization(organization), TIMEOUT).await?;
+            ensure!(!session.is_closed(), "the session is closed");
+            Ok(session)
+        })
+        .await
+    }
+
+    pub async fn send_message(
+        &self,
+        organization: OrganizationId,
+        message: &Message,
+    ) -> Result<()> {
+        Ok(self.connect(organization).await?.send(STREAM_CHANNEL, &encode(message))?)
+    }
+
+    /// Pushes `run` in plain Borsh, as a relay does.
+    pub async fn push_run(&self, organization: OrganizationId, run: &CertifiedRun) -> Result<()> {
+        self.send_message(organization, &Message::Runs(vec![attach_bodies(run)])).await
+    }
+
+    /// Pushes `run` with the session's dictionary, as a station does.
+    pub async fn push_compact_run(
+        &self,
+        organization: OrganizationId,
+        run: &CertifiedRun,
+    ) -> Result<()> {
+        let (session, mut bytes) = (self.connect(organization).await?, Vec::new());
+        let mut exchange = self.lock_exchange(organization);
+        let (encoder, _) = exchange.codecs.entry(session.id()).or_default();
+        encode_compact_run(&attach_bodies(run), encoder, &mut bytes);
+        Ok(session.send(STREAM_CHANNEL, &encode(&Message::CompactRuns(bytes)))?)
+    }
+
+    pub fn serve_evidence(&self, organization: OrganizationId, objects: &[Arc<EvidenceObject>]) {
+        let objects = objects.iter().map(|object| (object.compute_id(), object.clone()));
+        self.lock_exchange(organization).served_evidence.extend(objects);
+    }
+
+    /// Pushes `objects`, and serves them too.
+    pub async fn push_evidence(
+        &self,
+        organization: OrganizationId,
+        objects: Vec<Arc<EvidenceObject>>,
+    ) -> Result<()> {
+        self.serve_evidence(organization, &objects);
+        self.send_message(organization, &Message::Evidence(objects)).await
+    }
+
+    /// Serves `runs`, which replace earlier ones of their realm, and announces the end of the last.
+    pub async fn announce_runs(
+        &self,
+        organization: OrganizationId,
+        kind: HeadsKind,
+        runs: Vec<CertifiedRun>,
+    ) -> Result<()> {
+        let head = find_head(&runs).context("runs is empty")?;
+        self.lock_exchange(organization).served_runs.insert(head.realm, runs);
+        self.send_message(organization, &Message::Heads { kind, heads: vec![head] }).await
+    }
+
+    pub async fn send_request(&self, link: Link, request: &Request) -> Result<Response> {
+        retry_until_ok(TIMEOUT, || async {
+            let payload = encode(request);
+            let response =
+                decode(&self.transport.call(link, REQUEST_CHANNEL, &payload, TIMEOUT).await?)?;
+            ensure!(response != Response::Unavailable, "{link:?} is unavailable");
+            Ok(response)
+        })
+        .await
+    }
+
+    pub async fn submit_once(
+        &self,
+        organization: OrganizationId,
+        items: &[EventItem],
+    ) -> Result<Vec<Outcome>> {
+        let session = self.connect(organization).await?;
+        let outcomes: Vec<Outcome> =
+            decode(&session.call(EVENT_CHANNEL, &encode(&items), TIMEOUT).await?)?;
+        ensure!(
+            outcomes.len() == items.len(),
+            "{} items got {} outcomes",
+            items.len(),
+            outcomes.len()
+        );
+        Ok(outcomes)
+    }
+
+    /// Sends `items` to the gateway of `organization` until no outcome is transient.
+    pub async fn submit_items(
+        &self,
+        organization: OrganizationId,
+        items: &[EventItem],
+    ) -> Result<Vec<Outcome>> {
+        retry_until_ok(TIMEOUT, || async {
+            let outcomes = self.submit_once(organization, items).await?;
+            let is_final = |outcome: &Outcome| match outcome {
+                Outcome::Refused(rejection) => !rejection.code.is_retryable(),
+                outcome => !matches!(outcome, Outcome::Unknown(_)),
+            };
+            ensure!(outcomes.iter().all(is_final), "the outcomes are {outcomes:?}");
+            Ok(outcomes)
+        })
+        .await
+    }
+
+    pub async fn submit_entry(&self, station: OrganizationId, entry: &Entry) -> Result<Outcome> {
+        let item = EventItem::from_entry(entry.clone());
+        Ok(self.submit_items(station, &[item]).await?.remove(0))
+    }
+}
+
+impl Drop for MockPeer {
+    fn drop(&mut self) {
+        self.transport.shutdown();
+    }
+}
