@@ -26,6 +26,8 @@ mod contexts;
 mod credential;
 mod error;
 pub mod files;
+#[doc(hidden)]
+pub mod fuzzing;
 mod grant_request;
 mod names;
 pub mod pipelining;

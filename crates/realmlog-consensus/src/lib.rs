@@ -11,6 +11,8 @@ mod compaction;
 mod config;
 mod dispatch;
 mod error;
+#[doc(hidden)]
+pub mod fuzzing;
 mod handle;
 mod machine_host;
 mod membership;

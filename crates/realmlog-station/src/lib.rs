@@ -14,6 +14,8 @@ mod config;
 mod control;
 mod counters;
 mod errors;
+#[doc(hidden)]
+pub mod fuzzing;
 mod keys;
 mod leader_requests;
 mod machine;

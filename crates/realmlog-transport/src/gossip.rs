@@ -32,14 +32,14 @@ const CHANGE_FANOUT: usize = 8;
 const MAX_ENTRIES_PER_MESSAGE: usize = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Request {
+pub(crate) enum Request {
     /// Answered with the versions of all entries, or `None` if the digests are equal.
     Compare { digest: Hash },
     /// Answered with the entries of `requested`.
     Exchange { offered: Vec<DirectoryEntry>, requested: Vec<OrganizationId> },
 }
 
-type Versions = BTreeMap<OrganizationId, EntryVersion>;
+pub(crate) type Versions = BTreeMap<OrganizationId, EntryVersion>;
 type GossipResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 pub(crate) struct GossipHandler(pub Arc<Directory>);

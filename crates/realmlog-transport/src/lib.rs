@@ -14,6 +14,8 @@ mod error;
 mod faults;
 mod flush;
 mod framing;
+#[doc(hidden)]
+pub mod fuzzing;
 mod gossip;
 mod handler;
 mod handshake;

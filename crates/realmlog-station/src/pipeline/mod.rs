@@ -6,7 +6,7 @@ mod intake;
 mod receipts;
 mod sequencing;
 mod verification;
-mod wire;
+pub(crate) mod wire;
 
 use std::sync::Arc;
 use std::time::Duration;

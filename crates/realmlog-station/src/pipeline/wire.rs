@@ -14,7 +14,7 @@ pub(super) const EVENT_CHANNEL: Channel = Channel::new(16, Priority::Normal);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 #[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each event")]
-pub(super) enum WireItem<'a> {
+pub(crate) enum WireItem<'a> {
     /// For the realm's station.
     Admitted(Cow<'a, Entry>, Cow<'a, Option<Body>>),
     /// For the realm's station.
