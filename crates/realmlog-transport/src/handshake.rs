@@ -150,3 +150,29 @@ pub(crate) async fn read_message<T: BorshDeserialize>(stream: &mut TlsStream) ->
     stream.read_exact(&mut payload).await?;
     borsh::from_slice(&payload)
 }
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::{Signable, SigningKey};
+
+    use super::*;
+    use crate::testing::TestNetwork;
+
+    #[tokio::test]
+    async fn uncertified_tls_key_is_refused_in_both_directions() {
+        let network = TestNetwork::new();
+        let nodes = network.add_generated_organization("alpha", 3);
+        nodes.iter().for_each(|node| network.start(node));
+        let get_node_key = |index: usize| nodes[index].0.credential.read().node_key.clone();
+        let signed_by_other_key = get_node_key(1).content.sign(&SigningKey::generate());
+        for node_key in [signed_by_other_key, get_node_key(2)] {
+            nodes[1].0.credential.write().node_key = node_key;
+            for (dialer, acceptor) in [(&nodes[0], &nodes[1]), (&nodes[1], &nodes[0])] {
+                let result =
+                    dialer.connect(Link::Bulk(acceptor.local_node()), HANDSHAKE_TIMEOUT).await;
+                let error = result.unwrap_err().to_string();
+                assert!(error.contains("did not certify"), "{error}");
+            }
+        }
+    }
+}

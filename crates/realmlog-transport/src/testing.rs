@@ -1,6 +1,7 @@
 //! Transports of several nodes in one process, with real TLS on loopback, for tests.
 
 use std::net::TcpListener;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use realmlog_protocol::{Signable, SigningKey, StationIdentity, VerifyingKey};
@@ -15,6 +16,8 @@ use crate::{
 /// It keeps every port bound, so no other test can take the port of a stopped node. A stopped node
 /// therefore leaves connection attempts unanswered instead of refusing them.
 pub struct TestNetwork {
+    /// Applies to organizations added later.
+    pub max_flush_interval: Duration,
     consortium_key: SigningKey,
     nodes: Mutex<Vec<TestNode>>,
 }
@@ -32,7 +35,11 @@ impl TestNetwork {
 
     /// Creates a network whose members accept those of any other network with `consortium_key`.
     pub fn with_consortium_key(consortium_key: SigningKey) -> Self {
-        Self { consortium_key, nodes: Mutex::default() }
+        Self {
+            max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+            consortium_key,
+            nodes: Mutex::default(),
+        }
     }
 
     /// Adds an organization with random keys. See [`TestNetwork::add_organization`].
@@ -70,7 +77,7 @@ impl TestNetwork {
                 entry: entry.clone(),
                 station_key: station_key.clone(),
                 consortium_key: VerifyingKey::parse(&self.consortium_key.public_key()).ok(),
-                max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+                max_flush_interval: self.max_flush_interval,
             };
             let transport = create_transport(&config, &nodes);
             nodes.push(TestNode { config, listener, transport });

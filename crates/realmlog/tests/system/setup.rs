@@ -228,3 +228,23 @@ async fn clients_use_the_operators_certificate_and_then_its_renewal() {
         retry_until_ok(TIMEOUT, || async { Ok(connection.get_node_info().await?) }).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn organization_added_to_a_running_federation_replays_a_realm() {
+    let federation = start_federation(1, 1).await;
+    let alice = federation.organization(0).enroll_person("alice").await.unwrap();
+    let spec = realmlog_testkit::OrganizationSpec::new("newcomer", 1);
+    let newcomer = federation.add_organizations(vec![spec]).unwrap().remove(0);
+    let realm = alice.create_realm("shared", federation.organization(0).id()).await.unwrap();
+    let mut writer = BackgroundWriter::start(&alice, realm);
+    writer.wait_for_progress().await;
+
+    newcomer.start().await.unwrap();
+    let bob = newcomer.enroll_person("bob").await.unwrap();
+    let role = realmlog_protocol::Role::Reader;
+    alice
+        .add_member(realm, realm.get_root_circle(), bob.credential().identity(), role)
+        .await
+        .unwrap();
+    writer.finish_and_verify(&bob).await;
+}
