@@ -1,19 +1,16 @@
-//! Announced heads: what they make this node fetch, and their comparison between members.
+//! Announced heads: what they make this node fetch, and their comparison with the mirror.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use realmlog_core::History;
 use realmlog_transport::Link;
 
 use crate::context::Context;
-use crate::wire::{AnnouncedHead, ChangeCursor, HeadsKind, Message};
+use crate::wire::{AnnouncedHead, HeadsKind, Message};
 
 /// How long commits may take to arrive by their usual route after another route announced them.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// Each member compares heads with this many successors in the ring of the realm's members.
-const COMPARISON_PEER_COUNT: usize = 2;
 
 impl Context {
     pub fn receive_heads(
@@ -43,27 +40,6 @@ impl Context {
             }
             Ok(())
         });
-    }
-
-    /// Sends the mirrored heads that changed since `cursor` to other members, and advances it.
-    pub fn send_changed_heads_for_comparison(&self, cursor: &mut ChangeCursor) {
-        if !self.is_gateway() {
-            return *cursor = ChangeCursor::default();
-        }
-        let (heads, new_cursor) = self.ledgers.mirror.list_changes_since(*cursor);
-        *cursor = new_cursor;
-        let mut heads_by_member = HashMap::<_, Vec<_>>::default();
-        for head in &heads {
-            for member in self.list_connected_successors(&head.realm, COMPARISON_PEER_COUNT) {
-                heads_by_member.entry(member).or_default().push(head.into());
-            }
-        }
-        for (member, heads) in heads_by_member {
-            self.send_message(
-                Link::Organization(member),
-                &Message::Heads { kind: HeadsKind::Comparison, heads },
-            );
-        }
     }
 
     async fn follow_up_head(self: &Arc<Self>, link: Link, kind: HeadsKind, head: AnnouncedHead) {

@@ -10,11 +10,9 @@ use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::wire::ChangeCursor;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// Idle realms are compared again after this many intervals, and after a new session.
-const FULL_COMPARISON_INTERVALS: u64 = 50 * RESYNCHRONIZATION_INTERVALS;
+
 const RESYNCHRONIZATION_INTERVALS: u64 = 3;
 const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,9 +25,7 @@ impl Context {
         };
         let mut epochs = get_epochs();
         let mut refreshed_epochs = HashMap::default();
-        let mut comparison_cursor = ChangeCursor::default();
-        let (mut newest_session, mut interval_count) = (None, 0);
-        loop {
+        for round in 1.. {
             sleep(MAINTENANCE_INTERVAL).await;
             let previous_epochs = std::mem::replace(&mut epochs, get_epochs());
             if previous_epochs != epochs {
@@ -38,21 +34,10 @@ impl Context {
             if previous_epochs[1] != epochs[1] {
                 self.handle_mirror_reset();
             }
-            interval_count += 1;
-            let mut sessions = self.transport.list_sessions();
-            sessions.retain(|session| matches!(session.link(), Link::Organization(_)));
-            let session_id = sessions.iter().map(Session::id).max();
-            if interval_count % RESYNCHRONIZATION_INTERVALS == 0 {
-                // A peer whose claim has failed lists its heads again, in case the claim was true.
-                let links = sessions.iter().map(Session::link);
-                links
-                    .filter(|link| !self.inbound.has_cursor(*link))
-                    .for_each(|link| self.resubscribe(link));
-                if interval_count % FULL_COMPARISON_INTERVALS == 0 || session_id > newest_session {
-                    (comparison_cursor, newest_session) = (ChangeCursor::default(), session_id);
-                }
+            if round % RESYNCHRONIZATION_INTERVALS == 0 {
+                self.resubscribe_after_failed_claims();
             }
-            self.send_changed_heads_for_comparison(&mut comparison_cursor);
+            self.send_heads_for_comparison(round);
             self.send_cursors();
             self.store_pooled_evidence();
             self.flush_sibling_outbox();
@@ -90,6 +75,15 @@ impl Context {
                 tracing::warn!(%error, "cannot sync the mirror ledger");
             }
             sleep(MIN_SYNC_INTERVAL).await;
+        }
+    }
+
+    /// A peer whose claim has failed lists its heads again, in case the claim was true.
+    fn resubscribe_after_failed_claims(&self) {
+        for link in self.transport.list_sessions().iter().map(Session::link) {
+            if matches!(link, Link::Organization(_)) && !self.inbound.has_cursor(link) {
+                self.resubscribe(link);
+            }
         }
     }
 

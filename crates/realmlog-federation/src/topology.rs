@@ -101,7 +101,7 @@ impl Context {
     }
 
     /// Returns up to `count` connected members that follow the own organization in id order,
-    /// without the station. These links form a ring through the realm's members.
+    /// without the station. Each organization thus prefers different ones.
     pub fn list_connected_successors(&self, realm: &RealmId, count: usize) -> Vec<OrganizationId> {
         let Some(audience) = self.topology.get_audience(realm) else { return Vec::new() };
         let start = audience.organizations.partition_point(|id| *id < self.organization);
@@ -109,6 +109,13 @@ impl Context {
         let members = after.iter().chain(before).copied().filter(|id| *id != audience.station);
         let is_connected = |id: &_| self.transport.get_session(Link::Organization(*id)).is_some();
         members.filter(is_connected).take(count).collect()
+    }
+
+    /// Returns whether `peer` is now a member or the station of `realm`.
+    pub fn is_current_receiver(&self, realm: &RealmId, peer: &OrganizationId) -> bool {
+        self.topology
+            .get_audience(realm)
+            .is_some_and(|audience| audience.organizations.binary_search(peer).is_ok())
     }
 
     fn rebuild_audience(&self, realm: &RealmId) {

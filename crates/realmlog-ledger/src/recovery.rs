@@ -195,7 +195,10 @@ impl<'a> TailReplay<'a> {
     fn restore_commit(&self, run: CommitRun) -> Result<VerifiedCommit> {
         let mut commits =
             Verifier::restore_run(self.evidence_cache, run).or_else(|unverified| {
-                unverified.error.iter().try_for_each(|id| self.load_evidence(id))?;
+                // The error omits a revocation log whose station certificate is missing too.
+                for id in unverified.input.commits.iter().flat_map(Commit::list_evidence_ids) {
+                    self.load_evidence(&id)?;
+                }
                 Verifier::restore_run(self.evidence_cache, unverified.input)
                     .map_err(|unverified| LedgerError::MissingEvidence(unverified.error[0]))
             })?;

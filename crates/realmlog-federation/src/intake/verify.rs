@@ -53,7 +53,6 @@ impl Context {
                     if !invalid_evidence.is_empty()
                         || self.has_stored_evidence(&run, mirror_epoch) =>
                 {
-                    let bodies = self.check_bodies(&run, bodies, policy);
                     outcomes.push(Ok(VerifiedDelivery { origin, run, bodies, invalid_evidence }));
                     continue;
                 }
@@ -74,6 +73,7 @@ impl Context {
                 Delivery { origin, run: RunWithBodies { certified, bodies }, invalid_evidence };
             outcomes.push(Err(VerifyFailure::MissingEvidence(Box::new(delivery), requests)));
         }
+        self.check_bodies(outcomes.iter_mut().flatten().collect(), policy);
         outcomes
     }
 
@@ -136,26 +136,26 @@ impl Context {
         })
     }
 
-    /// Returns one item per entry. A body that does not match its event becomes `None`.
-    fn check_bodies(
-        &self,
-        run: &VerifiedRun,
-        mut bodies: Vec<Option<Body>>,
-        policy: SignaturePolicy,
-    ) -> Vec<Option<Body>> {
-        let entries = run.commits.iter().flat_map(|commit| commit.get_entries());
-        bodies.resize(entries.clone().count(), None);
-        if policy == SignaturePolicy::Trusted {
-            return bodies;
+    /// Leaves one item per entry. A body that does not match its event becomes `None`.
+    fn check_bodies(&self, deliveries: Vec<&mut VerifiedDelivery>, policy: SignaturePolicy) {
+        let mut unchecked = Vec::new();
+        for VerifiedDelivery { run, bodies, .. } in deliveries {
+            let entries = run.commits.iter().flat_map(|commit| commit.get_entries());
+            bodies.resize(entries.clone().count(), None);
+            if policy == SignaturePolicy::Verify {
+                self.counters.events_verified.add(bodies.len());
+                self.early_bodies.fill_bodies(&run.commits, bodies);
+                unchecked.extend(entries.zip(bodies).filter(|(_, body)| body.is_some()));
+            }
         }
-        self.counters.events_verified.add(bodies.len());
-        self.early_bodies.fill_bodies(&run.commits, &mut bodies);
-        for (entry, body) in entries.zip(&mut bodies) {
-            if body.take_if(|body| entry.get_event().check_body(Some(body)).is_err()).is_some() {
+        let bodies: Vec<_> = unchecked.iter().filter_map(|(_, body)| body.as_ref()).collect();
+        let digests: Vec<_> = Body::compute_digests(bodies.iter().copied()).collect();
+        for ((entry, body), digest) in unchecked.into_iter().zip(digests) {
+            if entry.get_event().body != Some(digest) {
+                *body = None;
                 self.counters.bodies_discarded.add(1);
             }
         }
-        bodies
     }
 }
 

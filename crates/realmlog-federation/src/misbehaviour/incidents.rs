@@ -218,10 +218,4 @@ record.incident = Some(incident);
             .map(Message::Proof);
         resume.into_iter().chain(proof).collect()
     }
-
-    fn is_current_receiver(&self, realm: &RealmId, peer: &OrganizationId) -> bool {
-        self.topology
-            .get_audience(realm)
-            .is_some_and(|audience| audience.organizations.binary_search(peer).is_ok())
-    }
 }

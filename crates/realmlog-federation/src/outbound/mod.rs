@@ -1,5 +1,6 @@
 //! What this node pushes: governed commits to member organizations, and its mirror to siblings.
 
+mod comparison;
 mod fan_out;
 mod publisher;
 mod relay;
@@ -52,4 +53,5 @@ struct OutboundState {
     assignments: HashMap<OrganizationId, HashMap<RealmId, Vec<OrganizationId>>>,
     /// Whether streams have buffered runs for those assignments.
     has_relayed_runs: bool,
+    comparison_round: u64,
 }

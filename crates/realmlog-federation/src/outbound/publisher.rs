@@ -71,12 +71,7 @@ impl Context {
         pacer.charge_batch(now, self.send_buffers(&mut state.streams));
         for run in batches.iter().flat_map(|batch| &batch.runs).filter(|run| run.membership_changed)
         {
-            let audience = self.topology.get_audience(&run.head.realm);
-            let is_removed = |peer: &_| {
-                audience
-                    .as_ref()
-                    .is_none_or(|audience| audience.organizations.binary_search(peer).is_err())
-            };
+            let is_removed = |peer: &_| !self.is_current_receiver(&run.head.realm, peer);
             announcements.extend(
                 list_removal_subjects(&run.commits).filter(is_removed).map(|peer| (run.head, peer)),
             );

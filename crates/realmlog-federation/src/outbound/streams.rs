@@ -31,6 +31,9 @@ pub(super) struct OutboundStream {
     cursor: Option<ChangeCursor>,
     has_sent_since_cursor: bool,
     pub is_overflowed: bool,
+    /// The mirror's cursor and the round when this peer was last sent heads for comparison.
+    pub comparison_cursor: ChangeCursor,
+    pub comparison_round: u64,
 }
 
 impl OutboundStream {
@@ -69,6 +72,7 @@ impl OutboundStream {
 
 impl Context {
     pub fn open_outbound_stream(&self, session: &Session) {
+        let mut state = self.outbound.state.lock();
         let stream = OutboundStream {
             session: session.clone(),
             encoder: StreamEncoder::default(),
@@ -76,8 +80,11 @@ impl Context {
             cursor: None,
             has_sent_since_cursor: false,
             is_overflowed: false,
+            comparison_cursor: ChangeCursor::default(),
+            // Reconnecting does not move a peer ahead of the others.
+            comparison_round: state.comparison_round,
         };
-        self.outbound.state.lock().streams.insert(session.link(), stream);
+        state.streams.insert(session.link(), stream);
     }
 
     pub fn close_outbound_stream(&self, link: Link) {
@@ -95,6 +102,7 @@ impl Context {
         let mut state = self.outbound.state.lock();
         let Some(stream) = state.streams.get_mut(&link) else { return };
         stream.is_overflowed = false;
+        stream.comparison_cursor = ChangeCursor::default();
         let (heads, new_cursor) = match link {
             Link::Organization(peer) => self.list_governed_heads(&peer, cursor),
             _ => (

@@ -194,3 +194,16 @@ async fn a_slow_peer_overflows_only_its_own_stream_and_then_catches_up() {
     slow_transport.set_faults(LinkFaults::default());
     consortium.wait_for_head(&realm, &[1]).await;
 }
+
+#[tokio::test]
+async fn a_restart_keeps_commits_that_name_a_revocation_log() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let station = &mut consortium.organizations[0];
+    let agent = station.keys.add_agent(&station.person);
+    station.keys.revoke_grant(None, agent.grant_id).unwrap();
+    let realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.block_links(0, &[1]);
+    consortium.restart_node(1, 0, true).await;
+    assert_eq!(consortium.get_gateway(1).get_head_number(&realm), Some(1));
+}
