@@ -15,7 +15,6 @@ use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::evidence::Urgency;
 use crate::intake::IntakeQueue;
-use crate::outbound::Outbound;
 use crate::wire::{EvidenceRequest, MisbehaviourProof};
 use crate::workers::WorkerPool;
 use crate::{FederationConfig, FederationCounters, FederationStatus, RealmCondition};
@@ -63,7 +62,7 @@ impl Federation {
             key_epochs: Default::default(),
             policy: Default::default(),
             inbound: Default::default(),
-            outbound: Outbound::new(publish_interval),
+            outbound: Default::default(),
             intake_queue: IntakeQueue::new(publish_interval / 2),
             siblings: Default::default(),
             live_runs: Default::default(),
@@ -87,7 +86,7 @@ impl Federation {
         context.rebuild_topology();
         context.load_missing_bodies();
         context.start_intake_thread().map_err(FederationError::ThreadStart)?;
-        context.spawn_task(context.clone().run_publish_timer());
+        context.spawn_task(context.clone().run_publisher(publish_interval));
         context.spawn_task(context.clone().run_maintenance());
         context.spawn_task(context.clone().watch_directory());
         context.spawn_task(context.clone().sync_mirror_on_request());
@@ -214,7 +213,6 @@ fn register_listeners(context: &Arc<Context>) {
     let weak_context = Arc::downgrade(context);
     context.transport.add_flush_hook(move || {
         let Some(context) = weak_context.upgrade() else { return };
-        context.publish_commits();
         context.forward_if_requested();
     });
 }

@@ -68,3 +68,11 @@ fn lower_thread_priority() {
         tracing::debug!(%error, "cannot lower the priority of a history thread");
     }
 }
+
+/// Runs `job` at normal priority: on a blocking thread if `is_large`, and otherwise on this one.
+pub(crate) async fn run_by_size<T: Send + 'static>(
+    is_large: bool,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    if is_large { tokio::task::spawn_blocking(job).await.ok() } else { Some(job()) }
+}

@@ -110,14 +110,3 @@ fn estimate_bytes(item_count: usize, bodies: &[Option<Body>]) -> usize {
     item_count * BYTES_PER_ITEM
         + bodies.iter().flatten().map(|body| body.content.len()).sum::<usize>()
 }
-
-/// Runs `job` on a blocking thread if `entry_count` is large, and on the calling thread otherwise.
-async fn run_by_size<T: Send + 'static>(
-    entry_count: usize,
-    job: impl FnOnce() -> T + Send + 'static,
-) -> Option<T> {
-    if entry_count <= MAX_INLINE_ENTRIES {
-        return Some(job());
-    }
-    tokio::task::spawn_blocking(job).await.ok()
-}

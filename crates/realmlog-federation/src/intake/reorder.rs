@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use realmlog_protocol::RealmId;
 use tokio::sync::Notify;
 
-use super::{VerifiedDelivery, run_by_size};
+use super::VerifiedDelivery;
 use crate::context::Context;
+use crate::workers::run_by_size;
 
 /// Runs beyond these bounds are dropped and fetched later.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
@@ -110,7 +111,7 @@ impl Context {
         }
         let (context, entry_count) = (self.clone(), delivery.bodies.len());
         let realms = HashSet::from_iter([realm]);
-        run_by_size(entry_count, move || {
+        run_by_size(entry_count > super::MAX_INLINE_ENTRIES, move || {
             context.write_and_release(vec![delivery], realms);
             context.request_forwarding();
         })

@@ -8,38 +8,24 @@ mod siblings;
 mod streams;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_ledger::AppliedBatch;
 use realmlog_protocol::{OrganizationId, RealmId};
-use realmlog_transport::{Link, Pacer};
+use realmlog_transport::Link;
 pub(crate) use siblings::SiblingOutbox;
 use tokio::sync::Notify;
 
 use crate::wire::ChangeCursor;
 
-/// About 400 frames per second are published without delay.
-const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(2_500);
-
+#[derive(Default)]
 pub(crate) struct Outbound {
-    /// Governed batches that wait for the first flush tick after `publish_pacer` is due.
+    /// Governed batches that wait for the publisher.
     unpublished: Mutex<Vec<Arc<AppliedBatch>>>,
-    publish_pacer: Mutex<Pacer>,
+
     publish_request: Notify,
     state: Mutex<OutboundState>,
-}
-
-impl Outbound {
-    pub fn new(max_publish_interval: Duration) -> Self {
-        Self {
-            unpublished: Mutex::default(),
-            publish_pacer: Mutex::new(Pacer::new(PUBLISHED_FRAME_COST, max_publish_interval)),
-            publish_request: Notify::new(),
-            state: Mutex::default(),
-        }
-    }
 }
 
 #[derive(Default)]

@@ -1,18 +1,23 @@
 //! Publishes the governed ledger: in paced batches, one run per realm under one signature.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
 use realmlog_protocol::{Action, CommitCertificate, OrganizationId, RealmId};
-use realmlog_transport::Link;
+use realmlog_transport::{Link, Pacer};
 
 use super::OutboundState;
-use super::fan_out::{OutgoingRun, Streams, is_too_large_to_push};
+use super::fan_out::{OutgoingRun, Streams, count_events, is_too_large_to_push};
 use crate::context::Context;
 use crate::topology::Audience;
 use crate::wire::{HeadsKind, Message};
+use crate::workers::run_by_size;
+
+/// About 400 frames per second are published without delay.
+const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(2_500);
+const MAX_INLINE_EVENTS: usize = 128;
 
 /// The commits of one realm since the last tick.
 struct RealmUpdate {
@@ -34,26 +39,31 @@ impl Context {
         }
     }
 
-    /// Requests the flush tick that publishes, so that commits share the station's socket writes.
-    pub async fn run_publish_timer(self: Arc<Self>) {
+    /// Publishes one batch at a time. A busy leader's runtime thread is its bottleneck, so large
+    /// batches are signed and encoded on another thread.
+    pub async fn run_publisher(self: Arc<Self>, max_interval: Duration) {
+        let mut pacer = Pacer::new(PUBLISHED_FRAME_COST, max_interval);
         loop {
             self.outbound.publish_request.notified().await;
-            let delay = self.outbound.publish_pacer.lock().compute_delay(Instant::now());
+            let delay = pacer.compute_delay(Instant::now());
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
-            self.transport.request_flush();
+            let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
+            let runs = batches.iter().flat_map(|batch| &batch.runs);
+            let is_large =
+                runs.map(|run| count_events(&run.commits)).sum::<usize>() > MAX_INLINE_EVENTS;
+            let (context, started_at) = (self.clone(), Instant::now());
+            let frame_count =
+                run_by_size(is_large, move || context.publish_batches(&batches)).await;
+            pacer.charge_batch(started_at, frame_count.unwrap_or(0));
         }
     }
 
-    pub fn publish_commits(self: &Arc<Self>) {
-        let (mut pacer, now) = (self.outbound.publish_pacer.lock(), Instant::now());
-        if !pacer.compute_delay(now).is_zero() {
-            return;
-        }
-        let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
-        let Some(last_batch) = batches.last() else { return };
-        let updates = self.merge_batches(&batches);
+    /// Returns the number of streams that received runs.
+    fn publish_batches(self: &Arc<Self>, batches: &[Arc<AppliedBatch>]) -> usize {
+        let Some(last_batch) = batches.last() else { return 0 };
+        let updates = self.merge_batches(batches);
         let hashes: Vec<_> = updates.iter().map(|update| update.head.commit_hash).collect();
         let certificates = if hashes.is_empty() { None } else { self.certify_commits(&hashes) };
         let certificates = certificates.unwrap_or_default();
@@ -68,7 +78,7 @@ impl Context {
                 };
             announcements.extend(skipped.into_iter().map(|peer| (update.head, peer)));
         }
-        pacer.charge_batch(now, self.send_buffers(&mut state.streams));
+        let frame_count = self.send_buffers(&mut state.streams);
         for run in batches.iter().flat_map(|batch| &batch.runs).filter(|run| run.membership_changed)
         {
             let is_removed = |peer: &_| !self.is_current_receiver(&run.head.realm, peer);
@@ -78,6 +88,7 @@ impl Context {
         }
         self.announce_heads(&mut state.streams, announcements);
         state.published_cursor = last_batch.change_cursor;
+        frame_count
     }
 
     /// Returns one update per realm that has other organizations. Realms with the same audience
