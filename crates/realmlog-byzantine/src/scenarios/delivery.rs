@@ -86,8 +86,6 @@ pub async fn check_catch_up_needs_no_new_commit(harness: &Harness, seed: u64) ->
         .served_runs
         .insert(fixture.realm.id, vec![fixture.certify_log(0)]);
     let session = station.connect(target.id()).await?;
-    // Only the real node dials again.
-    station.transport.release_link(target.id());
     session.close();
     harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
