@@ -1,9 +1,10 @@
 //! Pulled commits. A gap of one commit and a replay from commit 0 use the same code.
 
+mod budgets;
 mod catch_up;
 mod pull;
 mod retired;
 mod serve;
 
+pub(crate) use budgets::PageBudgets;
 pub(crate) use catch_up::CatchUp;
-pub(crate) use pull::PageBudgets;

@@ -5,22 +5,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use parking_lot::Mutex;
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::RealmId;
 use realmlog_transport::Link;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::budgets::Reservation;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::intake::{Delivery, Origin, VerifiedDelivery};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest, Request, Response, decode_page};
 
-/// The sum of `max_bytes` over all pages in flight. Pages are about half as large as their limit,
-/// and about three times as large once decoded.
-const TOTAL_BUDGET_BYTES: usize = 64 << 20;
-const BUDGET_BYTES_PER_ORGANIZATION: usize = 24 << 20;
+/// Limits the first page of a pull, which an unsigned claim can cause.
+const MAX_COMMITS_IN_FIRST_PAGE: u64 = 32;
 const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
 const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
 /// Bounds how long one page holds its realm's write lock.
@@ -30,42 +26,6 @@ const ENTRY_OVERHEAD_BYTES: u64 = 128;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
 const SMALL_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// Bounds the memory of pages in flight, so that one stalled source cannot use all of it.
-pub(crate) struct PageBudgets {
-    total: Arc<Semaphore>,
-    by_organization: Mutex<HashMap<OrganizationId, Arc<Semaphore>>>,
-}
-
-impl Default for PageBudgets {
-    fn default() -> Self {
-        Self {
-            total: Arc::new(Semaphore::new(TOTAL_BUDGET_BYTES)),
-            by_organization: Mutex::default(),
-        }
-    }
-}
-
-type Reservation = [OwnedSemaphorePermit; 2];
-
-impl PageBudgets {
-    /// Reserves `byte_count`. Without `may_wait` it returns `None` if the budget is in use.
-    async fn reserve_bytes(
-        &self,
-        source: OrganizationId,
-        byte_count: u32,
-        may_wait: bool,
-    ) -> Option<Reservation> {
-        let create_budget = || Arc::new(Semaphore::new(BUDGET_BYTES_PER_ORGANIZATION));
-        let own_budget =
-            self.by_organization.lock().entry(source).or_insert_with(create_budget).clone();
-        let acquire = async |budget: Arc<Semaphore>| match may_wait {
-            true => budget.acquire_many_owned(byte_count).await.ok(),
-            false => budget.try_acquire_many_owned(byte_count).ok(),
-        };
-        Some([acquire(own_budget).await?, acquire(self.total.clone()).await?])
-    }
-}
 
 pub(super) struct FetchedPage {
     pub delivery: VerifiedDelivery,
@@ -209,8 +169,10 @@ impl Pull {
 
     /// Aims at half the byte limit, so that few pages end early.
     fn plan_request(&self) -> PageRequest {
+        let max_count =
+            if self.window == 1 { MAX_COMMITS_IN_FIRST_PAGE } else { MAX_COMMITS_PER_PAGE };
         let target_count =
-            (u64::from(MAX_PAGE_BYTES) / 2 / self.bytes_per_commit).clamp(1, MAX_COMMITS_PER_PAGE);
+            (u64::from(MAX_PAGE_BYTES) / 2 / self.bytes_per_commit).clamp(1, max_count);
         let last_number = self.last_number.min(self.next_number + target_count - 1);
         let expected_bytes = (last_number - self.next_number + 1) * self.bytes_per_commit;
         let max_bytes = (2 * expected_bytes).clamp(MIN_PAGE_LIMIT_BYTES, MAX_PAGE_BYTES.into());
