@@ -102,13 +102,10 @@ impl SessionTable {
         required.map(describe).collect()
     }
 
-    /// Returns whether the value changed.
-    pub fn set_maintained(&self, link: Link, is_maintained: bool) -> bool {
-        if self.read_link(link, |state| state.is_maintained) == is_maintained {
-            return false;
-        }
-        self.update_link(link, |state| state.is_maintained = is_maintained);
-        true
+    /// Returns whether `link` was not maintained before.
+    pub fn mark_maintained(&self, link: Link) -> bool {
+        !self.read_link(link, |state| state.is_maintained)
+            && !self.update_link(link, |state| std::mem::replace(&mut state.is_maintained, true))
     }
 
     /// Returns true if the caller must now dial `link` until [`Self::continue_dialing`] is false.

@@ -207,16 +207,9 @@ impl Transport {
     /// Keeps the link to `organization` connected whenever this node is the gateway.
     pub fn maintain_link(&self, organization: OrganizationId) {
         let link = Link::Organization(organization);
-        if organization != self.0.local_node.organization
-            && self.0.sessions.set_maintained(link, true)
-        {
+        if organization != self.0.local_node.organization && self.0.sessions.mark_maintained(link) {
             ensure_link(&self.0, link);
         }
-    }
-
-    /// Stops redialing `organization`. An open session stays open.
-    pub fn release_link(&self, organization: OrganizationId) {
-        self.0.sessions.set_maintained(Link::Organization(organization), false);
     }
 
     /// Runs `hook` at the start of every flush tick. What it sends leaves on the same tick.
