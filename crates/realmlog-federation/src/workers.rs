@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use tokio::sync::oneshot;
 
 /// Starts its threads on first use, so a node that never replays has none.
@@ -51,21 +52,12 @@ impl WorkerPool {
             ThreadPoolBuilder::new()
                 .num_threads(self.thread_count)
                 .thread_name(|index| format!("history-{index}"))
-                .start_handler(|_| lower_thread_priority())
+                .start_handler(|_| lower_thread_priority(ThreadPriority::Background))
                 .build()
                 .inspect_err(|error| tracing::warn!(%error, "cannot start history threads"))
                 .ok()
         };
         self.pool.get_or_init(build_pool).as_ref()
-    }
-}
-
-/// Gives the calling thread a quarter of a core that it shares with one live thread. Only Linux
-/// has a nice value per thread.
-fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(5) {
-        tracing::debug!(%error, "cannot lower the priority of a history thread");
     }
 }
 

@@ -11,6 +11,7 @@ use realmlog_store::StoreError;
 use crate::content::Content;
 use crate::error::LedgerError;
 use crate::ledger::{LedgerKind, Shared};
+use crate::priority::{ThreadPriority, lower_thread_priority};
 use crate::realm::{ResidentState, list_member_fingerprints};
 
 /// Owns the thread, and stops and joins it when dropped.
@@ -84,6 +85,7 @@ impl Shared {
     }
 
     fn run_maintenance(&self, is_stopping: &AtomicBool) {
+        lower_thread_priority(ThreadPriority::Background);
         let mut erasure = Schedule::new(self.options.maintenance_interval);
         let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
         let mut unloading = Schedule::new(self.options.idle_realm_timeout);

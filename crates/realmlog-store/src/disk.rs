@@ -224,8 +224,9 @@ impl DiskFile {
     /// the file system supports that. An injected power loss does not undo it.
     pub fn zero_range(&self, range: std::ops::Range<u64>) -> io::Result<()> {
         self.disk.check_power()?;
+        // Punching a hole costs a file system transaction, and a short range frees no block.
         #[cfg(target_os = "linux")]
-        {
+        if range.end - range.start >= 4096 {
             use rustix::fs::{FallocateFlags, fallocate};
             let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             if fallocate(&*self.file, flags, range.start, range.end - range.start).is_ok() {

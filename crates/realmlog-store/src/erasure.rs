@@ -14,11 +14,29 @@ use crate::store::{BodyLog, Store};
 const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
 
 impl Store {
-    /// Durably zeroes `bodies` in place, so that they read as erased, and frees the file blocks
-    /// that they cover entirely.
+    /// Zeroes `bodies` in place, so that they read as erased, and frees the file blocks that they
+    /// cover entirely. This is durable at once for checkpointed bodies, else with the next sync.
     pub fn erase_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<()> {
-        self.state.lock().flush()?;
         bodies.sort_unstable();
+        // While this lock is held, no checkpoint can make a body durable before its erasure is written.
+        let manifest = self.manifest.lock();
+        let checkpoint_ends = {
+            let mut state = self.state.lock();
+            state.flush()?;
+            state.checkpoint_ends.0
+        };
+        for body in
+            bodies.extract_if(.., |body| body.location >= checkpoint_ends[body.log as usize])
+        {
+            let range = body.get_range();
+            let slice = self.state.lock().logs[body.log as usize]
+                .locate(range.start, (range.end - range.start) as usize)?;
+            if let LogSlice::Written { file, offset, length } = slice {
+                file.write_all_at(&[ERASED_BODY_MARKER], offset)?;
+                file.zero_range(offset + 1..offset + length as u64)?;
+            }
+        }
+        drop(manifest);
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
             let log = bodies[0].log;
             // With the markers durable first, no crash leaves a body that fails its checksum.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use realmlog_core::SignaturePolicy;
+use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use realmlog_store::codec::CodecError;
 use realmlog_transport::{Link, Session, SessionId};
 
@@ -40,6 +41,7 @@ impl Context {
             chunk_entry_count: 0,
         };
         let run = move || {
+            lower_thread_priority(ThreadPriority::Delivery);
             let _runtime = context.runtime.enter();
             context.intake_queue.run_ticks(|copies, pushes| {
                 thread.process_copies(copies);

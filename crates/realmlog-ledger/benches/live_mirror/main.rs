@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use traffic::{Traffic, generate_traffic};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const EVENT_COUNT: usize = 128_000;
 

@@ -4,6 +4,7 @@
 //! run, and runs of similar size are merged, so a lookup reads O(log n) files and memory does not
 //! grow with the log. Keys can collide: a caller confirms each candidate by reading its record.
 
+mod filter;
 mod key;
 mod lookup;
 mod memtable;

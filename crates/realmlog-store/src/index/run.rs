@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::filter::KeyFilter;
 use super::{IndexEntry, SEQUENCE_GROUP_SIZE};
 use crate::disk::DiskFile;
 use crate::error::{Result, StoreError};
@@ -19,6 +20,8 @@ const KEY_BYTES: usize = 8;
 const ENTRY_BYTES: usize = 14;
 const BUCKET_HEADER_BYTES: u64 = 8;
 const MEAN_BUCKET_ENTRIES: u64 = 32;
+/// The largest new run that gets a filter, which then takes 6.4 MB.
+const MAX_FILTERED_ENTRIES: u64 = 4_000_000;
 /// Buckets per read during a scan.
 const SCAN_BUCKET_COUNT: u64 = 256;
 
@@ -58,13 +61,15 @@ impl RunDescriptor {
 pub(crate) struct Run {
     pub descriptor: RunDescriptor,
     file: DiskFile,
+    /// Rule V7 looks up every new event in the recent runs, which are the small ones.
+    filter: Option<KeyFilter>,
 }
 
 impl Run {
     pub fn open(directory: &StoreDirectory, descriptor: RunDescriptor) -> Result<Self> {
         let file = directory.open_file(&descriptor.get_file_name())?;
         read_required(&file, descriptor.get_file_length() - 1, 1)?;
-        Ok(Self { descriptor, file })
+        Ok(Self { descriptor, file, filter: None })
     }
 
     /// Writes and syncs a run of `descriptor.entry_count` sorted `entries`.
@@ -79,6 +84,8 @@ impl Run {
         let mut entry_count = 0u32;
         header_writer.write(&entry_count.to_le_bytes())?;
         let mut next_entry = entries.next().transpose()?;
+        let mut filter = (descriptor.entry_count <= MAX_FILTERED_ENTRIES)
+            .then(|| KeyFilter::new(descriptor.entry_count));
         let mut bucket_bytes = Vec::new();
         for bucket in 0..descriptor.get_bucket_count() {
             bucket_bytes.clear();
@@ -87,6 +94,9 @@ impl Run {
             {
                 bucket_bytes.extend_from_slice(&key.to_le_bytes());
                 bucket_bytes.extend_from_slice(&location.to_le_bytes()[..ENTRY_BYTES - KEY_BYTES]);
+                if let Some(filter) = &mut filter {
+                    filter.insert_key(key);
+                }
                 entry_count += 1;
                 next_entry = entries.next().transpose()?;
             }
@@ -98,7 +108,7 @@ impl Run {
         header_writer.flush()?;
         entry_writer.flush()?;
         directory.sync_file(&file)?;
-        Ok(Self { descriptor, file })
+        Ok(Self { descriptor, file, filter })
     }
 
     /// Appends the entries whose key is in `keys`, a range within one sequence group, to `output`.
@@ -108,6 +118,13 @@ impl Run {
         keys: &RangeInclusive<u64>,
         output: &mut Vec<IndexEntry>,
     ) -> Result<()> {
+        if self
+            .filter
+            .as_ref()
+            .is_some_and(|filter| !keys.clone().any(|key| filter.may_contain_key(key)))
+        {
+            return Ok(());
+        }
         let first_index = output.len();
         let bucket = self.descriptor.get_bucket(*keys.start());
         self.visit_buckets(bucket..bucket + 1, |entry| {
