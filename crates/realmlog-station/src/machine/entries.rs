@@ -1,29 +1,11 @@
-//! Turns the entries of one proposal into at most one commit per realm and final action.
+//! Prepares the entries of one proposal: decodes them, and applies the station's own rules.
 
-use foldhash::HashMap;
 use realmlog_core::{
     CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, VerifiedEntry, Verifier,
 };
-use realmlog_ledger::{LedgerBatch, LedgerError};
-use realmlog_protocol::{
-    Action, AuthorityCheckpoint, Body, Entry, OrganizationId, RealmId, Rejection, reject, require,
-};
+use realmlog_protocol::{Action, AuthorityCheckpoint, Body, Entry, Rejection, reject, require};
 
-use super::{
-    Applied, EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
-};
-
-/// Commits whose state is brought into the processor's cache together. More would evict each other.
-const PREFETCHED_GROUP_COUNT: usize = 48;
-const MAX_PREFETCHED_ENTRIES: usize = 512;
-
-/// The entries of one future commit.
-struct Group {
-    realm: RealmId,
-    /// The index of each entry in its proposal.
-    indexes: Vec<usize>,
-    entries: Vec<EntryWithBody>,
-}
+use super::{EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState};
 
 impl Machine {
     pub(super) fn observe_pushed_checkpoint(
@@ -78,51 +60,9 @@ impl Machine {
         verifier.verify_entries(entries).into_iter().zip(bodies).map(conclude_entry).collect()
     }
 
-    pub(super) fn apply_entries(
-        &self,
-        batch: &mut LedgerBatch<'_>,
-        entries: Vec<EntryWithBody>,
-        applied: &mut Applied,
-    ) -> Result<(), Failure> {
-        applied.entry_verdicts = self.screen_entries(&entries)?;
-        let mut groups = Vec::<Group>::new();
-        let mut open_groups = HashMap::<RealmId, usize>::default();
-        for (index, entry) in entries.into_iter().enumerate() {
-            if applied.entry_verdicts[index].is_err() {
-                continue;
-            }
-            let event = entry.0.get_event();
-            let realm = event.get_target_realm(entry.0.get_event_id());
-            let group_index = *open_groups.entry(realm).or_insert_with(|| {
-                groups.push(Group {
-                    realm,
-                    indexes: Vec::with_capacity(1),
-                    entries: Vec::with_capacity(1),
-                });
-                groups.len() - 1
-            });
-            if event.action.is_final() {
-                open_groups.remove(&realm);
-            }
-            groups[group_index].indexes.push(index);
-            groups[group_index].entries.push(entry);
-        }
-        let mut groups = groups.into_iter();
-        while groups.len() > 0 {
-            let chunk = &groups.as_slice()[..groups.len().min(PREFETCHED_GROUP_COUNT)];
-            let entries = chunk.iter().flat_map(|group| &group.entries).map(|(entry, _)| entry);
-            self.ledger.prefetch_entries(entries.take(MAX_PREFETCHED_ENTRIES));
-            groups
-                .by_ref()
-                .take(PREFETCHED_GROUP_COUNT)
-                .try_for_each(|group| self.commit_group(batch, group, applied))?;
-        }
-        Ok(())
-    }
-
     /// Applies the station's own rules, which are stricter than the realm's. The positions in the
     /// result are placeholders.
-    fn screen_entries(
+    pub(super) fn screen_entries(
         &self,
         entries: &[EntryWithBody],
     ) -> Result<Vec<Result<EntryPosition, Rejection>>, Failure> {
@@ -167,59 +107,6 @@ impl Machine {
             state.rules_version
         );
         Ok(())
-    }
-
-    fn commit_group(
-        &self,
-        batch: &mut LedgerBatch<'_>,
-        group: Group,
-        applied: &mut Applied,
-    ) -> Result<(), Failure> {
-        let Group { realm, indexes, entries } = group;
-        self.load_frontier_logs(
-            &realm,
-            entries.iter().map(|(entry, _)| entry.get_bundle().get_organization()),
-        )?;
-        let handoff = self.shared.state.read().handoffs.get(&realm).cloned();
-        let outcome = batch.build_commit(
-            &realm,
-            &self.organization,
-            applied.time,
-            handoff.as_ref(),
-            entries,
-        )?;
-        let commit_index = applied.commits.len();
-        for (index, verdict) in indexes.into_iter().zip(outcome.verdicts) {
-            applied.entry_verdicts[index] =
-                verdict.map(|entry_index| EntryPosition { commit_index, entry_index });
-        }
-        if let Some(commit) = outcome.commit {
-            self.counters.commits_built.add(1);
-            self.counters.events_committed.add(commit.bodies.len());
-            applied.commits.push(commit);
-            if handoff.is_some() {
-                self.shared.state.write().handoffs.remove(&realm);
-            }
-        }
-        Ok(())
-    }
-
-    /// Caches the revocation logs of the realm's frontiers, which a restart has dropped.
-    pub(super) fn load_frontier_logs(
-        &self,
-        realm: &RealmId,
-        organizations: impl Iterator<Item = OrganizationId>,
-    ) -> Result<(), LedgerError> {
-        let cache = self.ledger.get_evidence_cache();
-        let missing_ids = self.ledger.read_state(realm, |state| {
-            let frontiers =
-                organizations.filter_map(|organization| state.get_frontier(&organization));
-            frontiers
-                .map(|frontier| frontier.checkpoint.revocation_hash)
-                .filter(|id| !cache.contains(id))
-                .collect::<Vec<_>>()
-        });
-        missing_ids.iter().flatten().try_for_each(|id| self.load_evidence(id))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The replicated state machine. Its state is a pure function of the Raft log: it reads no clock,
 //! mirror or configuration, and never waits.
 
+mod commits;
 mod control;
 mod entries;
 mod import;
@@ -11,10 +12,11 @@ mod state;
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 pub(crate) use proposal::{Applied, Command, EntryPosition, EntryWithBody, Proposal};
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use realmlog_consensus::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
@@ -28,8 +30,15 @@ pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{
     Recovery, RecoveryProgress, SharedState, StationState, compute_rank, publish_if_changed,
 };
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use crate::counters::Counters;
+
+/// Larger proposals take over 2 ms to apply, and leave the async threads.
+const MAX_INLINE_BYTES: usize = 192 << 10;
+/// More threads would wait for the ledger's one writer.
+const MAX_APPLY_THREADS: usize = 3;
 
 /// Why a proposal did not take its full effect.
 enum Failure {
@@ -73,7 +82,20 @@ fn describe_missing_evidence(id: &EvidenceId) -> Failure {
     reject!(StationUnavailable, "evidence {id} is not in the station's replicated state").into()
 }
 
+/// Returns `None` if the threads cannot be started.
+fn build_pool() -> Option<ThreadPool> {
+    let thread_count = Handle::current().metrics().num_workers().min(MAX_APPLY_THREADS);
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(|_| "apply".to_owned())
+        .build()
+        .ok()
+}
+
+#[derive(Clone)]
 pub(crate) struct Machine {
+    /// Applies large proposals. Its threads start on first use.
+    pool: Arc<OnceLock<Option<ThreadPool>>>,
     organization: OrganizationId,
     ledger: Arc<Ledger>,
     shared: Arc<SharedState>,
@@ -91,7 +113,8 @@ impl Machine {
         corruption: Option<String>,
     ) -> io::Result<Self> {
         let organization = shared.state.read().control.get_organization();
-        let mut machine = Self { organization, ledger, shared, counters, corruption };
+        let mut machine =
+            Self { pool: Arc::default(), organization, ledger, shared, counters, corruption };
         match machine.load_state() {
             Ok(()) => {}
             Err(StateMachineError::Corrupt(description)) => machine.corruption = Some(description),
@@ -144,9 +167,29 @@ impl Machine {
         Ok(())
     }
 
-    fn apply_proposal(
+    fn apply_proposals(
         &self,
-        batch: &mut LedgerBatch<'_>,
+        proposals: Vec<CommittedProposal<Vec<EntryWithBody>>>,
+    ) -> Result<Vec<Result<Applied, Rejection>>, StateMachineError> {
+        let mut batch = self.ledger.begin_batch();
+        let mut outputs = Vec::with_capacity(proposals.len());
+        for proposal in proposals {
+            let is_awaited = proposal.context.is_some();
+            outputs.push(match self.apply_proposal(&mut batch, proposal) {
+                // Freeing unused commits here keeps that work off the async threads.
+                Ok(applied) => Ok(if is_awaited { applied } else { Applied::default() }),
+                Err(Failure::Rejected(rejection)) => Err(rejection),
+                Err(Failure::Fatal(error)) => return Err(error),
+            });
+        }
+        batch.finish().map_err(convert_storage_error)?;
+        self.shared.publish_changes();
+        Ok(outputs)
+    }
+
+    fn apply_proposal<'a>(
+        &'a self,
+        batch: &mut LedgerBatch<'a>,
         committed: CommittedProposal<Vec<EntryWithBody>>,
     ) -> Result<Applied, Failure> {
         let (proposal, encoded_entries) =
@@ -163,7 +206,8 @@ impl Machine {
             Some(command) => self.apply_command(batch, command, &mut applied)?,
             None => {
                 let entries = self.restore_entries(committed.context, encoded_entries)?;
-                self.apply_entries(batch, entries, &mut applied)?;
+                applied.entry_verdicts = self.screen_entries(&entries)?;
+                self.build_commits(batch, entries, &mut applied)?;
             }
         }
         Ok(applied)
@@ -218,18 +262,17 @@ impl StateMachine for Machine {
         &mut self,
         proposals: Vec<CommittedProposal<Self::Context>>,
     ) -> Result<Vec<Self::Output>, StateMachineError> {
-        let mut batch = self.ledger.begin_batch();
-        let mut outputs = Vec::with_capacity(proposals.len());
-        for proposal in proposals {
-            outputs.push(match self.apply_proposal(&mut batch, proposal) {
-                Ok(applied) => Ok(applied),
-                Err(Failure::Rejected(rejection)) => Err(rejection),
-                Err(Failure::Fatal(error)) => return Err(error),
-            });
-        }
-        batch.finish().map_err(convert_storage_error)?;
-        self.shared.publish_changes();
-        Ok(outputs)
+        let byte_count: usize = proposals.iter().map(|proposal| proposal.payload.len()).sum();
+        let pool = (byte_count > MAX_INLINE_BYTES).then(|| self.pool.get_or_init(build_pool));
+        let Some(Some(pool)) = pool else { return self.apply_proposals(proposals) };
+        let (machine, runtime, (sender, receiver)) =
+            (self.clone(), Handle::current(), oneshot::channel());
+        pool.spawn(move || {
+            // The ledger's listeners may start tasks.
+            let _runtime_guard = runtime.enter();
+            let _ = sender.send(machine.apply_proposals(proposals));
+        });
+        receiver.await.expect("the pool runs every job")
     }
 
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError> {

@@ -1,7 +1,7 @@
 //! The checks that need no realm state: signatures in pooled batches, then bodies.
 
 use realmlog_core::{SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent, Verifier};
-use realmlog_protocol::{ErrorCode, SignedEvent};
+use realmlog_protocol::{Body, ErrorCode, SignedEvent};
 
 use super::Cycle;
 use crate::errors::convert_check_error;
@@ -46,9 +46,16 @@ fn verify_jobs<Input, Output>(
     verified_jobs.reserve(jobs.len());
     let (inputs, remainders): (Vec<_>, Vec<_>) =
         jobs.into_iter().map(|job| (job.item, (job.body, job.slot))).unzip();
+    let bodies: Vec<_> = remainders.iter().filter_map(|(body, _)| body.as_ref()).collect();
+    let mut digests = Body::compute_digests(bodies.into_iter()).collect::<Vec<_>>().into_iter();
     for (result, (body, slot)) in verify_batch(inputs).into_iter().zip(remainders) {
         let result = result.map_err(|unverified| convert_check_error(unverified.error));
-        match result.and_then(|item| get_event(&item).check_body(body.as_ref()).map(|()| item)) {
+        let digest = body.as_ref().and_then(|_| digests.next());
+        let check_body = |item: Output| match get_event(&item).body == digest {
+            true => Ok(item),
+            false => get_event(&item).check_body(body.as_ref()).map(|()| item),
+        };
+        match result.and_then(check_body) {
             Ok(item) => verified_jobs.push(Job { item, body, slot }),
             Err(rejection) => {
                 if matches!(
