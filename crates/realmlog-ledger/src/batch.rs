@@ -202,12 +202,6 @@ impl LedgerBatch<'_> {
         self.write_side_record(SideRecord::DropRealm { realm: *realm })
     }
 
-    /// Takes over the notification of `other`, a batch of the same ledger and other realms.
-    pub fn append_batch(&mut self, other: Self) {
-        self.runs.extend(other.runs);
-        self.needs_flush |= other.needs_flush;
-    }
-
     /// Calls the listeners, and writes a mirror's buffers to the page cache if that is due.
     pub fn finish(self) -> Result<Arc<AppliedBatch>> {
         let shared = &self.ledger.shared;

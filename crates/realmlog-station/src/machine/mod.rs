@@ -12,11 +12,10 @@ mod state;
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub(crate) use proposal::{Applied, Command, EntryPosition, EntryWithBody, Proposal};
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use realmlog_consensus::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
@@ -30,15 +29,12 @@ pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{
     Recovery, RecoveryProgress, SharedState, StationState, compute_rank, publish_if_changed,
 };
-use tokio::runtime::Handle;
-use tokio::sync::oneshot;
 
 use crate::counters::Counters;
+use crate::node::run_computation;
 
 /// Larger proposals take over 2 ms to apply, and leave the async threads.
 const MAX_INLINE_BYTES: usize = 192 << 10;
-/// More threads would wait for the ledger's one writer.
-const MAX_APPLY_THREADS: usize = 3;
 
 /// Why a proposal did not take its full effect.
 enum Failure {
@@ -82,20 +78,8 @@ fn describe_missing_evidence(id: &EvidenceId) -> Failure {
     reject!(StationUnavailable, "evidence {id} is not in the station's replicated state").into()
 }
 
-/// Returns `None` if the threads cannot be started.
-fn build_pool() -> Option<ThreadPool> {
-    let thread_count = Handle::current().metrics().num_workers().min(MAX_APPLY_THREADS);
-    ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(|_| "apply".to_owned())
-        .build()
-        .ok()
-}
-
 #[derive(Clone)]
 pub(crate) struct Machine {
-    /// Applies large proposals. Its threads start on first use.
-    pool: Arc<OnceLock<Option<ThreadPool>>>,
     organization: OrganizationId,
     ledger: Arc<Ledger>,
     shared: Arc<SharedState>,
@@ -113,8 +97,7 @@ impl Machine {
         corruption: Option<String>,
     ) -> io::Result<Self> {
         let organization = shared.state.read().control.get_organization();
-        let mut machine =
-            Self { pool: Arc::default(), organization, ledger, shared, counters, corruption };
+        let mut machine = Self { organization, ledger, shared, counters, corruption };
         match machine.load_state() {
             Ok(()) => {}
             Err(StateMachineError::Corrupt(description)) => machine.corruption = Some(description),
@@ -187,9 +170,9 @@ impl Machine {
         Ok(outputs)
     }
 
-    fn apply_proposal<'a>(
-        &'a self,
-        batch: &mut LedgerBatch<'a>,
+    fn apply_proposal(
+        &self,
+        batch: &mut LedgerBatch<'_>,
         committed: CommittedProposal<Vec<EntryWithBody>>,
     ) -> Result<Applied, Failure> {
         let (proposal, encoded_entries) =
@@ -263,16 +246,9 @@ impl StateMachine for Machine {
         proposals: Vec<CommittedProposal<Self::Context>>,
     ) -> Result<Vec<Self::Output>, StateMachineError> {
         let byte_count: usize = proposals.iter().map(|proposal| proposal.payload.len()).sum();
-        let pool = (byte_count > MAX_INLINE_BYTES).then(|| self.pool.get_or_init(build_pool));
-        let Some(Some(pool)) = pool else { return self.apply_proposals(proposals) };
-        let (machine, runtime, (sender, receiver)) =
-            (self.clone(), Handle::current(), oneshot::channel());
-        pool.spawn(move || {
-            // The ledger's listeners may start tasks.
-            let _runtime_guard = runtime.enter();
-            let _ = sender.send(machine.apply_proposals(proposals));
-        });
-        receiver.await.expect("the pool runs every job")
+        let machine = self.clone();
+        run_computation(byte_count > MAX_INLINE_BYTES, move || machine.apply_proposals(proposals))
+            .await
     }
 
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError> {
