@@ -68,8 +68,25 @@ impl Context {
         Ok(())
     }
 
+    /// Returns the last commit that `station` certified in each realm, also in those that it has
+    /// transferred: a restored station that forgot a transfer would continue the realm.
     pub fn serve_mirrored_heads(&self, station: &OrganizationId) -> Vec<(RealmId, u64)> {
-        self.list_mirrored_heads(station).iter().map(|head| (head.realm, head.number)).collect()
+        let find_last_commit = |realm: RealmId| {
+            let head = self.ledgers.get_head(&realm)?;
+            if head.station == *station {
+                return Some((realm, head.number));
+            }
+            self.ledgers.select_ledger(&realm)?.read_state(&realm, |state| {
+                let tenures = state.list_tenures();
+                let index = tenures.iter().rposition(|(_, holder)| holder == station)?;
+                Some((realm, tenures.get(index + 1)?.0 - 1))
+            })?
+        };
+        self.ledgers
+            .list_realms_of_organization(station)
+            .into_iter()
+            .filter_map(find_last_commit)
+            .collect()
     }
 
     /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified.

@@ -65,6 +65,8 @@ define_counters! {
     events_committed,
     /// Commits that this replica built in its own realms.
     commits_built,
+    /// Transferred realms whose copy this replica deleted.
+    realms_released,
     /// Cycles run: each has at most one read barrier and one proposal of events.
     cycles,
     /// Signatures made with the station key.

@@ -23,6 +23,7 @@ impl Machine {
             &realm,
             entries.map(|entry| entry.get_bundle().get_organization()),
         )?;
+        let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
         let outcome = batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()))?;
         if outcome.applied_count > 0 {
             let needs_handoff =
@@ -32,7 +33,7 @@ impl Machine {
                 true => state.handoffs.insert(realm, certificate),
                 false => state.handoffs.remove(&realm),
             };
-            state.incomplete_realms.insert(realm);
+            state.incomplete_realms.entry(realm).or_insert(0);
         }
         match outcome.failure {
             Some(CommitError::Pending(pending)) => return Err(LedgerError::from(pending).into()),
@@ -43,8 +44,11 @@ impl Machine {
                 )
                 .into());
             }
-            None if is_last => drop(self.shared.state.write().incomplete_realms.remove(&realm)),
             None => {}
+        }
+        let mut state = self.shared.state.write();
+        if is_last && state.covers_own_tenures(&realm, last_number) {
+            state.incomplete_realms.remove(&realm);
         }
         Ok(())
     }
@@ -54,9 +58,15 @@ impl Machine {
         batch: &mut LedgerBatch<'_>,
         realm: RealmId,
     ) -> Result<(), LedgerError> {
-        if self.ledger.get_head(&realm).is_some_and(|head| head.station != self.organization) {
-            self.shared.state.write().incomplete_realms.insert(realm);
+        if let Some(head) =
+            self.ledger.get_head(&realm).filter(|head| head.station != self.organization)
+        {
+            let mut state = self.shared.state.write();
+            let min_number = state.incomplete_realms.entry(realm).or_insert(0);
+            *min_number = (head.number + 1).max(*min_number);
+            state.handoffs.remove(&realm);
             batch.drop_realm(&realm)?;
+            self.counters.realms_released.add(1);
         }
         Ok(())
     }

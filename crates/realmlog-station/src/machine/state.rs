@@ -20,8 +20,10 @@ pub(crate) struct StationState {
     pub control: ControlState,
     /// The highest checkpoint that each other organization has pushed or admitted an event at.
     foreign_checkpoints: HashMap<OrganizationId, (KeyEpoch, SignedCheckpoint)>,
-    /// Realms that are partly imported or were released. An entry could fork them.
-    pub incomplete_realms: BTreeSet<RealmId>,
+    /// Realms that are partly imported or were released, which an entry could fork. Each has the
+    /// lowest commit number at which an import can complete it: a mirror that is behind can end in
+    /// the transfer that began a tenure which has since ended.
+    pub incomplete_realms: BTreeMap<RealmId, u64>,
     /// For each realm transferred here, the former station's certificate, until the next commit.
     pub handoffs: BTreeMap<RealmId, CommitCertificate>,
     /// The highest `rules_version` that every replica supports.
@@ -52,7 +54,7 @@ impl StationState {
         Self {
             control: ControlState::new(organization),
             foreign_checkpoints: HashMap::default(),
-            incomplete_realms: BTreeSet::new(),
+            incomplete_realms: BTreeMap::new(),
             handoffs: BTreeMap::new(),
             rules_version: 1,
             is_halted: false,
@@ -80,7 +82,7 @@ impl StationState {
     /// Fails while the station's copy of `realm` may lack commits, so that it must not be extended.
     pub fn check_realm_complete(&self, ledger: &Ledger, realm: &RealmId) -> Result<(), Rejection> {
         require!(
-            !self.incomplete_realms.contains(realm),
+            !self.incomplete_realms.contains_key(realm),
             StationUnavailable,
             "this station does not hold the whole log of realm {realm}"
         );
@@ -99,6 +101,11 @@ impl StationState {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether a log of `realm` through `commit_number` covers every tenure of this station.
+    pub fn covers_own_tenures(&self, realm: &RealmId, commit_number: u64) -> bool {
+        self.incomplete_realms.get(realm).is_none_or(|min_number| commit_number >= *min_number)
     }
 
     pub fn get_key_epoch(&self) -> Option<KeyEpoch> {

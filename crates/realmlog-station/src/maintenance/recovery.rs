@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use realmlog_consensus::{NodeIndex, Priority};
-use realmlog_core::VerifiedCheckpoint;
+use realmlog_core::{RealmState, VerifiedCheckpoint};
+use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
     EvidenceId, EvidenceObject, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode,
     reject, require,
@@ -96,7 +97,14 @@ impl Node {
             StationUnavailable,
             "organization {peer} has not returned this station's commits"
         );
-        for head in self.list_mirrors_ahead() {
+        // The lost data may hold a whole tenure, which must be known so that it is not begun again.
+        let has_unknown_tenure = |head: &RealmHead| {
+            let has_tenure = |state: &RealmState| {
+                state.list_tenures().iter().any(|(_, station)| *station == self.organization)
+            };
+            self.ledgers.mirror.read_state(&head.realm, has_tenure) == Some(true)
+        };
+        for head in self.list_mirrors_ahead(has_unknown_tenure) {
             // Admissions in the lost commits prove revocations too.
             let frontier = self
                 .ledgers
@@ -186,7 +194,7 @@ impl Node {
     fn lacks_commit(&self, realm: &RealmId, commit_number: u64, key_epoch: KeyEpoch) -> bool {
         let state = self.read_state();
         let is_exempt = state.is_halted
-            || state.incomplete_realms.contains(realm)
+            || state.incomplete_realms.contains_key(realm)
             || state.get_key_epoch() > Some(key_epoch);
         !is_exempt
             && self.ledgers.governed.get_head(realm).is_none_or(|head| head.number < commit_number)

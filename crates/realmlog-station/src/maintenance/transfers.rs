@@ -34,8 +34,8 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
     if !node.is_leader() || !node.shared_state.mode.borrow().is_operational {
         return Ok(());
     }
-    let transfers =
-        stream::iter(node.list_mirrors_ahead()).map(|head| complete_transfer(&node, head));
+    let heads = node.list_mirrors_ahead(|head| head.station == node.organization);
+    let transfers = stream::iter(heads).map(|head| complete_transfer(&node, head));
     transfers
         .buffer_unordered(MAX_CONCURRENT_TRANSFERS)
         .collect::<Vec<_>>()
@@ -71,14 +71,18 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
 }
 
 impl Node {
-    /// Lists the mirror's heads of realms that this station governs or governed, where they are
-    /// ahead of the governed ledger.
-    pub(super) fn list_mirrors_ahead(&self) -> Vec<RealmHead> {
+    /// Lists the mirror's heads that are ahead of what this station has governed. `is_relevant`
+    /// selects among the realms that are not in the governed ledger.
+    pub(super) fn list_mirrors_ahead(
+        &self,
+        is_relevant: impl Fn(&RealmHead) -> bool,
+    ) -> Vec<RealmHead> {
         let mut heads = self.ledgers.mirror.list_heads();
         heads.retain(|head| match self.ledgers.governed.get_head(&head.realm) {
             Some(governed_head) => governed_head.number < head.number,
-            None => head.station == self.organization,
+            None => is_relevant(head),
         });
+        heads.retain(|head| self.read_state().covers_own_tenures(&head.realm, head.number));
         heads
     }
 

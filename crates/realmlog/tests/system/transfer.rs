@@ -1,9 +1,12 @@
 //! Realm transfer under load, and the end of a realm.
 
+use std::fs;
+use std::time::Duration;
+
 use anyhow::ensure;
 use realmlog_client::EventQuery;
 use realmlog_protocol::{Action, ErrorCode, Outcome, Predecessor, RULES_VERSION};
-use realmlog_testkit::retry_until_ok;
+use realmlog_testkit::{partition_nodes, retry_until_ok};
 
 use crate::partners::*;
 use crate::support::*;
@@ -102,4 +105,79 @@ async fn closed_realm_stays_readable_and_continues_in_a_successor_at_another_sta
         .unwrap();
     member.post_message(successor, successor.get_root_circle(), "first").await.unwrap();
     assert_eq!(member.get_realm(successor).await.unwrap().settings.predecessor, Some(predecessor));
+}
+
+#[tokio::test]
+async fn former_station_whose_mirror_went_back_does_not_take_the_realm_again() {
+    let partners = Partners::start(1).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    owner.credential().save(partners.cli.directory().join("owner.json")).unwrap();
+    let former_station = &partners.organizations[1];
+    let (node, copy) = (former_station.node(0), partners.cli.directory().join("copy"));
+    transfer_realm(&partners, 1).await;
+    partners.wait_for_equal_heads().await;
+    // The new station soon drops its mirror of the realm, so copy another member's equal one.
+    let member = &partners.organizations[2];
+    member.node(0).stop().await.unwrap();
+    member.node(0).copy_disk(&copy).unwrap();
+    member.start().await.unwrap();
+    transfer_realm(&partners, 0).await;
+    owner.post_message(realm, realm.get_root_circle(), "back").await.unwrap();
+    let is_released = || async {
+        ensure!(
+            node.operator().get_counters().await?["station_realms_released"] == 1,
+            "the realm is not released"
+        );
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, is_released).await.unwrap();
+
+    // Cut off, the node keeps a mirror that ends in the transfer to its own station.
+    partition_nodes(former_station.nodes(), partners.organizations[0].nodes()).await.unwrap();
+    partition_nodes(former_station.nodes(), partners.organizations[2].nodes()).await.unwrap();
+    node.stop().await.unwrap();
+    fs::remove_dir_all(node.data_directory().join("mirror")).unwrap();
+    fs::rename(copy.join("mirror"), node.data_directory().join("mirror")).unwrap();
+    former_station.start().await.unwrap();
+    assert_eq!(
+        node.operator().get_head(realm).await.unwrap().unwrap().station,
+        former_station.id()
+    );
+    let post = [partners.sign_post(&partners.persons[1]).await];
+    for _ in 0..10 {
+        let outcomes = partners.persons[1].connection().submit_once(&post).await.unwrap();
+        assert!(matches!(outcomes[..], [Outcome::Unknown(_)]), "{outcomes:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    partners.federation.heal_partitions().await.unwrap();
+    assert!(matches!(
+        partners.persons[1].connection().submit(&post).await[..],
+        [Outcome::Committed(_)]
+    ));
+    partners.wait_for_equal_heads().await;
+}
+
+#[tokio::test]
+async fn station_restored_from_before_a_transfer_does_not_continue_the_realm() {
+    let partners = Partners::start(1).await;
+    let (owner, realm, node) =
+        (&partners.persons[0], partners.realm, partners.organizations[0].node(0));
+    owner.credential().save(partners.cli.directory().join("owner.json")).unwrap();
+    partners.run_station_command(0, "backup backup.bin").await;
+    transfer_realm(&partners, 1).await;
+    let last = owner.post_message(realm, realm.get_root_circle(), "moved").await.unwrap();
+    node.kill().unwrap();
+    node.wipe_disk().unwrap();
+    partners.run_station_command(0, "restore backup.bin").await;
+    node.start().unwrap();
+    retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+    partners.certify_key(0, "key.json").await;
+    partners.run_station_command(0, "recover key.json").await;
+    assert_eq!(
+        node.operator().get_head(realm).await.unwrap().unwrap().station,
+        partners.organizations[1].id()
+    );
+    let next = owner.post_message(realm, realm.get_root_circle(), "next").await.unwrap();
+    assert_eq!(next.receipt.header.previous_hash, last.receipt.header.compute_hash());
+    partners.wait_for_equal_heads().await;
 }
