@@ -34,6 +34,10 @@ pub struct NodeConfig {
     pub worker_threads: Option<Bounded<1, 256>>,
     /// The longest that traffic to other organizations waits to be batched.
     pub max_flush_interval_ms: Option<Bounded<0, 1000>>,
+    /// The longest that events wait to share a Raft round.
+    pub max_cycle_interval_ms: Option<Bounded<0, 1000>>,
+    /// The number of realms that the signers of one other organization may create at this station.
+    pub max_hosted_realms_per_organization: Option<u64>,
     /// Present or not, clients use TLS unless `client_listen_address` is a loopback address.
     pub tls: Option<TlsConfig>,
     #[serde(default)]

@@ -122,7 +122,7 @@ impl Node {
             transport.clone(),
         )?;
         let station = Station::start(StationParts {
-            config: StationConfig::default(),
+            config: build_station_config(&config),
             consensus: build_consensus_config(&config, options, &disk, &clock),
             keys: secret.to_station_keys(),
             governed_corruption,
@@ -253,6 +253,17 @@ fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
         notifier.notify_one();
     }));
     mirror_failed
+}
+
+fn build_station_config(config: &NodeConfig) -> StationConfig {
+    let mut station = StationConfig::default();
+    if let Some(interval) = config.max_cycle_interval_ms {
+        station.max_cycle_interval = Duration::from_millis(interval.0);
+    }
+    if let Some(realm_count) = config.max_hosted_realms_per_organization {
+        station.max_hosted_realms_per_organization = realm_count;
+    }
+    station
 }
 
 fn build_consensus_config(

@@ -14,6 +14,8 @@ pub struct StationConfig {
     /// The memory for submissions that are not yet answered. Each event counts as its body plus
     /// 1 KiB, and one signer or organization can hold at most half.
     pub max_queued_bytes: usize,
+    /// The number of realms that the signers of one other organization may create at this station.
+    pub max_hosted_realms_per_organization: u64,
     /// The highest `rules_version` that this node offers to enable.
     pub max_rules_version: u32,
 }
@@ -24,6 +26,7 @@ impl Default for StationConfig {
             request_timeout: Duration::from_secs(4),
             max_cycle_interval: Duration::from_millis(25),
             max_queued_bytes: 64 << 20,
+            max_hosted_realms_per_organization: 10_000,
             max_rules_version: RULES_VERSION,
         }
     }

@@ -59,6 +59,12 @@ impl Machine {
         if handoff.is_some() && outcome.commit.is_some() {
             self.shared.state.write().handoffs.remove(&realm);
         }
+        if let Some(genesis) =
+            outcome.commit.iter().find(|applied| applied.commit.get_header().number == 0)
+        {
+            let creator = genesis.commit.get_entries()[0].get_bundle().get_organization();
+            *self.shared.state.write().created_realm_counts.entry(creator).or_default() += 1;
+        }
         let commit_index = applied.commits.len();
         for (index, verdict) in group.indexes.iter().zip(outcome.verdicts) {
             applied.entry_verdicts[*index] =

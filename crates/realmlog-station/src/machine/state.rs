@@ -26,6 +26,8 @@ pub(crate) struct StationState {
     pub incomplete_realms: BTreeMap<RealmId, u64>,
     /// For each realm transferred here, the former station's certificate, until the next commit.
     pub handoffs: BTreeMap<RealmId, CommitCertificate>,
+    /// The number of realms that each organization's signers have created here.
+    pub created_realm_counts: BTreeMap<OrganizationId, u64>,
     /// The highest `rules_version` that every replica supports.
     pub rules_version: u32,
     /// Data may be lost. Nothing is signed or ordered until a new key epoch starts recovery.
@@ -56,6 +58,7 @@ impl StationState {
             foreign_checkpoints: HashMap::default(),
             incomplete_realms: BTreeMap::new(),
             handoffs: BTreeMap::new(),
+            created_realm_counts: BTreeMap::new(),
             rules_version: 1,
             is_halted: false,
             recovery: None,

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Rejection, decode, encode, reject};
+use realmlog_protocol::{
+    ErrorCode, EventId, OrganizationId, Outcome, Rejection, decode, encode, reject,
+};
 use realmlog_transport::{Link, Priority, TransportError};
 use tokio::time::Instant;
 
@@ -42,6 +44,13 @@ pub(super) enum Outbound {
 }
 
 impl Outbound {
+    fn get_event_id(&self) -> EventId {
+        match self {
+            Self::Admitted(entry) => entry.get_event_id(),
+            Self::Lookup(event, _) | Self::Bare(event) => event.get_event_id(),
+        }
+    }
+
     fn into_event(self) -> VerifiedEvent {
         match self {
             Self::Admitted(entry) => entry.into_verified_event(),
@@ -106,6 +115,13 @@ fn deliver_response(
                 job.slot.is_in_doubt = true;
                 failed_jobs.push(job.map_item(Outbound::into_event));
                 failure = Some(rejection);
+            }
+            // Clients verify the certificate. This protects one that reads only the status.
+            Outcome::Committed(receipt) if !receipt.includes_event(&job.item.get_event_id()) => {
+                job.slot.send_outcome(Outcome::Unknown(reject!(
+                    InvalidCertificate,
+                    "organization {organization} returned a receipt that does not prove this event"
+                )));
             }
             outcome => job.slot.send_outcome(outcome),
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{
     Action, Event, EvidenceId, OrganizationId, Signed, Transfer, decode, reject,
 };
@@ -11,9 +12,10 @@ use realmlog_transport::{Frame, Session};
 use tokio::time::Instant;
 
 use super::wire::{EVENT_CHANNEL, WireItem};
+use super::{Cycle, Lookup};
 use crate::node::Node;
 use crate::scheduling::{
-    MAX_REQUEST_BYTES, Reply, Request, Sender, Work, estimate_event_bytes, reject_jobs,
+    Job, MAX_REQUEST_BYTES, Reply, Request, Sender, Work, estimate_event_bytes, reject_jobs,
 };
 
 pub(crate) fn register_intake(node: &Arc<Node>) {
@@ -121,4 +123,31 @@ async fn fetch_and_requeue(
             ),
         ),
     }
+}
+
+/// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap
+/// can exceed it by their own events.
+pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
+    let (max_count, mut counts) =
+        (node.config.max_hosted_realms_per_organization, HashMap::default());
+    let exceeds_quota = |job: &mut Job<VerifiedEntry>| {
+        if !matches!(job.item.get_event().action, Action::RealmCreate(_)) {
+            return false;
+        }
+        let creator = job.item.get_bundle().get_organization();
+        let read_count =
+            || node.read_state().created_realm_counts.get(&creator).copied().unwrap_or(0);
+        let count = counts.entry(creator).or_insert_with(read_count);
+        *count += 1;
+        *count > max_count
+    };
+    let refuse_entry = |entry: VerifiedEntry| {
+        let rejection = reject!(
+            Forbidden,
+            "this station hosts at most {max_count} realms created by one other organization"
+        );
+        Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
+    };
+    let refused_jobs = cycle.verified_entries.extract_if(.., exceeds_quota);
+    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
 }

@@ -83,6 +83,8 @@ pub(crate) async fn run_cycle(node: Arc<Node>, requests: Vec<Request>, permit: C
     let mut cycle =
         run_computation(is_long, move || verification::verify_cycle(&verifying_node, cycle)).await;
 
+    intake::enforce_realm_quota(&node, &mut cycle);
+
     let messages = admission_time
         .map(|time| admission::admit_events(&node, &mut cycle, time))
         .unwrap_or_default();

@@ -1,4 +1,4 @@
-//! Realm transfer under load, and the end of a realm.
+//! The life of a realm: its creation at another station, transfers under load, and its end.
 
 use std::fs;
 use std::time::Duration;
@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use realmlog_client::EventQuery;
 use realmlog_protocol::{Action, ErrorCode, Outcome, Predecessor, RULES_VERSION};
-use realmlog_testkit::{partition_nodes, retry_until_ok};
+use realmlog_testkit::{
+    FederationOptions, LocalFederation, OrganizationSpec, partition_nodes, retry_until_ok,
+};
 
 use crate::partners::*;
 use crate::support::*;
@@ -180,4 +182,25 @@ async fn station_restored_from_before_a_transfer_does_not_continue_the_realm() {
     let next = owner.post_message(realm, realm.get_root_circle(), "next").await.unwrap();
     assert_eq!(next.receipt.header.previous_hash, last.receipt.header.compute_hash());
     partners.wait_for_equal_heads().await;
+}
+
+#[tokio::test]
+async fn station_hosts_only_its_quota_of_another_organizations_realms() {
+    let mut specs = OrganizationSpec::list_uniform(2, 1);
+    specs[0].nodes[0].extra_config = "max_hosted_realms_per_organization = 1".to_owned();
+    let federation = LocalFederation::provision(FederationOptions::new(BINARY), specs).unwrap();
+    federation.start_organizations(0..2).await.unwrap();
+    let (station, guest) = (
+        federation.organization(0),
+        federation.organization(1).enroll_person("guest").await.unwrap(),
+    );
+    guest.create_realm("first", station.id()).await.unwrap();
+    assert_eq!(
+        guest.create_realm("second", station.id()).await.unwrap_err().code(),
+        ErrorCode::Forbidden
+    );
+    let member = station.enroll_person("member").await.unwrap();
+    for name in ["first", "second"] {
+        member.create_realm(name, station.id()).await.unwrap();
+    }
 }
