@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use crate::clock::get_time;
 use crate::model::Micros;
 
-const MAX_CONCURRENT_RETRIES: usize = 4096;
+/// Per worker. More would wait at a busy station until they time out, and then be sent yet again.
+const MAX_CONCURRENT_RETRIES_PER_STATION: usize = 128;
 const MIN_PROBE_DELAY: Micros = 10_000;
 const MAX_PROBE_DELAY: Micros = 2_000_000;
 /// A probe waits for the time since the path's first failure, divided by this value.
@@ -27,9 +28,10 @@ struct PathState {
 }
 
 /// The retry state of one worker.
+#[derive(Default)]
 pub(super) struct RetryLimiter {
     paths: parking_lot::Mutex<HashMap<Path, Arc<Mutex<PathState>>>>,
-    permits: Semaphore,
+    permits_by_station: parking_lot::Mutex<HashMap<usize, Arc<Semaphore>>>,
 }
 
 /// The organization indexes of a signer and a station.
@@ -37,30 +39,28 @@ pub(super) type Path = (usize, usize);
 
 /// The retry state of one request. Dropping it reports that the request has been answered.
 #[derive(Default)]
-pub(super) struct Retry<'a> {
+pub(super) struct Retry {
     probed_path: Option<OwnedMutexGuard<PathState>>,
-    permit: Option<SemaphorePermit<'a>>,
+    permit: Option<OwnedSemaphorePermit>,
 }
 
-impl Default for RetryLimiter {
-    fn default() -> Self {
-        Self {
-            paths: parking_lot::Mutex::default(),
-            permits: Semaphore::new(MAX_CONCURRENT_RETRIES),
-        }
-    }
-}
-
-impl<'a> Retry<'a> {
+impl Retry {
     /// Waits until a request that has just failed on `path` may be sent again.
-    pub async fn wait_for_turn(&mut self, limiter: &'a RetryLimiter, path: Path) {
+    pub async fn wait_for_turn(&mut self, limiter: &RetryLimiter, path: Path) {
         (self.probed_path, self.permit) = (None, None);
         let failure_time = get_time();
         let state = limiter.paths.lock().entry(path).or_default().clone();
         let mut state = state.lock_owned().await;
         if state.last_success_time > failure_time {
             drop(state);
-            self.permit = limiter.permits.acquire().await.ok();
+            let create_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_RETRIES_PER_STATION));
+            let permits = limiter
+                .permits_by_station
+                .lock()
+                .entry(path.1)
+                .or_insert_with(create_permits)
+                .clone();
+            self.permit = permits.acquire_owned().await.ok();
             return;
         }
         let outage_duration =
@@ -71,7 +71,7 @@ impl<'a> Retry<'a> {
     }
 }
 
-impl Drop for Retry<'_> {
+impl Drop for Retry {
     fn drop(&mut self) {
         if let Some(state) = &mut self.probed_path {
             **state = PathState { first_failure_time: None, last_success_time: get_time() };
