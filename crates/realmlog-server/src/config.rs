@@ -1,5 +1,6 @@
 //! The node's TOML configuration file.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use jiff::{Span, SpanRelativeTo};
 use realmlog_federation::FederationConfig;
+use realmlog_protocol::OrganizationId;
 use realmlog_transport::NodeIndex;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -38,6 +40,9 @@ pub struct NodeConfig {
     pub max_cycle_interval_ms: Option<Bounded<0, 1000>>,
     /// The number of realms that the signers of one other organization may create at this station.
     pub max_hosted_realms_per_organization: Option<u64>,
+    /// Exceptions to that number, by organization id.
+    #[serde(default)]
+    pub hosted_realm_limits: BTreeMap<OrganizationId, u64>,
     /// Present or not, clients use TLS unless `client_listen_address` is a loopback address.
     pub tls: Option<TlsConfig>,
     #[serde(default)]

@@ -256,7 +256,8 @@ fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
 }
 
 fn build_station_config(config: &NodeConfig) -> StationConfig {
-    let mut station = StationConfig::default();
+    let hosted_realm_limits = config.hosted_realm_limits.clone();
+    let mut station = StationConfig { hosted_realm_limits, ..StationConfig::default() };
     if let Some(interval) = config.max_cycle_interval_ms {
         station.max_cycle_interval = Duration::from_millis(interval.0);
     }

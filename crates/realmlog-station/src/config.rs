@@ -1,8 +1,9 @@
 //! The settings of one station node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use realmlog_protocol::RULES_VERSION;
+use realmlog_protocol::{OrganizationId, RULES_VERSION};
 
 /// The settings of one station node. None of them affects a verdict.
 #[derive(Clone, Debug)]
@@ -16,6 +17,8 @@ pub struct StationConfig {
     pub max_queued_bytes: usize,
     /// The number of realms that the signers of one other organization may create at this station.
     pub max_hosted_realms_per_organization: u64,
+    /// Exceptions to that number. Zero denies an organization.
+    pub hosted_realm_limits: BTreeMap<OrganizationId, u64>,
     /// The highest `rules_version` that this node offers to enable.
     pub max_rules_version: u32,
 }
@@ -27,7 +30,14 @@ impl Default for StationConfig {
             max_cycle_interval: Duration::from_millis(25),
             max_queued_bytes: 64 << 20,
             max_hosted_realms_per_organization: 10_000,
+            hosted_realm_limits: BTreeMap::new(),
             max_rules_version: RULES_VERSION,
         }
+    }
+}
+
+impl StationConfig {
+    pub(crate) fn get_hosted_realm_limit(&self, creator: &OrganizationId) -> u64 {
+        *self.hosted_realm_limits.get(creator).unwrap_or(&self.max_hosted_realms_per_organization)
     }
 }

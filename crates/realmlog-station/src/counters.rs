@@ -47,7 +47,7 @@ define_counters! {
     events_queued,
     /// Events that were answered `overloaded` because the queue was full.
     events_shed,
-    /// Events with signatures to verify that the queue accepted.
+    /// Submitted events with signatures to verify that reached a cycle, each counted once.
     signed_events_queued,
     /// Events whose signatures were checked. It exceeds `signed_events_queued` only by repetition.
     signed_events_verified,

@@ -6,7 +6,7 @@ use parking_lot::RwLockReadGuard;
 use realmlog_consensus::{Consensus, Proposer};
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::Ledgers;
-use realmlog_protocol::{EvidenceId, OrganizationId, Rejection, require};
+use realmlog_protocol::{EvidenceId, OrganizationId, Rejection, reject, require};
 use realmlog_transport::Transport;
 
 use crate::control::{ControlLimits, Notices};
@@ -57,13 +57,31 @@ impl Node {
     }
 
     /// Returns whether the cache has a verdict on `id`, after loading it from disk if needed.
-    pub fn load_evidence(&self, id: &EvidenceId) -> bool {
-        self.evidence.contains(id) || self.ledgers.load_evidence(id).unwrap_or(false)
+    pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool, Rejection> {
+        if self.evidence.contains(id)
+            || self
+                .ledgers
+                .load_evidence(id)
+                .map_err(|error| reject!(StorageUnavailable, "{error}"))?
+        {
+            return Ok(true);
+        }
+        self.require_intact_ledger().map(|()| false)
+    }
+
+    /// Call it after finding something absent: a replica that recovers has emptied its ledger.
+    pub fn require_intact_ledger(&self) -> Result<(), Rejection> {
+        require!(
+            self.consensus.get_health().may_sign(),
+            StorageUnavailable,
+            "this replica is recovering its data"
+        );
+        Ok(())
     }
 
     /// Like [`Self::load_evidence`], but a valid object must also be on disk, for a proposal.
     pub fn is_evidence_available(&self, id: &EvidenceId) -> bool {
-        self.load_evidence(id)
+        self.load_evidence(id) == Ok(true)
             && (self.ledgers.has_evidence(id).unwrap_or(false) || !self.evidence.contains_valid(id))
     }
 

@@ -220,7 +220,7 @@ impl Station {
         &self,
         evidence_id: &EvidenceId,
     ) -> Result<Arc<VerifiedBundle>, Rejection> {
-        self.node.load_evidence(evidence_id);
+        self.node.load_evidence(evidence_id)?;
         self.node.evidence.get_bundle(evidence_id).map_err(convert_check_error)
     }
 

@@ -128,8 +128,7 @@ async fn fetch_and_requeue(
 /// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap
 /// can exceed it by their own events.
 pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
-    let (max_count, mut counts) =
-        (node.config.max_hosted_realms_per_organization, HashMap::default());
+    let mut counts = HashMap::default();
     let exceeds_quota = |job: &mut Job<VerifiedEntry>| {
         if !matches!(job.item.get_event().action, Action::RealmCreate(_)) {
             return false;
@@ -139,12 +138,14 @@ pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
             || node.read_state().created_realm_counts.get(&creator).copied().unwrap_or(0);
         let count = counts.entry(creator).or_insert_with(read_count);
         *count += 1;
-        *count > max_count
+        *count > node.config.get_hosted_realm_limit(&creator)
     };
     let refuse_entry = |entry: VerifiedEntry| {
+        let creator = entry.get_bundle().get_organization();
+        let max_count = node.config.get_hosted_realm_limit(&creator);
         let rejection = reject!(
             Forbidden,
-            "this station hosts at most {max_count} realms created by one other organization"
+            "this station hosts at most {max_count} realms created by organization {creator}"
         );
         Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
     };

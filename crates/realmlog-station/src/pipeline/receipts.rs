@@ -81,7 +81,9 @@ pub(super) fn answer_events(
         let outcome_if_absent = judge_absent_event(node, &key, rejection, applied.time);
         match receipts.find_original(node, &key) {
             Ok(Some(position)) => receipts.slots.push((position, slot)),
-            Ok(None) => slot.send_outcome(outcome_if_absent),
+            Ok(None) => slot.send_outcome(
+                node.require_intact_ledger().map_or_else(Outcome::Unknown, |()| outcome_if_absent),
+            ),
             Err(rejection) => slot.send_rejection(rejection),
         }
     }
@@ -118,7 +120,8 @@ fn judge_absent_event(
             build_retry(&format!("this organization is not yet the station of realm {realm}"))
         }
         (Err(LedgerError::UnknownRealm(_)), ErrorCode::EventExpired) => Outcome::Expired(rejection),
-        _ => convert_to_outcome(rejection),
+        (Ok(_) | Err(LedgerError::UnknownRealm(_)), _) => convert_to_outcome(rejection),
+        (Err(error), _) => Outcome::Unknown(reject!(StorageUnavailable, "{error}")),
     }
 }
 

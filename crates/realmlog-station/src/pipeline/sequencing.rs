@@ -2,6 +2,7 @@
 
 use realmlog_consensus::Priority;
 use realmlog_core::VerifiedEntry;
+use realmlog_protocol::reject;
 
 use super::Lookup;
 use super::receipts::{EventKey, answer_events};
@@ -29,6 +30,14 @@ pub(super) async fn order_entries(
             Ok(()) => {
                 slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
                 entries.push((entry, body));
+            }
+            // Only an invalid object, such as a forged certificate in a transfer, is never stored.
+            Err(rejection)
+                if entry.get_entry().list_evidence_ids().all(|id| {
+                    node.evidence.contains_valid(&id) || !node.evidence.contains(&id)
+                }) =>
+            {
+                slot.send_rejection(reject!(StorageUnavailable, "{}", rejection.message));
             }
             Err(rejection) => slot.send_rejection(rejection),
         }

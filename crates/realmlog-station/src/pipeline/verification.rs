@@ -6,12 +6,15 @@ use realmlog_protocol::{Body, ErrorCode, SignedEvent};
 use super::Cycle;
 use crate::errors::convert_check_error;
 use crate::node::Node;
-use crate::scheduling::Job;
+use crate::scheduling::{Job, reject_jobs};
 
 /// Moves the cycle's bare events and peer entries to their verified stages, or refuses them.
 pub(super) fn verify_cycle(node: &Node, mut cycle: Cycle) -> Cycle {
-    for id in cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()) {
-        node.load_evidence(&id);
+    let load_evidence = |job: &Job<SignedEvent>| {
+        job.item.list_evidence_ids().try_for_each(|id| node.load_evidence(&id).map(drop))
+    };
+    if let Err(rejection) = cycle.bare_events.iter().try_for_each(load_evidence) {
+        reject_jobs(cycle.bare_events.drain(..), &rejection);
     }
     let verifier = Verifier::new(&node.evidence, SignaturePolicy::Verify);
     let (events, entries) =

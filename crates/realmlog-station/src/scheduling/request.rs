@@ -115,13 +115,21 @@ pub(crate) struct Slot {
     index: usize,
     /// Set once an attempt has left for another organization and brought back no verdict.
     pub is_in_doubt: bool,
+    /// Cleared when the event first enters a cycle.
+    pub(super) is_new: bool,
     /// Held from the decision to send the event to another station until that attempt ends.
     pub window_share: Option<Arc<WindowShare>>,
 }
 
 impl Slot {
     pub(super) fn new(completion: &Arc<Completion>, index: usize) -> Self {
-        Self { completion: completion.clone(), index, is_in_doubt: false, window_share: None }
+        Self {
+            completion: completion.clone(),
+            index,
+            is_in_doubt: false,
+            is_new: true,
+            window_share: None,
+        }
     }
 
     pub fn get_sender(&self) -> Sender {

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use realmlog_core::VerifiedEvent;
@@ -14,6 +15,7 @@ use super::request::Completion;
 use super::suspects::Suspects;
 use super::{
     Budget, Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, estimate_job_bytes,
+    reject_jobs,
 };
 use crate::counters::Counters;
 
@@ -21,6 +23,9 @@ use crate::counters::Counters;
 pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A cycle takes no more than this, except for a single larger request.
 pub(super) const FULL_CYCLE_BYTES: usize = 640 << 10;
+const MAX_CLIENT_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The limit for events that have already been verified here or at their own organization.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// Memory that only urgent requests can use.
 const URGENT_BUDGET_BYTES: usize = 16 << 20;
 
@@ -97,9 +102,6 @@ impl WorkQueue {
             _reservation: reservation,
         });
         self.counters.events_queued.add(items.len());
-        let signed_count =
-            items.iter().filter(|(work, _)| !matches!(work, Work::Lookup(_))).count();
-        self.counters.signed_events_queued.add(signed_count);
         let build_job =
             |(index, (item, body))| Job { item, body, slot: Slot::new(&completion, index) };
         self.push_request(Request {
@@ -142,6 +144,39 @@ impl WorkQueue {
     pub fn resume_jobs(&self, station: OrganizationId, jobs: Vec<Job<VerifiedEvent>>) {
         let jobs = jobs.into_iter().map(|job| job.map_item(Work::Verified)).collect();
         self.push_request(Request { sender: Sender::Peer(station), jobs });
+    }
+
+    /// Answers `overloaded` what has only waited for too long. Beyond capacity, work would
+    /// otherwise go to events whose clients have timed out and sent them again.
+    pub fn shed_stale_jobs(&self, requests: &mut [Request]) {
+        let now = Instant::now();
+        let is_stale = |job: &mut Job<Work>| match job.item {
+            _ if job.slot.is_urgent() => false,
+            Work::Bare(_) => job.slot.get_age(now) > MAX_CLIENT_QUEUE_DELAY,
+            // A retry has waited for a failed station, not for capacity.
+            Work::Verified(_) if job.slot.window_share.is_none() => false,
+            _ => job.slot.get_age(now) > MAX_QUEUE_DELAY,
+        };
+        for request in requests {
+            let stale_jobs: Vec<_> = request.jobs.extract_if(.., is_stale).collect();
+            if let Some(age) = stale_jobs.first().map(|job| job.slot.get_age(now)) {
+                self.counters.events_shed.add(stale_jobs.len());
+                reject_jobs(
+                    stale_jobs,
+                    &reject!(
+                        Overloaded,
+                        "the event waited {} ms in the station's queue",
+                        age.as_millis()
+                    ),
+                );
+            }
+            let is_signed =
+                |job: &&mut Job<Work>| matches!(job.item, Work::Bare(_) | Work::Admitted(_));
+            let signed_jobs = request.jobs.iter_mut().filter(is_signed);
+            self.counters.signed_events_queued.add(
+                signed_jobs.filter_map(|job| take(&mut job.slot.is_new).then_some(())).count(),
+            );
+        }
     }
 
     pub fn record_bad_signature(&self, sender: Sender) {
