@@ -10,7 +10,7 @@ use realmlog_testkit::partition_nodes;
 use tokio::time::timeout;
 
 use super::{Project, get_error_code, get_text};
-use crate::support::TIMEOUT;
+use crate::support::{Cli, TIMEOUT};
 
 async fn open_subscription(
     project: &Project,
@@ -150,4 +150,13 @@ async fn stream_closes_without_a_majority_and_the_sdk_resumes_elsewhere() {
     other_nodes[0].kill().unwrap();
     alice.post_message(*realm, *tasks, "after the crash").await.unwrap();
     assert_eq!(read_text(&mut resuming).await, "after the crash");
+}
+
+#[tokio::test]
+async fn subscription_and_read_benchmarks_run() {
+    let cli = Cli::new();
+    let options = "--subscriptions 20 --paused 5 --agents 3 --realms 2 --duration 1";
+    let report = cli.run_json(&format!("bench subscriptions {options}")).await;
+    assert!(report["messages_per_second"].as_f64() > Some(0.0), "{report}");
+    assert_eq!(cli.run_json("bench reads --events 1000").await["event_count"], 1_001);
 }
