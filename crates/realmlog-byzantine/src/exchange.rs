@@ -12,7 +12,7 @@ use realmlog_protocol::{
     CertifiedRun, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
     encode, reject,
 };
-use realmlog_transport::{Session, SessionId};
+use realmlog_transport::{Responder, Session, SessionId};
 
 use crate::runs::{attach_bodies, build_body, skip_commits};
 use crate::station_wire::EventItem;
@@ -30,6 +30,8 @@ pub struct Exchange {
     /// All but the heads and cursors. Compact runs are stored as [`Message::Runs`].
     pub messages: Vec<Message>,
     pub requests: Vec<Request>,
+    /// While this is set, calls are collected here and never answered.
+    pub unanswered_calls: Option<Vec<Responder>>,
     pub admitted_entries: Vec<Entry>,
     pub codecs: HashMap<SessionId, (StreamEncoder, StreamDecoder)>,
 }

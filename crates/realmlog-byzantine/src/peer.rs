@@ -85,7 +85,10 @@ impl MockPeer {
                 let exchange = exchanges.entry(session.peer().organization).or_default();
                 for Frame { payload, responder } in frames {
                     match (handle_frame(exchange, session, &payload), responder) {
-                        (Ok(response), Some(responder)) => responder.respond(&response),
+                        (Ok(response), Some(responder)) => match &mut exchange.unanswered_calls {
+                            Some(calls) => calls.push(responder),
+                            None => responder.respond(&response),
+                        },
                         (Ok(_), None) => {}
                         (Err(error), _) => {
                             eprintln!("a mock dropped a frame on {channel:?}: {error}")

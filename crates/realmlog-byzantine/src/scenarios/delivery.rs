@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use realmlog_client::{BodyStatus, EventQuery};
-use realmlog_federation::wire::{HeadsKind, Message};
+use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message};
 use realmlog_protocol::{
     Action, Body, Cursor, ErrorCode, EvidenceId, EvidenceObject, GrantId, Outcome, RULES_VERSION,
     RevocationEntry, Role,
@@ -21,6 +21,8 @@ use crate::station_wire::EventItem;
 
 /// How long a node waits for one source of evidence before it may ask again.
 const EVIDENCE_SOURCE_TIMEOUT: Duration = Duration::from_millis(1_500);
+const SILENT_SOURCE_COUNT: usize = 32;
+const REALMS_PER_SILENT_SOURCE: u64 = 12;
 
 fn build_altered_body() -> Body {
     Body { content: vec![b'x'; build_body().content.len()].into(), ..build_body() }
@@ -235,4 +237,48 @@ pub async fn check_paused_peer_delays_nobody(harness: &Harness, seed: u64) -> Re
         fixture.commit_body(fixture.get_root_circle(), &body).await?;
     }
     harness.expect_realm(mirror, &fixture.get_head(), Expected::Running).await
+}
+
+pub async fn check_station_refuses_event_with_withheld_log(
+    harness: &Harness,
+    seed: u64,
+) -> Result<()> {
+    let (member, station) = (harness.start_peer(seed, "member").await?, harness.alpha.id());
+    let mut fixture = Fixture::create(&member, station, &[], seed).await?;
+    let other_person = fixture.writer_organization.add_person();
+    fixture.writer_organization.revoke_grant(None, other_person.grant_id)?;
+    let entry = fixture.build_post();
+    let outcomes = member.submit_once(station, &[EventItem::from_entry(entry.clone())]).await?;
+    let is_committed = matches!(outcomes[..], [Outcome::Committed(_)]);
+    Violation::InvalidAccepted
+        .report_if(is_committed, "an event committed without its revocation log")?;
+    fixture.commit_entry(entry).await.map(drop).context("control")
+}
+
+/// Several peers announce many realms each, and never answer the resulting requests.
+pub async fn check_unanswered_pulls_delay_nobody(harness: &Harness, seed: u64) -> Result<()> {
+    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
+    let mut fixture = harness.publish_realm(&station, target, &[], seed).await?;
+    for index in 0..SILENT_SOURCE_COUNT {
+        let source = harness.start_peer(seed, &format!("source {index}")).await?;
+        let mut own_realms = Vec::new();
+        for realm_index in 0..REALMS_PER_SILENT_SOURCE {
+            let own_realm =
+                Fixture::create(&source, source.id, &[target.id()], realm_index).await?;
+            source.push_evidence(target.id(), own_realm.list_evidence()).await?;
+            source.push_run(target.id(), &own_realm.certify_log(0)).await?;
+            own_realms.push(own_realm.realm.id);
+        }
+        harness.wait_for_intake(&source, target).await?;
+        source.lock_exchange(target.id()).unanswered_calls = Some(Vec::new());
+        let claim_head = |realm| AnnouncedHead { realm, number: 1_000, state_digest: None };
+        let heads = own_realms.into_iter().map(claim_head).collect();
+        source
+            .send_message(target.id(), &Message::Heads { kind: HeadsKind::Changed, heads })
+            .await?;
+    }
+    harness.wait_for_intake(&station, target).await?;
+    let run = fixture.certify_next_post().await?;
+    station.announce_runs(target.id(), HeadsKind::Changed, vec![run]).await?;
+    harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use realmlog_core::testing::TestOrganization;
 use realmlog_federation::wire::{
     AnnouncedHead, CertifiedHeaders, HeadsKind, MAX_PAGE_BYTES, Message, MisbehaviourProof,
     PageRequest, Request, Response, decode_page,
@@ -18,7 +19,8 @@ use crate::harness::{Harness, derive_seed};
 use crate::observer::{Expected, Violation};
 use crate::runs::compute_headers;
 
-const SILENT_MEMBER_COUNT: usize = 10;
+/// In the cyclic order of ids, this many silent members follow each honest one.
+const SILENT_MEMBER_COUNT: usize = 3;
 
 fn list_certified_headers(certified: &CertifiedRun) -> CertifiedHeaders {
     CertifiedHeaders {
@@ -234,8 +236,18 @@ pub async fn check_silent_members_hide_no_fork(harness: &Harness, seed: u64) -> 
     let (station, members) =
         (harness.start_peer(seed, "station").await?, [&harness.beta, &harness.gamma]);
     let mut member_ids = members.map(|member| member.id()).to_vec();
-    for index in 0..SILENT_MEMBER_COUNT {
-        let silent = harness.start_peer(seed, &format!("silent {index}")).await?;
+    let is_between_members = |label: &String| {
+        let id = TestOrganization::new(derive_seed(seed, label), &Arc::default()).id;
+        (id < members[0].id()) != (id < members[1].id())
+    };
+    let select_labels = |is_between| {
+        let labels = (0..).map(|index| format!("silent {index}"));
+        labels
+            .filter(move |label| is_between_members(label) == is_between)
+            .take(SILENT_MEMBER_COUNT)
+    };
+    for label in select_labels(true).chain(select_labels(false)) {
+        let silent = harness.start_peer(seed, &label).await?;
         for member in members {
             harness.subscribe_peer(&silent, member).await?;
         }

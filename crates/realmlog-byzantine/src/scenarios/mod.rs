@@ -29,6 +29,8 @@ declare_scenarios! {
     confidentiality::check_outsider_gets_nothing,
     confidentiality::check_removed_member_gets_nothing_later,
     confidentiality::check_real_relay_forwards_only_entitled_valid_data,
+    delivery::check_station_refuses_event_with_withheld_log,
+    delivery::check_unanswered_pulls_delay_nobody,
     delivery::check_reversed_runs_apply_in_order,
     delivery::check_withholding_relay_is_bypassed,
     delivery::check_catch_up_needs_no_new_commit,
