@@ -52,6 +52,14 @@ impl Snapshots {
             read_required(&file, length.saturating_sub(1), length.min(1) as usize)?;
             files.insert(number, file);
         }
+        for ValueLocation { file_number, offset, length, .. } in catalog.values.values() {
+            let file_length = catalog.file_lengths.get(file_number);
+            if file_length.is_none_or(|file_length| offset.saturating_add(*length) > *file_length) {
+                let path = directory.path.join(get_snapshot_file_name(*file_number));
+                let reason = format!("the file has no {length} bytes at offset {offset}");
+                return Err(StoreError::corrupt(&path, reason));
+            }
+        }
         Ok(Self { catalog, files })
     }
 
@@ -145,5 +153,27 @@ impl SnapshotWriter {
         kept.sort_by_key(get_live_length);
         selected.extend(&kept[..(kept.len() + 1).saturating_sub(MAX_SNAPSHOT_FILES)]);
         selected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Disk;
+
+    #[test]
+    fn value_outside_the_catalog_files_is_corruption() {
+        let path = tempfile::tempdir().unwrap();
+        std::fs::write(path.path().join(get_snapshot_file_name(0)), [0; 8]).unwrap();
+        let directory = StoreDirectory::new(path.path(), Disk::new());
+        let open_with_value = |file_number, length| {
+            let location = ValueLocation { file_number, offset: 1, length, checksum: 0 };
+            let values = [((0, [0; 32]), location)].into();
+            Snapshots::open(&directory, SnapshotCatalog { file_lengths: [(0, 8)].into(), values })
+        };
+        assert!(open_with_value(0, 7).is_ok());
+        for (file_number, length) in [(1, 7), (0, 8), (0, u64::MAX)] {
+            assert!(open_with_value(file_number, length).is_err_and(|error| error.is_corruption()));
+        }
     }
 }
