@@ -87,7 +87,7 @@ impl Harness {
         target: &Organization,
     ) -> Result<()> {
         peer.push_evidence(target.id(), fixture.list_evidence()).await?;
-        peer.push_run(target.id(), &fixture.certify_log(0)).await?;
+        peer.push_log(target.id(), &fixture.certify_log(0)).await?;
         self.expect_realm(target, &fixture.get_head(), Expected::Running).await
     }
 

@@ -155,6 +155,12 @@ impl MockPeer {
         self.send_message(organization, &Message::Runs(vec![attach_bodies(run)])).await
     }
 
+    /// Pushes a valid `log`, and like a real station announces and serves it on each new session.
+    pub async fn push_log(&self, organization: OrganizationId, log: &CertifiedRun) -> Result<()> {
+        self.lock_exchange(organization).served_runs.insert(log.run.realm, vec![log.clone()]);
+        self.push_run(organization, log).await
+    }
+
     /// Pushes `run` with the session's dictionary, as a station does.
     pub async fn push_compact_run(
         &self,

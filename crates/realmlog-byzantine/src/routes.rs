@@ -162,7 +162,7 @@ impl Trial<'_> {
         }
         if *route != Route::Replay {
             for target in &targets {
-                station.push_run(target.id(), &offer.prefix).await?;
+                station.push_log(target.id(), &offer.prefix).await?;
             }
             let head = compute_last_header(&offer.prefix);
             self.expect_at_targets(&head, Expected::Running).await.context("prefix")?;

@@ -100,6 +100,11 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
                 .worker_threads(realmlog_bench::OBSERVER_THREADS),
             realmlog_bench::run_command(command, json),
         ),
+        // The mocks answer requests on worker threads while the main thread signs histories.
+        Command::Check(command @ check::Command::Byzantine(_)) => runtime::run_on_runtime(
+            tokio::runtime::Builder::new_multi_thread().worker_threads(4),
+            check::run(command, json),
+        ),
         Command::Check(command) => run_until_interrupted(check::run(command, json)),
         Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
         Command::Server(arguments) => server::run(arguments),
