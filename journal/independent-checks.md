@@ -34,6 +34,8 @@ Wrong guesses in the check itself:
 - With five checks at once at a load average near 100, three seeds had timeouts in valid steps. The
   mocks answered on the thread that also signed histories, and did not serve the logs that they
   had pushed. Both were changed; the lost sessions that would explain it were inferred, not logged.
+- One scenario sent a run under a new key without serving that key's certificate. It passed only
+  when the preceding `Resume`, which carries the certificate, was processed first.
 
 ## Fuzzing
 

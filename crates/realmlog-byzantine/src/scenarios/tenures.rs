@@ -127,6 +127,7 @@ pub async fn check_resume_undoes_no_commit(harness: &Harness, seed: u64) -> Resu
     harness.publish_log(&station, &fixture, target).await?;
 
     rewound.station.rotate_station_key();
+    relay.push_evidence(target.id(), rewound.list_evidence()).await?;
     relay
         .send_message(
             target.id(),
