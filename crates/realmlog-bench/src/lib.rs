@@ -15,6 +15,7 @@ pub mod observer;
 pub mod part;
 pub mod report;
 pub mod revocation;
+pub mod scale;
 pub mod session;
 pub mod verify;
 pub mod workload;

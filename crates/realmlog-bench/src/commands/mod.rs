@@ -30,6 +30,8 @@ pub enum Command {
     Load(load::Arguments),
     /// Revoke a person with 100 agents while millions of events are backed up
     Revocation(crate::revocation::Arguments),
+    #[command(flatten)]
+    Scale(crate::scale::Command),
     /// Measure one three-node station by itself
     Station(station::Arguments),
     /// Measure one node that serves many subscriptions
@@ -67,6 +69,7 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
             let report = crate::revocation::run(arguments).await?;
             print_report(&report, report.violation_count, json)
         }
+        Command::Scale(command) => crate::scale::run_command(command, json).await,
         Command::Load(arguments) => {
             let report = load::run(arguments).await?;
             print_report(&report, report.violation_count, json)

@@ -6,8 +6,9 @@ use rand::RngExt;
 use realmlog_core::SignaturePolicy;
 use realmlog_core::testing::{START_TIME, TestOrganization, TestRealm, TestSigner};
 use realmlog_protocol::{
-    Action, Body, CircleId, Entry, Event, EventId, ExpectedVersion, GrantKind, GrantTerms,
-    Permission, RecordKey, Role, Selection, Signable, encode,
+    Action, Admission, Body, CircleId, Entry, Event, EventId, EvidenceObject, ExpectedVersion,
+    GrantId, GrantKind, GrantTerms, Hash, Identity, Permission, RecordKey, RevocationEntry, Role,
+    Selection, Signable, encode,
 };
 
 use super::history::{Batch, EncodedHistory, Shape};
@@ -22,25 +23,36 @@ const SUB_AGENT_FRACTION: f64 = 0.1;
 const GRANT_LIFETIME_MILLISECONDS: u64 = 86_400_000;
 /// The content events of one round share a basis, so they can be signed in parallel.
 const EVENTS_PER_ROUND: u64 = 2000;
+const MAX_SIGNING_THREADS: usize = 16;
 const MEMBER_REJOINS_PER_ROUND: usize = 4;
 const AGENT_REPLACEMENTS_PER_ROUND: usize = 2;
 
 pub fn generate_history(shape: Shape) -> Result<EncodedHistory> {
-    let mut generator = Generator::create(shape)?;
-    generator.populate_realm()?;
-    while generator.count_remaining_events() > 0 {
-        if generator.count_remaining_events() > EVENTS_PER_ROUND {
-            generator.apply_churn()?;
-        }
-        generator.commit_content(generator.count_remaining_events().min(EVENTS_PER_ROUND))?;
-    }
-    generator.finish_history()
+    let options = GeneratorOptions {
+        body_length: BODY_LENGTH,
+        commits_per_certificate: COMMITS_PER_CERTIFICATE,
+        station: None,
+    };
+    let (mut generator, mut batches) = (Generator::create(shape, options)?, Vec::new());
+    generator.generate_batches(|batch| {
+        batches.push(encode(&batch));
+        Ok(())
+    })?;
+    generator.finish_history(batches)
 }
 
-/// Organization 0 is the station, and member 0 owns every circle. Member `i` belongs to
+pub struct GeneratorOptions {
+    pub body_length: usize,
+    pub commits_per_certificate: usize,
+    /// The default is the first member organization.
+    pub station: Option<TestOrganization>,
+}
+
+/// Member 0 owns every circle. Member `i` belongs to
 /// organization `i % organization_count`, and to circle `i % circle_count` and its ancestors.
-struct Generator {
+pub struct Generator {
     shape: Shape,
+    options: GeneratorOptions,
     rng: SeededRng,
     zipf: Zipf,
     organizations: Vec<TestOrganization>,
@@ -50,7 +62,7 @@ struct Generator {
     circles: Vec<CircleId>,
     realm: TestRealm,
     open_batch: Batch,
-    batches: Vec<Vec<u8>>,
+    batches: Vec<Batch>,
 }
 
 /// An unsigned content event of `member`.
@@ -61,8 +73,9 @@ struct Draft {
 }
 
 impl Generator {
-    fn create(shape: Shape) -> Result<Self> {
-        let (cache, mut rng) = (Default::default(), create_rng(shape.seed, "verify", 0));
+    pub fn create(shape: Shape, options: GeneratorOptions) -> Result<Self> {
+        let cache = options.station.as_ref().map(|station| station.cache.clone());
+        let (cache, mut rng) = (cache.unwrap_or_default(), create_rng(shape.seed, "verify", 0));
         let (mut organizations, mut administrators, mut persons) =
             (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..shape.organization_count {
@@ -77,10 +90,12 @@ impl Generator {
                 |_| {},
             )?);
         }
-        let mut realm = TestRealm::create(&organizations[0], &persons[0], &organizations[0]);
+        let station = options.station.as_ref().unwrap_or(&organizations[0]);
+        let mut realm = TestRealm::create(station, &persons[0], &organizations[0]);
         realm.policy = SignaturePolicy::Trusted;
         Ok(Self {
             shape,
+            options,
             rng,
             zipf: Zipf::new(1.0, shape.member_count.max(RECORD_KEYS_PER_CIRCLE)),
             organizations,
@@ -91,6 +106,58 @@ impl Generator {
             open_batch: Batch { bodies: vec![TestRealm::build_default_body()], ..Batch::default() },
             batches: Vec::new(),
         })
+    }
+
+    /// Generates the events of the shape, and passes all their batches to `consume_batch`.
+    pub fn generate_batches(
+        &mut self,
+        mut consume_batch: impl FnMut(Batch) -> Result<()>,
+    ) -> Result<()> {
+        self.populate_realm()?;
+        while self.count_remaining_events() > 0 {
+            if self.count_remaining_events() > EVENTS_PER_ROUND {
+                self.apply_churn()?;
+            }
+            self.commit_content(self.count_remaining_events().min(EVENTS_PER_ROUND))?;
+            self.batches.drain(..).try_for_each(&mut consume_batch)?;
+        }
+        self.take_batches().into_iter().try_for_each(consume_batch)
+    }
+
+    /// Returns the commits that no returned batch holds. There must be at least one.
+    pub fn take_batches(&mut self) -> Vec<Batch> {
+        let last_batch = self.close_batch();
+        self.batches.drain(..).chain([last_batch]).collect()
+    }
+
+    /// Makes `member` an administrator of every circle.
+    pub fn add_administrator(&mut self, member: Identity) -> Result<()> {
+        let action = Action::MemberAdd { member, role: Role::Admin };
+        (0..self.circles.len())
+            .try_for_each(|circle| self.commit_owner_action(circle, action.clone()).map(drop))
+    }
+
+    /// Commits a post whose admission names a revocation log with `count` further entries.
+    pub fn extend_revocation_log(&mut self, count: u64) -> Result<()> {
+        let (organization, owner) = (&mut self.organizations[0], &self.persons[0]);
+        let mut checkpoint = organization.control.get_checkpoint();
+        let append_entry = |_| {
+            checkpoint.revocation_count += 1;
+            let object = EvidenceObject::Revocation(RevocationEntry {
+                organization: checkpoint.organization,
+                count: checkpoint.revocation_count,
+                previous: checkpoint.revocation_hash,
+                grant: GrantId(Hash(self.rng.random())),
+            });
+            checkpoint.revocation_hash = object.compute_id();
+            object
+        };
+        organization.publish_evidence((0..count).map(append_entry).collect());
+        let event = self.realm.build_event(owner, self.circles[0], Action::MessagePost);
+        let (key, ids) = (&organization.station_key, [event.compute_id()]);
+        let admission = Admission::sign_batch(key, checkpoint, organization.time, &ids).remove(0);
+        let entry = Entry { event: event.sign(&owner.key), admission };
+        self.commit_entry(entry, TestRealm::build_default_body()).map(drop)
     }
 
     fn populate_realm(&mut self) -> Result<()> {
@@ -195,8 +262,9 @@ impl Generator {
         } else {
             Action::MessagePost
         };
-        let content = self.rng.random::<[u8; BODY_LENGTH]>().to_vec().into();
-        let body = Body { salt: self.rng.random(), content };
+        let mut content = vec![0_u8; self.options.body_length];
+        self.rng.fill(&mut content[..]);
+        let body = Body { salt: self.rng.random(), content: content.into() };
         let mut event = self.realm.build_event(&self.agents[member], circle, action);
         event.body = Some(body.compute_digest());
         Draft { member, event, body }
@@ -204,7 +272,8 @@ impl Generator {
 
     /// Signs and admits `drafts` on all cores.
     fn sign_drafts(&self, drafts: &[Draft]) -> Vec<Entry> {
-        let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count =
+            std::thread::available_parallelism().map_or(1, usize::from).min(MAX_SIGNING_THREADS);
         let sign_chunk = |chunk: &[Draft]| -> Vec<_> {
             chunk.iter().map(|draft| self.sign_draft(draft, &self.agents[draft.member])).collect()
         };
@@ -225,7 +294,7 @@ impl Generator {
     }
 
     fn commit_entry(&mut self, entry: Entry, body: Body) -> Result<EventId> {
-        if self.realm.run.commits.len() == COMMITS_PER_CERTIFICATE {
+        if self.realm.run.commits.len() == self.options.commits_per_certificate {
             if self.open_batch.bodies.len() >= self.shape.batch_event_count {
                 let batch = self.close_batch();
                 self.batches.push(batch);
@@ -239,32 +308,25 @@ impl Generator {
     }
 
     fn close_run(&mut self) {
-        self.open_batch.runs.push(self.realm.take_run(&self.organizations[0]));
+        let station = self.options.station.as_ref().unwrap_or(&self.organizations[0]);
+        self.open_batch.runs.push(self.realm.take_run(station));
     }
 
-    fn close_batch(&mut self) -> Vec<u8> {
+    fn close_batch(&mut self) -> Batch {
         self.close_run();
-        for organization in &mut self.organizations {
+        for organization in self.organizations.iter_mut().chain(&mut self.options.station) {
             self.open_batch.evidence.append(&mut organization.evidence);
         }
-        encode(&std::mem::take(&mut self.open_batch))
+        std::mem::take(&mut self.open_batch)
     }
 
-    fn finish_history(mut self) -> Result<EncodedHistory> {
-        let last_batch = self.close_batch();
-        self.batches.push(last_batch);
+    fn finish_history(mut self, batches: Vec<Vec<u8>>) -> Result<EncodedHistory> {
         let state_digest = self.realm.get_head().header.state_digest;
-
         let draft = self.build_draft();
         let wrong_signer = &self.persons[draft.member];
         self.commit_entry(self.sign_draft(&draft, wrong_signer), draft.body)?;
-        let forged_batch = self.close_batch();
-        Ok(EncodedHistory {
-            realm: self.realm.id,
-            batches: self.batches,
-            state_digest,
-            forged_batch,
-        })
+        let forged_batch = encode(&self.close_batch());
+        Ok(EncodedHistory { realm: self.realm.id, batches, state_digest, forged_batch })
     }
 }
 

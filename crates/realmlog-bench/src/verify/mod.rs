@@ -1,8 +1,8 @@
 //! `realmlog bench verify`: the whole check on one core, without network or disk.
 
 mod checker;
-mod generator;
-mod history;
+pub(crate) mod generator;
+pub(crate) mod history;
 
 use std::fmt;
 use std::path::PathBuf;

@@ -1,0 +1,61 @@
+//! Benchmarks of what fails only at scale: long histories, and realms of many organizations.
+
+mod checks;
+mod history_cache;
+mod large_realm;
+mod replay;
+mod restart;
+mod setup;
+mod traffic;
+
+use std::fmt;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::commands::print_report;
+use crate::observer::Violations;
+
+/// A benchmark at scale.
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Have new servers join a realm with a long history while it takes live events
+    Replay(replay::Arguments),
+    /// Kill and restart nodes that hold a realm with a long history and many other realms
+    Restart(restart::Arguments),
+}
+
+/// Runs `command` and prints its report. Fails if any answer was wrong.
+pub async fn run_command(command: Command, json: bool) -> Result<()> {
+    match command {
+        Command::Replay(arguments) => print_figures(replay::run(arguments).await?, json),
+        Command::Restart(arguments) => print_figures(restart::run(arguments).await?, json),
+    }
+}
+
+#[derive(Serialize)]
+struct Report<F> {
+    violation_count: u64,
+    #[serde(flatten)]
+    figures: F,
+    violations: Violations,
+}
+
+fn print_figures((figures, violations): (impl Serialize, Violations), json: bool) -> Result<()> {
+    let violation_count = violations.count_all();
+    print_report(&Report { violation_count, figures, violations }, violation_count, json)
+}
+
+impl<F: Serialize> fmt::Display for Report<F> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let figures = serde_json::to_value(&self.figures).map_err(|_| fmt::Error)?;
+        for (name, value) in figures.as_object().into_iter().flatten() {
+            match value.as_f64().filter(|_| value.is_f64()) {
+                Some(number) => writeln!(formatter, "{name:36}{number:.3}")?,
+                None => writeln!(formatter, "{name:36}{value}")?,
+            }
+        }
+        write!(formatter, "{:36}{}", "violation_count", self.violation_count)?;
+        self.violations.examples.iter().try_for_each(|example| write!(formatter, "\n  {example}"))
+    }
+}
