@@ -21,6 +21,7 @@ pub mod workload;
 use std::time::Duration;
 
 pub use command::{Arguments, run_command};
+pub use peer::MockPeer;
 
 /// The limit of every wait. It is twice the catch-up time of promise P4, for loaded machines.
 const TIMEOUT: Duration = Duration::from_secs(60);

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
+use parking_lot::Mutex;
 
 /// Holds at least the `CAPACITY` most recently used entries, and at most twice as many.
 pub(crate) struct GenerationalCache<K, V, const CAPACITY: usize> {
@@ -36,6 +37,25 @@ impl<K: Copy + Eq + Hash, V, const CAPACITY: usize> GenerationalCache<K, V, CAPA
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         self.current.remove(key).or_else(|| self.previous.remove(key))
+    }
+}
+
+const USE_COUNT_CAPACITY: usize = 100_000;
+
+/// Counts the uses of recent keys, which it stores as keyed 64-bit hashes.
+#[derive(Default)]
+pub(crate) struct UseCounts {
+    hasher: RandomState,
+    counts: Mutex<GenerationalCache<u64, u64, USE_COUNT_CAPACITY>>,
+}
+
+impl UseCounts {
+    /// Adds one use of `key`, and returns its count.
+    pub fn record_use(&self, key: impl Hash) -> u64 {
+        let (fingerprint, mut counts) = (self.hasher.hash_one(key), self.counts.lock());
+        let count = counts.get(&fingerprint).map_or(0, |count| *count) + 1;
+        counts.insert(fingerprint, count);
+        count
     }
 }
 
@@ -72,6 +92,12 @@ impl FingerprintCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn uses_are_counted_per_key() {
+        let counts = UseCounts::default();
+        assert_eq!([7, 8, 7, 7].map(|key| counts.record_use(key)), [1, 1, 2, 3]);
+    }
 
     #[test]
     fn used_entries_stay_and_the_size_is_bounded() {

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Counter(AtomicU64);
 
 impl Counter {
+    pub fn raise_to(&self, value: u64) {
+        self.0.fetch_max(value, Ordering::Relaxed);
+    }
+
     pub fn add(&self, amount: usize) {
         self.0.fetch_add(amount as u64, Ordering::Relaxed);
     }
@@ -65,6 +69,8 @@ define_counters! {
     evidence_objects_requested: "Evidence ids in fetch requests, retries included.",
     evidence_objects_served: "Evidence objects sent in fetch responses.",
     evidence_objects_built: "Evidence objects read and encoded for fetch responses.",
+    evidence_max_builds_per_object: "The most times that one recent evidence object was read for peers.",
+    evidence_max_requests_per_object: "The most fetch requests that named one recent evidence object.",
     evidence_bytes_served: "Bytes of evidence fetch responses.",
     proofs_stored: "Proofs of station misbehaviour that this node verified and stored.",
 }

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use realmlog_client::Client;
 use realmlog_protocol::{Basis, RealmId};
 use realmlog_testkit::{HeadView, Node, retry_until_ok};
 
+use super::setup::create_realm;
 use super::traffic::TrafficLog;
 use crate::observer::{ViolationKind, Violations};
 
@@ -32,6 +34,12 @@ impl ExpectedHead {
         let event_count = other_count + commits.len() as u64;
         let commit = commits.max_by_key(|commit| commit.commit_number).unwrap_or(Basis::ZERO);
         Self { realm, event_count, commit }
+    }
+
+    /// Creates a realm of `owner` and `member`.
+    pub async fn create_pair_realm(owner: &Client, member: &Client) -> Result<Self> {
+        let realm = create_realm(owner, &[member.credential().identity()]).await?;
+        Ok(Self { realm, event_count: 2, commit: owner.get_head(realm).await?.get_basis() })
     }
 
     /// Waits until all `nodes` have caught up, and records those whose head is another one.
@@ -79,6 +87,34 @@ impl ExpectedHead {
             format!("{node} and the last receipt differ in the state digest of realm {realm}")
         });
     }
+}
+
+/// Waits until `nodes` have the head of `realm` that `owner` sees, and returns it.
+pub async fn wait_for_current_head(
+    owner: &Client,
+    realm: RealmId,
+    nodes: &[Arc<Node>],
+) -> Result<ExpectedHead> {
+    let head = owner.get_head(realm).await?;
+    let head = ExpectedHead { realm, event_count: head.event_count, commit: head.get_basis() };
+    let mut violations = Violations::default();
+    head.check_nodes(nodes, &mut violations).await?;
+    ensure!(violations.examples.is_empty(), "the set-up failed: {:?}", violations.examples);
+    Ok(head)
+}
+
+/// Waits until each of `gateways` is connected to `peer_count` other organizations.
+pub async fn wait_for_links(gateways: &[Arc<Node>], peer_count: usize) -> Result<()> {
+    for node in gateways {
+        let check_links = || async {
+            let links = node.get_status().await?.links;
+            let count = links.iter().filter(|link| link.is_connected && !link.is_sibling).count();
+            ensure!(count >= peer_count, "{node} has {count} of {peer_count} links");
+            Ok(())
+        };
+        retry_until_ok(CATCH_UP_TIMEOUT, check_links).await.context("the set-up failed")?;
+    }
+    Ok(())
 }
 
 impl TrafficLog {

@@ -72,11 +72,7 @@ impl HistoryArguments {
         let (head_path, ledger_directory) =
             (directory.join(HEAD_FILE_NAME), directory.join(LEDGER_DIRECTORY_NAME));
         if !head_path.exists() {
-            if ledger_directory.exists() {
-                fs::remove_dir_all(&ledger_directory)?;
-            }
-            fs::create_dir_all(&directory)
-                .with_context(|| format!("cannot create {}", directory.display()))?;
+            create_empty_directory(&ledger_directory)?;
             let head = std::thread::scope(|scope| {
                 let (sender, batches) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
                 let generator = scope.spawn(|| self.send_batches(station, administrator, sender));
@@ -178,11 +174,18 @@ fn apply_batch(ledger: &Ledger, Batch { evidence, runs, bodies }: Batch) -> Resu
     Ok(writes.finish().map(drop)?)
 }
 
+fn create_empty_directory(directory: &Path) -> Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory)?;
+    }
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
+}
+
 impl CachedHistory {
-    /// Creates a ledger in `destination`. The manifest and the last segment of each log are copied.
+    /// Replaces the ledger in `destination`. The manifest and the last segment of each log are copied.
     /// Other files change only by redaction, so they are hard links if possible.
     pub fn install_ledger(&self, destination: &Path) -> Result<()> {
-        fs::create_dir_all(destination)?;
+        create_empty_directory(destination)?;
         let mut names_by_extension = BTreeMap::<_, Vec<PathBuf>>::new();
         for entry in fs::read_dir(&self.ledger_directory)? {
             let name = PathBuf::from(entry?.file_name());

@@ -54,6 +54,10 @@ impl LargeRealm {
         let identity = Grant::new(station.id(), None, request.terms.clone()).get_identity();
         let history = history.prepare_history(federation.directory(), &station, identity)?;
         report_progress(format!("starting nodes that hold {} events", history.event_count));
+        // A replica discards its ledger when it first joins. The station forms first, and then
+        // replays its short Raft log over the installed ledgers.
+        station.start().await?;
+        station.nodes().iter().try_for_each(|node| node.kill())?;
         for (organization, ledger_name) in [(&station, "governed"), (&member, "mirror")] {
             for node in organization.nodes() {
                 history.install_ledger(&node.data_directory().join(ledger_name))?;

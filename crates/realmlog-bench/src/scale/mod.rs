@@ -1,12 +1,17 @@
 //! Benchmarks of what fails only at scale: long histories, and realms of many organizations.
 
 mod checks;
+mod deliveries;
+mod evidence;
 mod history_cache;
+mod idle;
 mod large_realm;
+mod lying_source;
 mod replay;
 mod restart;
 mod setup;
 mod traffic;
+mod wide;
 
 use std::fmt;
 
@@ -19,6 +24,12 @@ use crate::observer::Violations;
 /// A benchmark at scale.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Have many servers fetch the same missing evidence at once
+    Evidence(evidence::Arguments),
+    /// Deliver one busy realm to many organizations while its relays fail
+    Wide(wide::Arguments),
+    /// Measure a node with many peers and realms and no traffic
+    Idle(idle::Arguments),
     /// Have new servers join a realm with a long history while it takes live events
     Replay(replay::Arguments),
     /// Kill and restart nodes that hold a realm with a long history and many other realms
@@ -28,6 +39,9 @@ pub enum Command {
 /// Runs `command` and prints its report. Fails if any answer was wrong.
 pub async fn run_command(command: Command, json: bool) -> Result<()> {
     match command {
+        Command::Evidence(arguments) => print_figures(evidence::run(arguments).await?, json),
+        Command::Wide(arguments) => print_figures(wide::run(arguments).await?, json),
+        Command::Idle(arguments) => print_figures(idle::run(arguments).await?, json),
         Command::Replay(arguments) => print_figures(replay::run(arguments).await?, json),
         Command::Restart(arguments) => print_figures(restart::run(arguments).await?, json),
     }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::checks::ExpectedHead;
 use super::history_cache::HistoryArguments;
 use super::large_realm::LargeRealm;
-use super::setup::{ServerArguments, create_realm};
+use super::setup::ServerArguments;
 use super::traffic::observe_interval;
 use crate::observer::Violations;
 use crate::session::report_progress;
@@ -49,7 +49,8 @@ pub struct Figures {
 pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
     let realm = LargeRealm::start(&arguments.server, &arguments.history, &[], Vec::new()).await?;
     report_progress(format!("creating {} realms", arguments.realms));
-    let creations = stream::iter(0..arguments.realms).map(|_| create_small_realm(&realm));
+    let creations = stream::iter(0..arguments.realms)
+        .map(|_| ExpectedHead::create_pair_realm(&realm.administrator, &realm.writer));
     let small_realms: Vec<_> = creations.buffered(CONCURRENT_REALM_CREATIONS).try_collect().await?;
 
     let traffic = realm.start_traffic(arguments.rate).await?;
@@ -68,12 +69,6 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
         head.check_nodes(&nodes, &mut violations).await?;
     }
     Ok((figures, violations))
-}
-
-async fn create_small_realm(large: &LargeRealm) -> Result<ExpectedHead> {
-    let realm = create_realm(&large.administrator, &[large.writer.credential().identity()]).await?;
-    let commit = large.administrator.get_head(realm).await?.get_basis();
-    Ok(ExpectedHead { realm, event_count: 2, commit })
 }
 
 /// Kills the leader of `organization`. Returns the seconds until that node has served `person` a

@@ -12,6 +12,8 @@ use realmlog_testkit::{
     PeerSelector,
 };
 
+use crate::session::report_progress;
+
 const ONE_WAY_DELAY_MS: f64 = 20.0;
 pub const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 
@@ -24,6 +26,15 @@ pub struct ServerArguments {
 }
 
 impl ServerArguments {
+    /// Provisions `specs`, starts them and waits until they are ready.
+    pub async fn start_federation(&self, specs: Vec<OrganizationSpec>) -> Result<LocalFederation> {
+        let organization_count = specs.len();
+        report_progress(format!("starting {organization_count} organizations"));
+        let federation = self.provision_federation(specs, None).await?;
+        federation.start_organizations(0..organization_count).await?;
+        Ok(federation)
+    }
+
     /// Provisions `specs` with a round trip of 40 ms between organizations. Starts no process.
     pub async fn provision_federation(
         &self,

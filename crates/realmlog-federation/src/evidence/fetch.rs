@@ -11,7 +11,7 @@ use realmlog_transport::Link;
 use tokio::sync::SetOnce;
 
 use super::SharedObject;
-use crate::cache::{FingerprintCache, GenerationalCache};
+use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
@@ -45,6 +45,7 @@ struct FetchState {
 #[derive(Default)]
 pub(crate) struct EvidenceFetcher {
     state: Mutex<FetchState>,
+    request_counts: UseCounts,
     pub(super) writer: Mutex<()>,
     /// Pushed objects that are verified on the next intake tick.
     pub(super) pooled: Mutex<Vec<SharedObject>>,
@@ -170,6 +171,10 @@ impl Context {
     ) -> Result<ObjectMap> {
         if matches!(source, Link::Bulk(_)) || self.transport.get_session(source).is_some() {
             self.counters.evidence_objects_requested.add(requests.len());
+            let counts = requests
+                .iter()
+                .map(|request| self.evidence_fetcher.request_counts.record_use(request.id));
+            self.counters.evidence_max_requests_per_object.raise_to(counts.max().unwrap_or(0));
         }
         let request = Request::Evidence(requests.to_vec());
         let Response::Evidence(received) =

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
 
 use super::SharedObject;
-use crate::cache::GenerationalCache;
+use crate::cache::{GenerationalCache, UseCounts};
 use crate::context::Context;
 use crate::topology::PeerSet;
 use crate::wire::{CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_REQUEST_ITEMS};
@@ -19,6 +19,7 @@ const NAMED_GRANT_CAPACITY: usize = 1 << 16;
 #[derive(Default)]
 pub(crate) struct EvidenceSource {
     objects: Mutex<GenerationalCache<EvidenceId, SharedObject, OBJECT_CACHE_CAPACITY>>,
+    build_counts: UseCounts,
     /// The peers to which each of the own organization's objects has been pushed.
     pub(super) offers: Mutex<GenerationalCache<EvidenceId, PeerSet, OFFER_CAPACITY>>,
     /// The bundle parts that a commit is known to name, directly or as an ancestor.
@@ -60,6 +61,9 @@ impl Context {
         }
         let object = Arc::new(self.ledgers.get_evidence(id).ok()??);
         self.counters.evidence_objects_built.add(1);
+        self.counters
+            .evidence_max_builds_per_object
+            .raise_to(self.evidence_source.build_counts.record_use(id));
         objects.insert(*id, object.clone());
         Some(object)
     }

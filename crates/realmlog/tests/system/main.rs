@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod bench_scale;
 mod byzantine;
 mod demo;
 mod dev;
