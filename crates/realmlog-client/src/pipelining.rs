@@ -25,7 +25,7 @@ pub const MAX_HEADERS: usize = 32;
 /// Output is written once it holds one in this many of the requests in flight.
 const FLUSH_DIVISOR: usize = 8;
 /// The longest that output is held, which matters when the requests in flight are stalled.
-const MAX_FLUSH_DELAY: Duration = Duration::from_millis(4);
+const MAX_FLUSH_DELAY: Duration = Duration::from_millis(1);
 /// Output of this size is written at once, and no message is added until it has been.
 const MAX_OUTPUT_BYTES: usize = 64 << 10;
 const MIN_READ_BYTES: usize = 4 << 10;

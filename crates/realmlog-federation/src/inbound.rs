@@ -22,8 +22,6 @@ const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
 const QUEUED_FRAME_OVERHEAD_BYTES: usize = 128;
 const MIN_TASK_BYTES: usize = 4 << 10;
 const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
-/// Requests for more commits or items than this are served at low priority.
-const MAX_INLINE_ITEMS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct InboundStreams {
@@ -217,17 +215,13 @@ impl Context {
     }
 
     fn handle_request(self: &Arc<Self>, session: &Session, request: Request, responder: Responder) {
-        let (byte_count, item_count) = match &request {
-            Request::History(page) => (
-                page.max_bytes.min(MAX_PAGE_BYTES) as usize,
-                page.last_number.saturating_sub(page.first_number) as usize,
-            ),
-            Request::Bodies { cursors, .. } => (
-                (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize),
-                cursors.len(),
-            ),
+        let byte_count = match &request {
+            Request::History(page) => page.max_bytes.clamp(1, MAX_PAGE_BYTES) as usize,
+            Request::Bodies { cursors, .. } => {
+                (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize)
+            }
             // Live commits wait for evidence, so it is never queued behind history.
-            Request::Evidence(_) | Request::MirroredHeads => (0, 0),
+            Request::Evidence(_) | Request::MirroredHeads => 0,
         };
         let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {
             return responder.respond(&encode(&Response::Unavailable));
@@ -237,7 +231,8 @@ impl Context {
             context.intake_queue.apply_received_copies().await;
             let worker_context = context.clone();
             let serve = move || worker_context.serve_request(&caller, request);
-            responder.respond(&context.workers.run_job(item_count > MAX_INLINE_ITEMS, serve).await);
+            // Even short pages leave this thread: a restarted node asks for hundreds at once.
+            responder.respond(&context.workers.run_job(byte_count > 0, serve).await);
             drop(reservation);
         });
     }

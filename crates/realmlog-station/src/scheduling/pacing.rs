@@ -20,7 +20,7 @@ const PROBE_CHANNEL: Channel = Channel::new(22, Priority::High);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
-const ROUND_TRIP_FRACTION: f64 = 0.6;
+const ROUND_TRIP_FRACTION: f64 = 0.5;
 /// The interval while no event crosses organizations.
 const LOCAL_INTERVAL: Duration = Duration::from_micros(500);
 /// Cycles that may start without delay after an idle period.
