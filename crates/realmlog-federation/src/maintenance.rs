@@ -14,7 +14,7 @@ use crate::error::Result;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 const RESYNCHRONIZATION_INTERVALS: u64 = 3;
-const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Context {

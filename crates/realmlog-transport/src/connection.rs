@@ -255,7 +255,7 @@ impl Connection {
     fn dispatch_frames(&mut self) -> io::Result<()> {
         let mut batch = Vec::new();
         let mut batch_channel_number = 0;
-        while let Some(DecodedFrame { channel, kind, payload }) = self.decoder.pop_frame()? {
+        while let Some(DecodedFrame { channel, kind, payload }) = self.decoder.pop_frame() {
             let is_response = matches!(kind, FrameKind::Response(_) | FrameKind::NoResponse(_));
             if is_response || channel.number != batch_channel_number {
                 self.deliver_batch(batch_channel_number, std::mem::take(&mut batch));

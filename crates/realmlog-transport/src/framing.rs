@@ -5,6 +5,7 @@
 //! The streams are interleaved as chunks with a big-endian `u16` header (priority in the top 2
 //! bits, length in the low 14), so a large frame never delays one of higher priority.
 
+use std::collections::VecDeque;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -14,6 +15,9 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 pub(crate) const CHANNEL_COUNT: usize = 64;
 
 const PRIORITY_COUNT: usize = 3;
+const PRIORITIES: [Priority; PRIORITY_COUNT] = [Priority::High, Priority::Normal, Priority::Low];
+/// The most memory that a frame gets before its bytes have arrived.
+const MAX_PREALLOCATED_BYTES: usize = 512 << 10;
 const MAX_CHUNK_BYTES: usize = (1 << 14) - 1;
 /// Chunk headers without content: a sign of life, and a request for one.
 const KEEPALIVE_HEADER: u16 = 0xC000;
@@ -130,10 +134,10 @@ pub(crate) struct DecodedFrame {
     pub payload: Bytes,
 }
 
-/// Reassembles frames from chunks. It allocates only for bytes that have arrived.
+/// Reassembles frames from chunks, each in an allocation of its own.
 #[derive(Default)]
 pub(crate) struct Decoder {
-    streams: [Buffer; PRIORITY_COUNT],
+    streams: [FrameAssembler; PRIORITY_COUNT],
     first_header_byte: Option<u8>,
     chunk_priority_index: usize,
     chunk_remaining_bytes: usize,
@@ -152,7 +156,8 @@ impl Decoder {
         while !input.is_empty() {
             if self.chunk_remaining_bytes > 0 {
                 let length = self.chunk_remaining_bytes.min(input.len());
-                self.streams[self.chunk_priority_index].append(&input[..length]);
+                let index = self.chunk_priority_index;
+                self.streams[index].push_bytes(&input[..length], PRIORITIES[index])?;
                 self.chunk_remaining_bytes -= length;
                 input.advance(length);
                 received.has_data = true;
@@ -179,20 +184,55 @@ impl Decoder {
     }
 
     /// Returns the next complete frame, highest priority first.
-    pub fn pop_frame(&mut self) -> io::Result<Option<DecodedFrame>> {
-        let priorities = [Priority::High, Priority::Normal, Priority::Low];
-        for (stream, priority) in self.streams.iter_mut().zip(priorities) {
-            if let Some(frame) = split_frame(&mut stream.bytes, priority)? {
-                stream.release_excess_memory();
-                return Ok(Some(frame));
-            }
-        }
-        Ok(None)
+    pub fn pop_frame(&mut self) -> Option<DecodedFrame> {
+        self.streams.iter_mut().find_map(|stream| stream.complete_frames.pop_front())
     }
 }
 
-fn split_frame(stream: &mut BytesMut, priority: Priority) -> io::Result<Option<DecodedFrame>> {
-    let Some((&first_byte, mut rest)) = stream.split_first() else { return Ok(None) };
+/// Splits one priority's byte stream into frames.
+#[derive(Default)]
+struct FrameAssembler {
+    header: Vec<u8>,
+    partial_frame: Option<PartialFrame>,
+    complete_frames: VecDeque<DecodedFrame>,
+}
+
+struct PartialFrame {
+    channel: Channel,
+    kind: FrameKind,
+    length: usize,
+    payload: Vec<u8>,
+}
+
+impl FrameAssembler {
+    fn push_bytes(&mut self, mut input: &[u8], priority: Priority) -> io::Result<()> {
+        while !input.is_empty() {
+            if let Some(frame) = &mut self.partial_frame {
+                let length = input.len().min(frame.length - frame.payload.len());
+                frame.payload.extend_from_slice(&input[..length]);
+                input.advance(length);
+            } else {
+                self.header.push(input.get_u8());
+                self.partial_frame = parse_header(&self.header, priority)?;
+            }
+            if let Some(PartialFrame { channel, kind, payload, .. }) =
+                self.partial_frame.take_if(|frame| frame.payload.len() == frame.length)
+            {
+                self.complete_frames.push_back(DecodedFrame {
+                    channel,
+                    kind,
+                    payload: payload.into(),
+                });
+                self.header.clear();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` if `header` is incomplete.
+fn parse_header(header: &[u8], priority: Priority) -> io::Result<Option<PartialFrame>> {
+    let Some((&first_byte, mut rest)) = header.split_first() else { return Ok(None) };
     let kind = match first_byte >> 6 {
         0 => Some(FrameKind::OneWay),
         1 => read_varint(&mut rest)?.map(FrameKind::Request),
@@ -204,12 +244,9 @@ fn split_frame(stream: &mut BytesMut, priority: Priority) -> io::Result<Option<D
     if length > MAX_FRAME_BYTES as u64 {
         return Err(io::Error::other(format!("frame length {length} exceeds {MAX_FRAME_BYTES}")));
     }
-    if (rest.len() as u64) < length {
-        return Ok(None);
-    }
-    stream.advance(stream.len() - rest.len());
-    let payload = stream.split_to(length as usize).freeze();
-    Ok(Some(DecodedFrame { channel: Channel::new(first_byte & 0x3F, priority), kind, payload }))
+    let (channel, length) = (Channel::new(first_byte & 0x3F, priority), length as usize);
+    let payload = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
+    Ok(Some(PartialFrame { channel, kind, length, payload }))
 }
 
 /// A byte queue that does not keep the memory of a past burst.
@@ -262,7 +299,7 @@ mod tests {
 
     fn decode_frames(decoder: &mut Decoder, input: &[u8]) -> io::Result<Vec<DecodedFrame>> {
         decoder.push_bytes(input, &mut Received::default())?;
-        std::iter::from_fn(|| decoder.pop_frame().transpose()).collect()
+        Ok(std::iter::from_fn(|| decoder.pop_frame()).collect())
     }
 
     #[test]

@@ -15,7 +15,7 @@ pub fn decode_messages(bytes: &[u8]) {
     let mut decoder = Decoder::default();
     let _ = bytes.chunks(7).try_for_each(|chunk| {
         decoder.push_bytes(chunk, &mut Received::default())?;
-        while decoder.pop_frame()?.is_some() {}
+        while decoder.pop_frame().is_some() {}
         std::io::Result::Ok(())
     });
 }

@@ -11,7 +11,7 @@ use crate::session::{Responder, Session};
 /// One received frame.
 #[derive(Debug)]
 pub struct Frame {
-    /// A slice of the read buffer: copy what is kept for long.
+    /// Owns its allocation.
     pub payload: Bytes,
     /// Present if the peer waits for a response.
     pub responder: Option<Responder>,
