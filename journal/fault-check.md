@@ -1,0 +1,65 @@
+# The fault check
+
+## Problem
+
+P1 to P7 need evidence that does not rest on the servers' own logic. The check was written from the promises, the documentation and the public
+APIs, without reading how the verifier, station, consensus or federation work.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is the truth? | Each realm's log, read through a last event that is signed after every other observation. All else must agree with it | A linearizability search: receipts already give the order, so one pass suffices |
+| Revocation rules, when clients never see admissions | The signing time of an earlier entry is a lower bound for the frontier and for the time of ordering | Parsing admissions, which would trust the servers' checkpoints |
+| Uniform or scripted faults? | Both: scripts open 60% of the episodes | Uniform only: it missed a planted bug (below) |
+| How many damaged disks? | A minority, and a flipped bit counts until that disk is replaced | Resetting the count after each episode: unread damage plus a later wipe would exceed the promise |
+
+## Planted bugs
+
+| Bug | Rules that reported it |
+|---|---|
+| `answer_before_replication` | P1 `fork`, `lost_event`, `lost_commit`, and others |
+| `admit_without_read_index` | P5 `read_after_revocation`. No revoked write committed in these runs, so only a unit test shows `commit_after_revocation` failing |
+| `skip_v5` | P5 `stored_revocation_ignored`, P3 `revoked_at_frontier` |
+| `vote_with_empty_disk` | P4 `success_without_majority`; in one of two runs also P2 `different_digests` |
+
+Two guesses were wrong. Random partitions did not expose `answer_before_replication` as lost data: some runs passed, and others ended in a panic or
+a halted station. It needs a leader that still passes read barriers but replicates slowly, which became `slow_leader_loss`. And `vote_with_empty_disk`
+was expected to show as a lost event, but the realm's final log could no longer be read, so the rule about a lost majority reports it.
+
+## Runs
+
+Each seed ran for 30 s on a development-profile build. "Dense" is four schedules: all kinds with up to 30 faults in an episode; operator
+procedures with crashes; disk faults; transfers with crashes.
+
+| Build | Schedule | Passed | Faults | Committed events |
+|---|---|---|---|---|
+| Before the fixes | Default | 189 of 190 | 2,737 | 647,000 |
+| Before the fixes | Dense | 352 of 360 | 10,780 | 1,222,000 |
+| 0752576 | Default, seeds 30000 to 30199 | 200 of 200 | 4,025 | 673,000 |
+| 0752576 | Dense | 99 of 100 | 3,877 | 322,000 |
+
+Before the fixes, 11 nodes on separate machines also passed two runs: 34,418 events with 8 real power losses (single nodes, a station, all nodes) and
+5 partitions, and 100,143 events with a 10 s and a 5-minute partition.
+
+## Findings
+
+| Seeds | Finding | Result |
+|---|---|---|
+| 13301, 13305 | After a realm moved A to B to A, a restarted node of B saw a mirror that ended in the first transfer, and took the realm over again. Two stations ordered one realm. No fork was recorded, but only because the events that B judged had newer bases | Fixed: the end of the last tenure is in the replicated state |
+| 11259 | A restored station took a transferred realm back from the stale copy of a removed member | The same fix. The `former_station` test failed or timed out in 5 of 10 runs before it, and in none of 12 after |
+| 13301 and others | A plain kill made a node discard the end of its mirror | Fixed in the ledger's replay |
+| 1153, 11291, 11303 | `station recover` timed out although the station had recovered | Fixed |
+| 11318, 12317 | During a disk fault, the signer's own organization gave the permanent refusal `unknown_evidence` for a confirmed grant | Fixed: storage errors are retryable |
+| 41001 | After a transfer away and a recovery of the former station, followers that lost their disks stopped mirroring that realm | Open at 0752576 |
+| 4002 | Catch-up took 30.8 s | The test machine stalled for about 25 s, as three simultaneous runs showed |
+
+The default schedule reported only the timeout of `station recover`. The serious bugs needed two procedures on one realm, which a uniform draw over
+34 kinds rarely gives in 30 s. So also run narrow schedules, such as:
+
+```sh
+scripts/check-fault-seeds 1 100 results --max-overlap 4 --kinds realm_transfer,station_restore,kill_leader,wiped_disk,stale_disk
+```
+
+One rule was relaxed after the first runs: a node of another organization may answer `unknown_evidence`, because without the bundle it cannot tell
+where to forward an event.
