@@ -6,7 +6,7 @@ use std::time::Duration;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{CommitCertificate, Hash, OrganizationId, RealmId, decode, encode};
-use realmlog_transport::{Link, NodeId, Transport, TransportError};
+use realmlog_transport::{Link, NodeId, Session, Transport, TransportError};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{FederationError, Result};
@@ -136,7 +136,14 @@ impl Context {
         }
     }
 
-    /// Calls `link`. Only a bulk link is opened for the call; others fail at once if they are down.
+    /// Only a bulk link is opened for a call; others fail at once if they are down.
+    pub async fn get_call_session(&self, link: Link, timeout: Duration) -> Result<Session> {
+        Ok(match link {
+            Link::Bulk(_) => self.transport.connect(link, timeout.min(CONNECT_TIMEOUT)).await?,
+            _ => self.transport.get_session(link).ok_or(TransportError::NotConnected)?,
+        })
+    }
+
     pub async fn call_peer(
         &self,
         link: Link,
@@ -149,10 +156,7 @@ impl Context {
             }
             _ => REQUEST_CHANNEL,
         };
-        let session = match link {
-            Link::Bulk(_) => self.transport.connect(link, timeout.min(CONNECT_TIMEOUT)).await?,
-            _ => self.transport.get_session(link).ok_or(TransportError::NotConnected)?,
-        };
+        let session = self.get_call_session(link, timeout).await?;
         match decode(&session.call(channel, &encode(request), timeout).await?)? {
             Response::NotFound => Err(FederationError::NotFound),
             Response::Unavailable => Err(FederationError::Unavailable),

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::evidence::is_large_request;
 use crate::intake::PushedData;
 use crate::wire::{
     ByteMessage, ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request,
@@ -220,7 +221,8 @@ impl Context {
             Request::Bodies { cursors, .. } => {
                 (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize)
             }
-            // Live commits wait for evidence, so it is never queued behind history.
+            Request::Evidence(requests) if is_large_request(requests) => MAX_PAGE_BYTES as usize,
+            // Live commits wait for evidence, so a small request is never queued behind history.
             Request::Evidence(_) | Request::MirroredHeads => 0,
         };
         let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {

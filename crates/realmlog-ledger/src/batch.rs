@@ -107,9 +107,7 @@ impl LedgerBatch<'_> {
                 let (mut commits, mut bodies) = (commits.into_iter(), bodies.into_iter());
                 let (mut failure, mut unapplied) = (Ok(None), Vec::new());
                 while let Some(commit) = commits.next() {
-                    realm
-                        .get_loaded_state()
-                        .inspect(|state| state.prefetch_commits(commits.as_slice()));
+                    content.prefetch_run(realm, commits.as_slice(), bodies.as_slice());
                     let entries = commit.get_entries().iter();
                     let bodies: Vec<_> = entries.map(|_| bodies.next().flatten()).collect();
                     if commit.get_header().number < realm.get_commit_count() {

@@ -5,6 +5,7 @@
 
 use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
 use realmlog_crypto::prefetch_value;
+use realmlog_protocol::Body;
 
 use crate::content::Content;
 use crate::keys::Key;
@@ -14,6 +15,8 @@ use crate::realm_reader::find_recent_index;
 
 /// The data of this many entries fits a 1 MiB cache several times.
 const GROUP_LENGTH: usize = 64;
+/// The CPU prefetches the rest of a longer body by itself.
+const PREFETCHED_BODY_BYTES: usize = 256;
 
 impl Ledger {
     /// Speeds up applying `commits` next. It helps for up to about 200 entries, and changes nothing.
@@ -30,6 +33,31 @@ impl Ledger {
 }
 
 impl Content {
+    /// Speeds up a long run. Call it before each commit with all later ones and the unused bodies.
+    pub fn prefetch_run(
+        &self,
+        realm: &Realm,
+        remaining: &[VerifiedCommit],
+        bodies: &[Option<Body>],
+    ) {
+        let Some(state) = realm.get_loaded_state() else { return };
+        let group = state.prefetch_commits(remaining);
+        if group.is_empty() {
+            return;
+        }
+        let entries = group.iter().flat_map(VerifiedCommit::get_entries).take(GROUP_LENGTH);
+        let headers = group.iter().map(VerifiedCommit::get_header);
+        let commit_keys =
+            headers.map(|header| self.hash_key(Key::Commit(&header.realm, header.number)));
+        let event_keys =
+            entries.clone().map(|entry| self.hash_key(Key::Event(&entry.get_event_id())));
+        let keys: Vec<_> = commit_keys.chain(event_keys).collect();
+        for body in bodies.iter().take(group.len() + 1).flatten() {
+            prefetch_value(&body.content[..body.content.len().min(PREFETCHED_BODY_BYTES)]);
+        }
+        self.store.prefetch_appends(&keys, entries.map(VerifiedEntry::get_entry));
+    }
+
     fn prefetch_group(&self, entries: &[&VerifiedEntry]) {
         let all_realms = self.realms.read();
         let find_realm = |entry: &&VerifiedEntry| all_realms.get(&entry.get_event().realm);

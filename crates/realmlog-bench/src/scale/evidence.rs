@@ -18,7 +18,7 @@ use super::deliveries::DeliveryRecorder;
 use super::lying_source::LyingSource;
 use super::setup::{
     ServerArguments, add_link_rule, create_realm, enroll_persons, list_identities, list_nodes,
-    list_single_node_specs, read_counters, sum_cpu_seconds,
+    list_single_node_specs, read_counters, reserve_cpus, sum_cpu_seconds,
 };
 use super::traffic::{
     LiveTraffic, Writer, commit_events, count_seconds, observe_interval, sign_post,
@@ -34,7 +34,7 @@ const FIRST_SERVER_INDEX: usize = 2;
 const LIVE_SERVER_COUNT: usize = 2;
 const LIVE_EVENTS_PER_SECOND: u64 = 500;
 const EVENTS_PER_REQUEST: usize = 1000;
-/// Just below the timeout of an evidence request, so that a slow source never fails outright.
+/// Just below the timeout of a small evidence request, so that a slow source never fails outright.
 const SLOW_SOURCE_DELAY_MS: f64 = 1200.0;
 const APPLY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -168,6 +168,7 @@ impl Scenario {
             vec![OrganizationSpec::new("signer", 1), OrganizationSpec::new("station", 3)];
         specs[SIGNER_INDEX].nodes[0].extra_config = "[federation]\npush_evidence = false\n".into();
         specs.extend(list_single_node_specs("server", arguments.servers.into()));
+        reserve_cpus(&mut specs, FIRST_SERVER_INDEX + LIVE_SERVER_COUNT);
         let federation = arguments.server.start_federation(specs).await?;
         let organizations = federation.list_organizations();
         let persons = enroll_persons(&organizations).await?;

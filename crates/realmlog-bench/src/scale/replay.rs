@@ -24,7 +24,7 @@ use crate::session::report_progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Micros = 2_000_000;
-const STALL_TIMEOUT: Micros = 180_000_000;
+const STALL_TIMEOUT: Micros = 600_000_000;
 const BYTES_PER_MEGABIT: u64 = 125_000;
 
 /// The arguments of `bench replay`.

@@ -12,6 +12,7 @@ use realmlog_testkit::{
     PeerSelector,
 };
 
+use crate::deployment::cores::{AVAILABLE_CPUS, set_process_affinity};
 use crate::session::report_progress;
 
 const ONE_WAY_DELAY_MS: f64 = 20.0;
@@ -54,6 +55,20 @@ impl ServerArguments {
 /// Lists `count` organizations of one node each, named `PREFIX-INDEX`.
 pub fn list_single_node_specs(prefix: &str, count: usize) -> Vec<OrganizationSpec> {
     (0..count).map(|index| OrganizationSpec::new(format!("{prefix}-{index}"), 1)).collect()
+}
+
+/// Gives the first `reserved_count` organizations and this process a quarter of the CPUs, and the
+/// others the rest. The scheduler would otherwise give a station one share among hundreds.
+pub fn reserve_cpus(specs: &mut [OrganizationSpec], reserved_count: usize) {
+    let (reserved_cpus, other_cpus) = AVAILABLE_CPUS.split_at(AVAILABLE_CPUS.len() / 4);
+    if reserved_cpus.is_empty() {
+        return;
+    }
+    set_process_affinity(std::process::id(), reserved_cpus);
+    for (index, spec) in specs.iter_mut().enumerate() {
+        let cpus = if index < reserved_count { reserved_cpus } else { other_cpus };
+        spec.nodes.iter_mut().for_each(|node| node.cpus = cpus.into());
+    }
 }
 
 pub fn list_nodes(organizations: &[Arc<Organization>]) -> Vec<Arc<Node>> {

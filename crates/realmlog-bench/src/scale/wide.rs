@@ -15,7 +15,7 @@ use super::checks::{wait_for_current_head, wait_for_links};
 use super::deliveries::DeliveryRecorder;
 use super::setup::{
     ServerArguments, add_writers, create_realm, enroll_persons, list_identities, list_nodes,
-    list_single_node_specs, read_counters, send_drafts, sum_cpu_seconds,
+    list_single_node_specs, read_counters, reserve_cpus, send_drafts, sum_cpu_seconds,
 };
 use super::traffic::{LiveTraffic, Writer, count_seconds, observe_interval};
 use crate::model::Micros;
@@ -125,7 +125,9 @@ fn list_specs(arguments: &Arguments) -> Vec<OrganizationSpec> {
             "[federation.relay]\nmin_organization_count = 4\nmin_deliveries_per_second = 1\n";
         station.nodes.iter_mut().for_each(|node| node.extra_config = config.into());
     }
-    [vec![station], list_single_node_specs("member", count)].concat()
+    let mut specs = [vec![station], list_single_node_specs("member", count)].concat();
+    reserve_cpus(&mut specs, 1);
+    specs
 }
 
 /// Direct fan-out is what the station and the relays together send on live streams.

@@ -10,10 +10,11 @@ use crate::{VerifiedCommit, VerifiedEntry};
 const GROUP_LENGTH: usize = 32;
 
 impl RealmState {
-    /// Speeds up a long run. Call it before each commit with all later ones.
-    pub fn prefetch_commits(&self, remaining: &[VerifiedCommit]) {
+    /// Speeds up a long run. Call it before each commit with all later ones. Returns those that
+    /// this call has prefetched.
+    pub fn prefetch_commits<'a>(&self, remaining: &'a [VerifiedCommit]) -> &'a [VerifiedCommit] {
         if remaining.is_empty() || !remaining.len().is_multiple_of(GROUP_LENGTH) {
-            return;
+            return &[];
         }
         let group = &remaining[..GROUP_LENGTH];
         prefetch_value(group);
@@ -22,6 +23,7 @@ impl RealmState {
             entries.inspect(|entry| prefetch_value(*entry)).map(|entry| (self, entry)).collect();
         items.iter().for_each(|(_, entry)| prefetch_value(&*entry.facts.bundle));
         Self::prefetch_entries(&items);
+        group
     }
 
     /// Speeds up applying each entry to the state beside it.

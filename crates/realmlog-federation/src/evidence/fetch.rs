@@ -8,17 +8,20 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
 use realmlog_transport::Link;
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 
-use super::SharedObject;
+use super::{SharedObject, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(1_500);
-const CONCURRENT_REQUESTS_PER_FLIGHT: usize = 3;
-/// How long a source that failed is tried last.
+const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// A source that hundreds of nodes ask at once answers late. Asking again would add to its load.
+const LARGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+const SLOW_RESPONSE_TIME: Duration = Duration::from_secs(1);
+const LARGE_REQUESTS_PER_SOURCE: usize = 2;
+/// How long a source that failed or was slow is tried last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(10);
 const STAGING_CAPACITY: usize = 1 << 15;
 /// Larger objects are not staged, which bounds the memory that unverified objects use.
@@ -29,7 +32,14 @@ pub(super) type ObjectMap = HashMap<EvidenceId, SharedObject>;
 /// One batch of requests to one source.
 struct Flight {
     source: Link,
-    objects: SetOnce<ObjectMap>,
+    result: SetOnce<FlightResult>,
+}
+
+#[derive(Default)]
+struct FlightResult {
+    objects: ObjectMap,
+    /// Whether the source was asked for an object and did not supply it.
+    has_failed: bool,
 }
 
 #[derive(Default)]
@@ -39,7 +49,8 @@ struct FetchState {
     flights_by_id: HashMap<EvidenceId, Arc<Flight>>,
     /// Flights that still accept requests.
     open_flights: HashMap<Link, (Arc<Flight>, Vec<EvidenceRequest>)>,
-    failure_times: HashMap<Link, Instant>,
+    penalty_times: HashMap<Link, Instant>,
+    request_windows: HashMap<Link, Arc<Semaphore>>,
 }
 
 #[derive(Default)]
@@ -72,9 +83,24 @@ impl EvidenceFetcher {
         self.state.lock().staged.remove(id);
     }
 
+    pub fn has_large_request(&self) -> bool {
+        let is_in_use =
+            |window: &Arc<Semaphore>| window.available_permits() < LARGE_REQUESTS_PER_SOURCE;
+        self.state.lock().request_windows.values().any(is_in_use)
+    }
+
+    fn get_request_window(&self, source: Link) -> Arc<Semaphore> {
+        let create_window = || Arc::new(Semaphore::new(LARGE_REQUESTS_PER_SOURCE));
+        self.state.lock().request_windows.entry(source).or_insert_with(create_window).clone()
+    }
+
+    fn penalize_source(&self, source: Link) {
+        self.state.lock().penalty_times.insert(source, Instant::now());
+    }
+
     fn is_penalized(&self, source: &Link) -> bool {
         let state = self.state.lock();
-        state.failure_times.get(source).is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+        state.penalty_times.get(source).is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
     }
 }
 
@@ -97,13 +123,18 @@ impl Context {
             });
             let Some(first_request) = requests.first() else { return Ok(()) };
             let candidates = sources.iter().filter(|source| !failed_sources.contains(*source));
+            // Bulk links lead to followers, and keep a large fetch away from live traffic.
+            let delays_live_traffic =
+                |source: &Link| is_large_request(&requests) && !matches!(source, Link::Bulk(_));
             let source = *candidates
-                .min_by_key(|source| self.evidence_fetcher.is_penalized(source))
+                .min_by_key(|source| {
+                    (self.evidence_fetcher.is_penalized(source), delays_live_traffic(source))
+                })
                 .ok_or(FederationError::EvidenceUnavailable(first_request.id))?;
             for (flight, ids) in self.join_flights(&requests, source, &failed_sources) {
-                let received = flight.objects.wait().await;
+                let FlightResult { objects: received, has_failed } = flight.result.wait().await;
                 for id in ids {
-                    if !received.contains_key(&id) {
+                    if *has_failed && !received.contains_key(&id) {
                         failed_sources.insert(flight.source);
                     }
                     copy_with_ancestors(id, received, objects);
@@ -127,7 +158,7 @@ impl Context {
             let flight = existing.cloned().unwrap_or_else(|| {
                 let (flight, batch) = state.open_flights.entry(source).or_insert_with(|| {
                     self.spawn_task(self.clone().run_flight(source));
-                    (Arc::new(Flight { source, objects: SetOnce::new() }), Vec::new())
+                    (Arc::new(Flight { source, result: SetOnce::new() }), Vec::new())
                 });
                 batch.push(*request);
                 state.flights_by_id.insert(request.id, flight.clone());
@@ -144,50 +175,80 @@ impl Context {
         let open_flight = self.evidence_fetcher.state.lock().open_flights.remove(&source);
         let Some((flight, requests)) = open_flight else { return };
 
-        let mut objects = ObjectMap::default();
+        let (mut result, start_time) = (FlightResult::default(), Instant::now());
         let chunks = requests.chunks(MAX_REQUEST_ITEMS);
-        let calls: Vec<_> = chunks.map(|chunk| self.request_objects(source, chunk)).collect();
-        let mut responses = stream::iter(calls).buffer_unordered(CONCURRENT_REQUESTS_PER_FLIGHT);
-        while let Some(Ok(received)) = responses.next().await {
-            objects.extend(received);
+        let calls: Vec<_> =
+            chunks.map(|chunk| self.fetch_chunk(source, chunk, start_time)).collect();
+        let mut responses = stream::iter(calls).buffer_unordered(LARGE_REQUESTS_PER_SOURCE);
+        while let Some(response) = responses.next().await {
+            result.objects.extend(response.objects);
+            result.has_failed |= response.has_failed;
         }
 
-        for (id, object) in &objects {
+        for (id, object) in &result.objects {
             self.evidence_fetcher.stage_object(*id, object.clone());
         }
         let mut state = self.evidence_fetcher.state.lock();
-        if requests.iter().any(|request| !objects.contains_key(&request.id)) {
-            state.failure_times.insert(source, Instant::now());
-        }
         state.flights_by_id.retain(|_, other| !Arc::ptr_eq(other, &flight));
-        let _ = flight.objects.set(objects);
+        let _ = flight.result.set(result);
     }
 
-    /// Calls `source` and returns the objects that were requested. Others are discarded.
+    /// Sends nothing if `source` has been penalized since `start_time`, so that the waiting tasks
+    /// select a source again.
+    async fn fetch_chunk(
+        &self,
+        source: Link,
+        requests: &[EvidenceRequest],
+        start_time: Instant,
+    ) -> FlightResult {
+        let fetcher = &self.evidence_fetcher;
+        let _permit = match is_large_request(requests) {
+            true => fetcher.get_request_window(source).acquire_owned().await.ok(),
+            false => None,
+        };
+        if fetcher.state.lock().penalty_times.get(&source) > Some(&start_time) {
+            return FlightResult::default();
+        }
+        let request_time = Instant::now();
+        let objects = self.request_objects(source, requests).await.unwrap_or_default();
+        let has_failed = requests.iter().any(|request| !objects.contains_key(&request.id));
+        if has_failed || request_time.elapsed() > SLOW_RESPONSE_TIME {
+            fetcher.penalize_source(source);
+        }
+        FlightResult { objects, has_failed }
+    }
+
+    /// Calls `source` and returns the objects that were requested. If it sends others, every link
+    /// to its organization is penalized.
     async fn request_objects(
         &self,
         source: Link,
         requests: &[EvidenceRequest],
     ) -> Result<ObjectMap> {
-        if matches!(source, Link::Bulk(_)) || self.transport.get_session(source).is_some() {
-            self.counters.evidence_objects_requested.add(requests.len());
-            let counts = requests
-                .iter()
-                .map(|request| self.evidence_fetcher.request_counts.record_use(request.id));
-            self.counters.evidence_max_requests_per_object.raise_to(counts.max().unwrap_or(0));
-        }
-        let request = Request::Evidence(requests.to_vec());
-        let Response::Evidence(received) =
-            self.call_peer(source, &request, REQUEST_TIMEOUT).await?
-        else {
-            return Err(build_variant_error());
-        };
+        let fetcher = &self.evidence_fetcher;
+        self.get_call_session(source, SMALL_REQUEST_TIMEOUT).await?;
+        self.counters.evidence_objects_requested.add(requests.len());
+        let counts = requests.iter().map(|request| fetcher.request_counts.record_use(request.id));
+        self.counters.evidence_max_requests_per_object.raise_to(counts.max().unwrap_or(0));
+
+        let timeout =
+            if is_large_request(requests) { LARGE_REQUEST_TIMEOUT } else { SMALL_REQUEST_TIMEOUT };
+        let response =
+            self.call_peer(source, &Request::Evidence(requests.to_vec()), timeout).await?;
+        let Response::Evidence(received) = response else { return Err(build_variant_error()) };
         self.counters.evidence_objects_received.add(received.len());
         let received = received.into_iter().map(|object| (object.compute_id(), object)).collect();
         let mut objects = ObjectMap::default();
         requests
             .iter()
             .for_each(|request| copy_with_ancestors(request.id, &received, &mut objects));
+        if objects.len() < received.len() {
+            let organization = self.get_link_organization(source);
+            let links = self.list_bulk_links(organization).into_iter();
+            links
+                .chain([Link::Organization(organization)])
+                .for_each(|link| fetcher.penalize_source(link));
+        }
         Ok(objects)
     }
 }

@@ -13,7 +13,17 @@ pub(crate) use push::Urgency;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 pub(crate) use serve::EvidenceSource;
 
+use crate::wire::EvidenceRequest;
+
 pub(crate) type SharedObject = Arc<EvidenceObject>;
+
+const MAX_SMALL_REQUEST_OBJECTS: u64 = 64;
+
+/// A large request prefers bulk links, and is served at the priority of history.
+pub(crate) fn is_large_request(requests: &[EvidenceRequest]) -> bool {
+    let object_counts = requests.iter().map(|request| 1 + u64::from(request.ancestor_count));
+    object_counts.sum::<u64>() > MAX_SMALL_REQUEST_OBJECTS
+}
 
 /// Returns the objects that `visit` yields, starting at `roots`, with dependencies first.
 ///

@@ -29,6 +29,8 @@ const MAX_UNKNOWN_REALM_FAILURES: u32 = 6;
 const MIN_BULK_COMMITS: u64 = 2_048;
 /// How long pushed runs may wait for evidence before their commits are pulled as well.
 const MAX_EVIDENCE_WAIT: Duration = Duration::from_secs(2);
+/// The same during a large fetch, whose source a second copy of the commits would slow down.
+const MAX_LARGE_EVIDENCE_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 struct Claim {
@@ -163,7 +165,11 @@ impl Context {
         self.intake_queue.apply_received_copies().await;
         let started_at = Instant::now();
         while self.live_runs.is_waiting_for_evidence(&realm)
-            && started_at.elapsed() < MAX_EVIDENCE_WAIT
+            && started_at.elapsed()
+                < match self.evidence_fetcher.has_large_request() {
+                    true => MAX_LARGE_EVIDENCE_WAIT,
+                    false => MAX_EVIDENCE_WAIT,
+                }
         {
             sleep(MIN_RETRY_DELAY + started_at.elapsed() / 2).await;
         }

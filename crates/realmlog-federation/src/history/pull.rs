@@ -21,6 +21,7 @@ const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
 const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
 /// Bounds how long one page holds its realm's write lock.
 const MAX_COMMITS_PER_PAGE: u64 = 1_024;
+const MAX_PAGES_PER_BATCH: usize = 6;
 /// A source counts an entry as about this much more than its compact encoding.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
@@ -74,7 +75,7 @@ impl Context {
                 return Err(FederationError::RealmStopped(realm));
             }
             pull.fill_window().await;
-            pull.apply_next_page().await?;
+            pull.apply_next_pages().await?;
         }
         Ok(())
     }
@@ -98,13 +99,22 @@ impl Context {
         Ok(())
     }
 
-    /// Fails unless the mirror then holds all of `page`.
-    pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
-        if self.relies_on_retired_key(&page) {
+    /// Fails unless the mirror then holds all `pages`, which are consecutive. Those before one that
+    /// relies on a retired key are applied in any case.
+    pub(super) async fn apply_pages(
+        self: &Arc<Self>,
+        mut pages: Vec<VerifiedDelivery>,
+    ) -> Result<()> {
+        let Some(last_page) = pages.last() else { return Ok(()) };
+        let (realm, last_number) = (last_page.get_realm(), last_page.get_last_number());
+        let retired_index = pages.iter().position(|page| self.relies_on_retired_key(page));
+        pages.truncate(retired_index.unwrap_or(pages.len()));
+        if !pages.is_empty() {
+            self.submit_realm_deliveries(realm, pages).await;
+        }
+        if retired_index.is_some() {
             return Err(FederationError::RetiredKey);
         }
-        let (realm, last_number) = (page.get_realm(), page.get_last_number());
-        self.submit_delivery_in_order(page).await;
         let next_number = self.get_next_number(&realm);
         if next_number <= last_number {
             return Err(FederationError::InvalidResponse(format!(
@@ -189,24 +199,49 @@ impl Pull {
         PageInFlight { request, task: AbortOnDropHandle::new(task), reservation }
     }
 
-    async fn apply_next_page(&mut self) -> Result<()> {
-        let Some(PageInFlight { request, task, reservation }) = self.pages.pop_front() else {
+    /// Applies the next page together with those after it that are already verified. Applying is the
+    /// serial stage, and it is idle during each transfer to and from its thread.
+    async fn apply_next_pages(&mut self) -> Result<()> {
+        if self.pages.is_empty() {
             // Everything requested was applied, so the mirror has been reset since.
             self.next_number = 0;
-            return Ok(());
-        };
-        let page = task.await.map_err(|_| FederationError::ShuttingDown)??;
-        let last_number = page.delivery.get_last_number();
-        let byte_count = page.byte_count + page.delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
-        self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
-        self.window = (2 * self.window).min(4 * self.context.workers.get_thread_count() + 8);
-        self.context.apply_page(page.delivery).await?;
-
-        let first_number = self.context.get_next_number(&self.realm);
-        if first_number <= request.last_number {
-            self.pages
-                .push_front(self.start_page(PageRequest { first_number, ..request }, reservation));
         }
-        Ok(())
+        let mut deliveries = Vec::new();
+        let result = self.collect_pages(&mut deliveries).await;
+        self.context.apply_pages(deliveries).await?;
+        result.map(drop)
+    }
+
+    /// Adds consecutive pages to `deliveries`, and returns their reservations.
+    async fn collect_pages(
+        &mut self,
+        deliveries: &mut Vec<VerifiedDelivery>,
+    ) -> Result<Vec<Reservation>> {
+        let mut reservations = Vec::new();
+        while let Some(PageInFlight { request, task, reservation }) = self.pages.pop_front() {
+            let page = task.await.map_err(|_| FederationError::ShuttingDown)??;
+            let last_number = page.delivery.get_last_number();
+            let byte_count =
+                page.byte_count + page.delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
+            self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
+            self.window = (2 * self.window).min(4 * self.context.workers.get_thread_count() + 8);
+            deliveries.push(page.delivery);
+
+            let first_number =
+                self.context.get_next_number(&self.realm).max(last_number.saturating_add(1));
+            if first_number <= request.last_number {
+                self.pages.push_front(
+                    self.start_page(PageRequest { first_number, ..request }, reservation),
+                );
+                break;
+            }
+            reservations.push(reservation);
+            if deliveries.len() == MAX_PAGES_PER_BATCH
+                || self.pages.front().is_some_and(|next| !next.task.is_finished())
+            {
+                break;
+            }
+        }
+        Ok(reservations)
     }
 }

@@ -189,7 +189,7 @@ impl Context {
             self.forward_relayed_runs(&applied);
             self.copy_runs_to_siblings(&applied);
         }
-        if event_count > MAX_INLINE_ENTRIES && applied.runs.len() == 1 {
+        if event_count > MAX_INLINE_ENTRIES * applied.runs.len() {
             // Applying is the serial stage of a replay.
             self.workers.drop_in_background(applied);
         }

@@ -101,7 +101,15 @@ impl Context {
 
     /// Returns once `delivery` has been applied, refused or buffered behind a gap.
     pub async fn submit_delivery_in_order(self: &Arc<Self>, delivery: VerifiedDelivery) {
-        let realm = delivery.get_realm();
+        self.submit_realm_deliveries(delivery.get_realm(), vec![delivery]).await;
+    }
+
+    /// Like [`Self::submit_delivery_in_order`] for at least one run of `realm`.
+    pub async fn submit_realm_deliveries(
+        self: &Arc<Self>,
+        realm: RealmId,
+        deliveries: Vec<VerifiedDelivery>,
+    ) {
         loop {
             let released = self.reorder_buffer.writer_released.notified();
             if self.reorder_buffer.state.lock().realms_with_writer.insert(realm) {
@@ -109,10 +117,10 @@ impl Context {
             }
             released.await;
         }
-        let (context, entry_count) = (self.clone(), delivery.bodies.len());
-        let realms = HashSet::from_iter([realm]);
+        let entry_count: usize = deliveries.iter().map(|delivery| delivery.bodies.len()).sum();
+        let (context, realms) = (self.clone(), HashSet::from_iter([realm]));
         run_by_size(entry_count > super::MAX_INLINE_ENTRIES, move || {
-            context.write_and_release(vec![delivery], realms);
+            context.write_and_release(deliveries, realms);
             context.request_forwarding();
         })
         .await;

@@ -111,6 +111,12 @@ impl Context {
         if sender != self.organization {
             sources.extend(self.list_bulk_links(sender));
         }
+        if let Some(station) = self.get_mirrored_station(&delivery.get_realm())
+            && ![sender, self.organization].contains(&station)
+        {
+            sources.push(Link::Organization(station));
+            sources.extend(self.list_bulk_links(station));
+        }
         sources.extend(self.list_fallback_sources(&delivery.get_realm()));
         sources.extend(self.list_sibling_links());
         sources
