@@ -26,6 +26,9 @@ pub(crate) struct LoadedLog {
     pub acknowledged: Option<HardState>,
     pub(super) index: LogIndex,
     pub(super) memberships: MembershipHistory,
+    /// The bytes of the last valid batch, and their offset in the last segment.
+    last_batch: Vec<u8>,
+    last_batch_offset: usize,
 }
 
 impl LoadedLog {
@@ -87,6 +90,16 @@ impl LoadedLog {
         self.memberships.get_last()
     }
 
+    /// Makes the last batch durable, whose fsync may have been interrupted or may have failed.
+    ///
+    /// After a failed fsync Linux keeps the unwritten pages readable and marks them clean, so
+    /// another fsync covers them only if they are written again.
+    pub(super) fn persist_last_batch(&self) -> io::Result<()> {
+        let Some(segment) = self.index.get_last_segment() else { return Ok(()) };
+        segment.file.write_all_at(&self.last_batch, self.last_batch_offset as u64)?;
+        segment.file.sync()
+    }
+
     fn scan_segments(&mut self, disk: &Disk, directory: &Path) -> io::Result<()> {
         let mut tail_result = Ok(());
         for number in list_segments(directory)? {
@@ -137,6 +150,8 @@ impl LoadedLog {
             self.memberships.truncate_from(get_next_index(state.last));
             self.index.truncate_from(get_next_index(state.last));
             self.state = state;
+            content[offset..][..header.get_batch_bytes()].clone_into(&mut self.last_batch);
+            self.last_batch_offset = offset;
             offset += header.get_batch_bytes();
         }
         Ok(offset)

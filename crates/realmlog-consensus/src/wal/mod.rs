@@ -168,6 +168,7 @@ pub(crate) struct Wal {
 impl Wal {
     /// Continues the undamaged `log` in `directory` and starts the writer thread. Blocks.
     pub fn open(directory: &Path, mut log: LoadedLog, options: WalOptions) -> io::Result<Self> {
+        log.persist_last_batch()?;
         // Two runs that start from the same disk image use disjoint counter values.
         let first_skipped = log.state.counter + 1;
         log.state.counter += rand::random_range(1 << 32..1 << 40);

@@ -213,3 +213,19 @@ async fn damage_after_loading_fails_the_read() {
 
     assert!(is_corruption(&wal.read_entries(0..2, usize::MAX).unwrap_err()));
 }
+
+#[tokio::test]
+async fn batch_that_was_only_in_the_page_cache_is_written_again() {
+    let crashed = CrashedLog::create().await;
+    let log = crashed.load_modified(|_| {});
+    let expected = log.read_entry(1).unwrap().unwrap();
+    // The kernel evicts the pages that a failed fsync marked clean.
+    let evicted = crashed.load_modified(|content| content[crashed.last_batch.clone()].fill(0));
+    assert!(evicted.read_entry(1).unwrap().is_none());
+
+    open_wal(&crashed.directory, log).close().unwrap();
+
+    let reloaded = load_log(&crashed.directory);
+    assert_eq!(reloaded.damage, None);
+    assert_eq!(reloaded.read_entry(1).unwrap(), Some(expected));
+}

@@ -268,8 +268,6 @@ fn create_first_segment(
     directory: &Path,
     last_segment: Option<&Segment>,
 ) -> io::Result<Segment> {
-    // A killed process can leave its last batch complete but unsynced.
-    last_segment.map_or(Ok(()), |segment| segment.file.sync())?;
     let number = last_segment.map_or(0, |segment| segment.number + 1);
     for unused in segment::list_segments(directory)?.into_iter().filter(|other| *other > number) {
         std::fs::remove_file(segment::get_path(directory, unused))?;
