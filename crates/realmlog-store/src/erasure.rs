@@ -88,6 +88,12 @@ impl Store {
         next_manifest.age_marks = marks;
         let expired_segments = next_manifest.logs[log].expire_before(start);
         let first_kept = next_manifest.logs[log].segment_starts.first().copied().unwrap_or(start);
+        // An export's manifest does not record this expiry, so zeros in its files would read as
+        // corruption. A later call repeats the expiry.
+        let first_kept_name = self.state.lock().logs[log].get_name(first_kept);
+        if start > previous_start && self.is_file_exported(&first_kept_name)? {
+            return Ok(());
+        }
         manifest.replace(&self.directory, next_manifest, || {
             self.state.lock().logs[log].forget_expired(start, expired_segments.len());
         })?;

@@ -34,7 +34,7 @@ impl Store {
     /// Opens the files of the last checkpoint. Copied into one directory, they are a store.
     ///
     /// The bytes stay readable whatever the store does later, except that an erasure also zeroes
-    /// the exported copy of a body.
+    /// the exported copy of a body. Each file holds a shared lock, which postpones expiry in it.
     pub fn export_checkpoint(&self) -> Result<Vec<ExportedFile>> {
         let open_file = |name: &str| {
             let path = self.get_path().join(name);
@@ -43,12 +43,21 @@ impl Store {
         let manifest = self.manifest.lock();
         let mut files = Vec::new();
         for ReferencedFile { name, length } in manifest.list_files() {
-            files.push(ExportedFile { file: open_file(&name)?, name, length });
+            let file = open_file(&name)?;
+            file.lock_shared()?;
+            files.push(ExportedFile { file, name, length });
         }
         let file = open_file(MANIFEST_NAME)?;
         let length = file.metadata()?.len();
         files.push(ExportedFile { name: MANIFEST_NAME.to_owned(), file, length });
         Ok(files)
+    }
+
+    /// Returns whether an export has the file `name` open. The caller holds the manifest lock.
+    pub(crate) fn is_file_exported(&self, name: &str) -> Result<bool> {
+        let path = self.get_path().join(name);
+        let file = File::open(&path).map_err(|error| StoreError::from_read_error(&path, error))?;
+        Ok(matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)))
     }
 }
 

@@ -106,6 +106,9 @@ impl Store {
     pub fn open(path: &Path, disk: Disk, segment_bytes: u64) -> Result<Self> {
         crate::export::recover_directory(path, &disk)?;
         let directory = Arc::new(StoreDirectory::new(path, disk));
+        // A killed process can leave its manifest renamed but not durable. Callers delete the
+        // files and log entries that only the previous manifest needs.
+        directory.sync_names()?;
         let manifest = Manifest::load_or_create(&directory)?;
         let open_log = |index: usize| -> Result<SegmentLog> {
             let (extension, extent) = (LOG_EXTENSIONS[index], manifest.logs[index].clone());

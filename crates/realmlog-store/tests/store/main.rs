@@ -1,5 +1,6 @@
 //! Integration tests of the storage layer.
 
+mod checkpoints;
 mod codec;
 mod disk;
 mod index;

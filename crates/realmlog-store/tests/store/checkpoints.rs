@@ -1,0 +1,36 @@
+//! The durability of a loaded checkpoint, and the stability of an exported one.
+
+use realmlog_store::disk::{Disk, DiskFaults};
+use realmlog_store::{BodyLog, DEFAULT_SEGMENT_BYTES, Store, StoreError};
+
+#[test]
+fn store_does_not_open_unless_its_manifest_is_durable() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, disk) = (directory.path().join("store"), Disk::with_fault_injection());
+    drop(Store::open(&path, disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap());
+    disk.set_faults(DiskFaults { fail_sync: true, ..DiskFaults::default() });
+
+    let result = Store::open(&path, disk, DEFAULT_SEGMENT_BYTES);
+
+    assert!(matches!(result, Err(StoreError::SyncFailed(_))));
+}
+
+#[test]
+fn expiry_does_not_damage_an_open_export() {
+    const RETENTION_MS: u64 = 1000;
+    let (directory, output_directory) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let store = Store::open(directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+    let body = store.lock_writer().append_body(BodyLog::Messages, &[b"message"]);
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    store.expire_message_bodies(0, RETENTION_MS).unwrap();
+
+    let files = store.export_checkpoint().unwrap();
+    store.expire_message_bodies(RETENTION_MS, RETENTION_MS).unwrap();
+    files.into_iter().for_each(|file| file.copy_to(output_directory.path()).unwrap());
+
+    let copy = Store::open(output_directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+    assert_eq!(copy.create_reader().read_body(&body).unwrap().unwrap(), b"message"[..]);
+    store.expire_message_bodies(RETENTION_MS, RETENTION_MS).unwrap();
+    assert_eq!(store.create_reader().read_body(&body).unwrap(), None);
+}
