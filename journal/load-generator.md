@@ -9,7 +9,7 @@ and offer about 150,000 events/s from 8 cores without being the thing that is me
   Each host computes the whole arrival process from the seed and keeps its share.
 - **One realm owner per station signs all membership changes.** An administrator from each organization would have to be in every circle, and every organization would then receive every body.
 - **Deliveries come from the nodes' operator feeds**, 76 bytes per commit and one write per 10 ms. Subscriptions would have added a JSON rendering of every event to the servers' CPU time.
-- **Receipts are exchanged between generators over TCP, and only histograms go to files.** The full consortium has about 70 million deliveries per run; its result files are a few megabytes.
+- **Receipts are exchanged between generators over TCP, and only histograms go to files.** The full consortium has about 64 million deliveries per run; its result files are a few megabytes.
 - **A gamma renewal process per realm on a virtual clock.** A burst speeds up the clock, so the gaps keep their variation. Copying each arrival would have put more events in each commit and made bursts cheaper than they are.
 - **Retries probe per path.** After 60 s with a third of the organizations cut off, more than a million events wait. With the SDK's 400 ms backoff limit they would be millions of requests per second.
 

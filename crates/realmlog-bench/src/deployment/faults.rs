@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::{join_all, try_join_all};
-use realmlog_testkit::Node;
+use realmlog_testkit::{Node, Organization};
 
 use super::Deployment;
 use crate::clock::sleep_until;
@@ -78,10 +78,7 @@ impl Deployment {
         let selections =
             fault.organizations.iter().zip(&fault.node_counts).map(|(index, count)| async move {
                 let organization = self.federation.organization(*index);
-                let leader_index = organization
-                    .find_leader()
-                    .await
-                    .map_or(0, |leader| usize::from(leader.id().index));
+                let leader_index = find_leader_index(&organization).await;
                 organization
                     .nodes()
                     .iter()
@@ -124,6 +121,17 @@ impl Deployment {
             .max_by_key(|(ranking, _)| *ranking)
             .map(|(_, node)| node)
     }
+}
+
+/// Asks only this host's nodes, because another host may kill its node before that one answers.
+async fn find_leader_index(organization: &Organization) -> usize {
+    let requests: Vec<_> = organization.local_nodes().map(|node| node.get_status()).collect();
+    let views =
+        join_all(requests).await.into_iter().flatten().map(|status| status.consensus.health);
+    views
+        .filter_map(|health| Some((health.term, health.leader?)))
+        .max()
+        .map_or(0, |(_, leader)| leader.into())
 }
 
 async fn apply_node_fault(node: &Node, fault: &ScheduledFault, start_time: Micros) -> Result<()> {
