@@ -1,7 +1,7 @@
 # Review against library and kernel contracts
 
 A model that wrote none of the code read it for mismatches that could lose confirmed data, give a wrong answer,
-leak a body or let a peer or client panic a node. The method was reading; only the three fixes have new tests.
+leak a body or let a peer or client panic a node. The method was reading; only the four fixes have new tests.
 
 ## Fixed
 
@@ -10,6 +10,7 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 | A restart only synced the write-ahead log's last batch. After a failed fsync, Linux keeps the pages readable and marks them clean. | The replica acknowledged entries that were only in the page cache. The loss showed later as a damaged log. | Write the batch again before the fsync. | `batch_that_was_only_in_the_page_cache_is_written_again` |
 | `Store::open` trusted a manifest that a killed process had renamed without a directory sync. | Files and log entries of the previous checkpoint could be deleted before the new one was durable. | Sync the directory first. | `store_does_not_open_unless_its_manifest_is_durable` |
 | Retention zeroed bodies in a segment that a backup or snapshot transfer was reading. | The copy passed its hash, but its manifest listed the zeroed bodies as present, so they read as corruption. | Exported files hold a shared `flock`, which postpones expiry. | `expiry_does_not_damage_an_open_export` |
+| The compact codec accepted batch paths of any length, and a one-byte reference decodes to a 32-byte sibling. | A peer's 16 MiB frame could decode to 512 MiB, which federation's budgets counted as one entry. | Refuse paths above `MerklePath::MAX_LENGTH`, which never verify. Such a run is now a decoding error and yields no misbehaviour proof. | `batch_path_above_the_length_limit_is_refused` |
 
 ## Open
 
@@ -26,12 +27,12 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 |---|---|
 | Consensus, against the source of openraft 0.10.2 | Votes are durable before `save_vote` returns, and appended entries are readable at once. `save_committed` precedes apply, so the read index covers everything visible. A restarted leader needs a new election. `LogEntryDiscarded` maps to an unknown outcome. Checkpoints cover every purge. |
 | Append streams | Followers answer in completion order, although `NetStreamAppend` requires request order. This is harmless in 0.10.2, whose `handle_response_stream` keeps the greatest acknowledgement. Check it again on an upgrade. |
-| Signatures | Every `unsafe` block, limb bounds, digit recoding, decompression, the range of `s`, cofactor clearing and the batch coefficients, against the ZIP-215 rules. |
-| Transport | Proof of key possession, the chain from TLS key to organization, disabled resumption, the dialer's check of its target, frame bounds and the channels restricted to siblings. |
+| Signatures | Every `unsafe` block, limb bounds, digit recoding, decompression, the range of `s`, cofactor clearing and the batch coefficients, against the verification equation of ed25519-zebra 5.0.1 and the decompression of curve25519-dalek 5.1.1. |
+| Transport, against rustls 0.23.49 | Proof of key possession, mandatory client authentication, the chain from TLS key to organization, disabled resumption, the dialer's check of its target, frame bounds and the channels restricted to siblings. |
 | Operator routes | Token layers, the minimum token length, join tokens and file names in backups. |
 | Confidentiality | Events, records, subscriptions, audit pages, proofs and explanations in the API; body filters in federation's history pages, body requests and fan-out. |
 
 ## Not covered
 
-The sources of curve25519-dalek, ed25519-zebra and rustls were not opened. Merkle structures, the store's codec,
-the reducer, most of the ledger, and the peer message handlers of the station and federation were not read.
+Merkle maps and mountain ranges, the reducer, most of the ledger, and most peer message handlers of the station and
+federation were not read.

@@ -1,7 +1,8 @@
 //! The compact encoding of events and commits, shared by the log files and the wire.
 //!
 //! Integers are varints, and 32-byte values that recur go through a dictionary. The encoding is
-//! lossless for every value, valid or not, and is never hashed or signed.
+//! lossless for every value, valid or not, except that decoding refuses a batch path longer than
+//! `MerklePath::MAX_LENGTH`. It is never hashed or signed.
 
 mod dictionary;
 mod objects;

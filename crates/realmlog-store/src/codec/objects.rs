@@ -183,6 +183,8 @@ pub fn decode_batch_signature(
         *half = dictionary.decode_value(Transient, input)?;
     }
     let directions = read_varint_u32(input, "path directions")?;
+    // A one-byte reference decodes to 32 bytes, and memory budgets count entries, not siblings.
+    read_bounded_varint(&mut &input[..], "path length", MerklePath::MAX_LENGTH as u64)?;
     let siblings = decode_list(input, |input| dictionary.decode_value(Transient, input).map(Hash))?;
     Ok(BatchSignature { signature, path: MerklePath { directions, siblings } })
 }

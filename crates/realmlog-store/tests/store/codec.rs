@@ -3,6 +3,7 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_crypto::MerklePath;
 use realmlog_protocol::{Action, CommitRun, Hash, Signable, encode};
 use realmlog_store::codec::*;
 
@@ -78,4 +79,18 @@ fn both_ends_agree_after_the_dictionary_evicts_values() {
         assert_eq!(decode_id(&mut &bytes[..], &mut decoder), Ok(id));
     }
     assert!((15_000..25_000).contains(&reference_count), "{reference_count} references");
+}
+
+#[test]
+fn batch_path_above_the_length_limit_is_refused() {
+    let decode_with_path_length = |length| {
+        let (mut run, mut bytes) = (build_run(), Vec::new());
+        run.commits[0].entries[0].admission.batch.path.siblings = vec![Hash::ZERO; length];
+        encode_run(&run, &mut StreamEncoder::default(), &mut bytes);
+        decode_run(&mut &bytes[..], &mut StreamDecoder::default()).map(drop)
+    };
+    assert_eq!(decode_with_path_length(MerklePath::MAX_LENGTH), Ok(()));
+    let length = MerklePath::MAX_LENGTH + 1;
+    let expected = CodecError::InvalidValue { field: "path length", value: length as u64 };
+    assert_eq!(decode_with_path_length(length), Err(expected));
 }
