@@ -266,7 +266,11 @@ impl Run {
                 ("station_signed_events_verified", "station_signed_events_queued"),
                 ("federation_events_verified", "federation_events_applied"),
             ] {
-                repeated_count += counters[verified].saturating_sub(counters[distinct]);
+                let excess_count = counters[verified].saturating_sub(counters[distinct]);
+                if excess_count > 0 {
+                    eprintln!("  {node}: {verified} exceeds {distinct} by {excess_count}");
+                }
+                repeated_count += excess_count;
             }
         }
         Ok(repeated_count)

@@ -79,8 +79,18 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
     let payload = encode(&jobs.iter().map(convert_to_wire_item).collect::<Vec<_>>());
     let response = session.call(channel, &payload, node.config.request_timeout);
     node.counters.events_forwarded.add(jobs.len());
-    let node = node.clone();
-    tokio::spawn(async move { deliver_response(&node, organization, jobs, response.await) });
+    let (node, start_time) = (node.clone(), Instant::now());
+    tokio::spawn(async move {
+        let response = response.await;
+        if response.is_ok() && route.class == Class::Content {
+            node.send_windows.record_answer(
+                organization,
+                estimate_job_bytes(&jobs),
+                start_time.elapsed(),
+            );
+        }
+        deliver_response(&node, organization, jobs, response);
+    });
 }
 
 fn convert_to_wire_item(job: &Job<Outbound>) -> WireItem<'_> {

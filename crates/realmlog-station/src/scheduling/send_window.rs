@@ -5,6 +5,7 @@
 //! queue that is fair per signer, and is admitted only when it leaves.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -18,17 +19,34 @@ use super::{Budget, Job, Sender, estimate_job_bytes, reject_jobs};
 use crate::node::Node;
 
 /// About 3,300 events of 256 bytes: 50,000 events/s over a round trip of 60 ms.
-const WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
+const MIN_WINDOW_BYTES: usize = 512 << 10;
+/// The window shrinks while answers take this much longer than the fastest one.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
+/// Each answer raises the remembered fastest time by this much, so that it follows a longer route.
+const BASE_LATENCY_INCREMENT: Duration = Duration::from_micros(20);
 
 pub(crate) struct SendWindows {
     windows: Mutex<HashMap<OrganizationId, Window>>,
     budget: Arc<Budget<(OrganizationId, Sender)>>,
 }
 
-#[derive(Default)]
 struct Window {
+    limit_bytes: usize,
+    base_latency: Duration,
     in_flight_bytes: usize,
     waiting: FairQueue<Sender, WaitingJobs>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            limit_bytes: MAX_WINDOW_BYTES / 2,
+            base_latency: Duration::MAX,
+            in_flight_bytes: 0,
+            waiting: FairQueue::default(),
+        }
+    }
 }
 
 struct WaitingJobs {
@@ -46,6 +64,18 @@ pub(crate) struct WindowShare {
 impl SendWindows {
     pub fn new(max_waiting_bytes: usize) -> Self {
         Self { windows: Mutex::default(), budget: Budget::new(max_waiting_bytes) }
+    }
+
+    /// Adapts the window of `station` to the `latency` of an answer to `byte_count` bytes.
+    pub fn record_answer(&self, station: OrganizationId, byte_count: usize, latency: Duration) {
+        let mut windows = self.windows.lock();
+        let window = windows.entry(station).or_default();
+        window.base_latency =
+            latency.min(window.base_latency.saturating_add(BASE_LATENCY_INCREMENT));
+        window.limit_bytes = match latency > window.base_latency + MAX_QUEUE_DELAY {
+            true => window.limit_bytes.saturating_sub(byte_count / 2).max(MIN_WINDOW_BYTES),
+            false => (window.limit_bytes + byte_count / 4).min(MAX_WINDOW_BYTES),
+        };
     }
 
     /// Answers every waiting event `unknown`.
@@ -68,7 +98,7 @@ pub(crate) fn apply_send_window(
     }
     let mut windows = node.send_windows.windows.lock();
     let window = windows.entry(station).or_default();
-    if window.in_flight_bytes < WINDOW_BYTES {
+    if window.in_flight_bytes < window.limit_bytes {
         window.assign_share(node, station, byte_count, &mut jobs);
         return jobs;
     }
@@ -123,10 +153,10 @@ impl Drop for WindowShare {
         let mut released_batches = Vec::new();
         if let Some(window) = node.send_windows.windows.lock().get_mut(&self.station) {
             window.in_flight_bytes = window.in_flight_bytes.saturating_sub(self.byte_count);
-            while window.in_flight_bytes < WINDOW_BYTES && !window.waiting.is_empty() {
+            while window.in_flight_bytes < window.limit_bytes && !window.waiting.is_empty() {
                 let mut batch = Vec::new();
                 window.waiting.pop_batch(
-                    &mut FULL_CYCLE_BYTES.min(WINDOW_BYTES - window.in_flight_bytes),
+                    &mut FULL_CYCLE_BYTES.min(window.limit_bytes - window.in_flight_bytes),
                     &mut batch,
                 );
                 let mut jobs: Vec<_> = batch.into_iter().flat_map(|waiting| waiting.jobs).collect();
