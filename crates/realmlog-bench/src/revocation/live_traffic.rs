@@ -9,9 +9,11 @@ use realmlog_protocol::{Outcome, Signable, Submission};
 use tokio::time::{Instant, sleep_until};
 
 use super::flood::Flood;
-use super::scenario::WRITER_COUNT;
+use super::scenario::Scenario;
 use crate::report::LatencyHistogram;
 
+/// Spreads consecutive events over the organizations.
+const AGENT_STRIDE: usize = 107;
 const INTERVAL: Duration = Duration::from_millis(1);
 
 /// Sends events for `duration`, and returns the latencies from their scheduled times.
@@ -30,20 +32,19 @@ pub async fn send_live_traffic(flood: &Flood, duration: Duration) -> Result<Late
 
 async fn send_post(flood: &Flood, index: usize, scheduled_time: Instant) -> Result<Duration> {
     sleep_until(scheduled_time).await;
-    let (person, realm_index) = (
-        &flood.scenario.live_persons[index % WRITER_COUNT],
-        index / WRITER_COUNT % flood.scenario.realms.len(),
-    );
-    let credential = person.credential();
-    let (event, body) = flood.scenario.realms[realm_index].build_post(&credential, rand::random());
+    let Scenario { live_agents, realms, .. } = &flood.scenario;
+    let (agent, realm_index) =
+        (&live_agents[index * AGENT_STRIDE % live_agents.len()], index % realms.len());
+    let credential = agent.credential();
+    let (event, body) = realms[realm_index].build_post(&credential, rand::random());
     let submission = Submission { event: event.sign(credential.key()), body: Some(body) };
-    let outcomes = person.connection().submit(std::slice::from_ref(&submission)).await;
+    let outcomes = agent.connection().submit(std::slice::from_ref(&submission)).await;
     let latency = scheduled_time.elapsed();
     let [Outcome::Committed(receipt)] = &outcomes[..] else {
         bail!("a live event was not committed: {outcomes:?}")
     };
     flood
-        .record_receipt(person.connection(), &(realm_index, submission), receipt, &mut None)
+        .record_receipt(agent.connection(), &(realm_index, submission), receipt, &mut None)
         .await?;
     Ok(latency)
 }

@@ -21,6 +21,7 @@ pub const LAGGING_ORGANIZATION: usize = 3;
 pub const STATION_PATTERN: [usize; 5] = [0, 1, 2, 1, 2];
 const REVOKED_AGENT_COUNT: usize = 100;
 const OTHER_AGENT_COUNTS: [usize; WRITER_COUNT] = [20, 40, 40];
+const LIVE_AGENTS_PER_WRITER: usize = 101;
 const ONE_WAY_DELAY_MS: f64 = 20.0;
 const BODY_BYTES: usize = 256;
 const CONCURRENT_REALM_CREATIONS: usize = 256;
@@ -47,8 +48,8 @@ pub struct Scenario {
     pub realms: Vec<Realm>,
     pub agents: Vec<Agent>,
     pub revoked_person: Client,
-    /// One person of each writing organization, who sends the live traffic.
-    pub live_persons: Vec<Client>,
+    /// The agents that send the live traffic, each far below its fair share.
+    pub live_agents: Vec<Client>,
 }
 
 impl Scenario {
@@ -59,7 +60,7 @@ impl Scenario {
                 .await?;
         let organizations = federation.list_organizations();
         let revoked_person = organizations[0].enroll_person("revoked").await?;
-        let mut persons = try_join_all(
+        let persons = try_join_all(
             organizations.iter().map(|organization| organization.enroll_person("live")),
         )
         .await?;
@@ -81,11 +82,17 @@ impl Scenario {
             };
             node.update_faults(|faults| faults.link.rules.push(delay)).await?;
         }
-        persons.truncate(WRITER_COUNT);
-        Ok((
-            federation,
-            Self { organizations, realms, agents, revoked_person, live_persons: persons },
-        ))
+        let mut live_agents = Vec::new();
+        for (organization, person) in persons[..WRITER_COUNT].iter().enumerate() {
+            let agents =
+                delegate_agents(person, organization, LIVE_AGENTS_PER_WRITER, false).await?;
+            live_agents.extend(
+                agents
+                    .into_iter()
+                    .map(|agent| Client::new(person.connection().clone(), agent.credential)),
+            );
+        }
+        Ok((federation, Self { organizations, realms, agents, revoked_person, live_agents }))
     }
 }
 

@@ -9,8 +9,8 @@ use realmlog_federation::wire::{
     PageRequest, Request, Response, decode_page,
 };
 use realmlog_protocol::{
-    CertifiedRun, CommitHeader, EvidenceObject, Hash, Outcome, Receipt, ReceiptBuilder, Role,
-    StationSignature,
+    Action, CertifiedRun, CommitHeader, EvidenceObject, Hash, Outcome, Receipt, ReceiptBuilder,
+    Role, StationSignature,
 };
 use realmlog_transport::Link;
 
@@ -202,6 +202,7 @@ pub async fn check_forged_receipt_is_not_reported(harness: &Harness, seed: u64) 
         .await?;
     harness.publish_log(&station, &fixture, target).await?;
     let (realm, root) = (fixture.realm.id, fixture.get_root_circle());
+    let basis = fixture.get_head().get_basis();
     let post_with_receipt = async |edit: fn(&Fixture, &mut Receipt)| {
         let fixture = fixture.clone();
         station.lock_exchange(target.id()).build_outcome = Some(Box::new(move |entry| {
@@ -213,7 +214,11 @@ pub async fn check_forged_receipt_is_not_reported(harness: &Harness, seed: u64) 
             edit(&fixture, &mut receipt);
             Outcome::Committed(Box::new(receipt))
         }));
-        client.post_message(realm, root, "post").await
+        // One plain request: the SDK's own check of the receipt takes no part.
+        let post =
+            client.credential().sign_event(realm, root, basis, Action::MessagePost, "post".into());
+        let outcomes = client.connection().submit_once(&[post]).await?;
+        anyhow::Ok(matches!(outcomes[..], [Outcome::Committed(_)]))
     };
     let edits: [fn(&Fixture, &mut Receipt); 3] = [
         |_, receipt| receipt.attestation_hash = Hash::ZERO,
@@ -224,11 +229,10 @@ pub async fn check_forged_receipt_is_not_reported(harness: &Harness, seed: u64) 
         },
     ];
     for (index, edit) in edits.into_iter().enumerate() {
-        let description = format!("the SDK accepted forged receipt {index}");
-        Violation::InvalidAccepted
-            .report_if(post_with_receipt(edit).await.is_ok(), &description)?;
+        let description = format!("the node relayed forged receipt {index}");
+        Violation::InvalidAccepted.report_if(post_with_receipt(edit).await?, &description)?;
     }
-    post_with_receipt(|_, _| {}).await.map(drop).context("control")
+    post_with_receipt(|_, _| {}).await?.then_some(()).context("the node withheld a valid receipt")
 }
 
 /// Colluding members, which never compare heads, must not keep two honest ones from doing so.

@@ -137,7 +137,9 @@ impl IntakeThread {
         let (realm, first_number) = (delivery.get_realm(), delivery.run.certified.run.first_number);
         if is_overloaded || first_number > context.get_next_number(&realm) + MAX_COMMITS_AHEAD {
             context.record_claim(realm, link, delivery.get_last_number());
-        } else if context.get_stop_condition(&realm).is_none() {
+        } else if context.get_stop_condition(&realm).is_none()
+            && !context.has_applied_run(&delivery.run.certified.run)
+        {
             self.add_run(link, delivery.run);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
 use realmlog_ledger::{HistoryRequest, LedgerBatch};
-use realmlog_protocol::{Hash, RealmId};
+use realmlog_protocol::{CommitRun, Hash, RealmId};
 
 use super::incidents::{Incident, Verdict};
 use crate::context::Context;
@@ -84,6 +84,20 @@ impl Context {
             headers.push(header);
         }
         Ok(page.certificate.map(|certificate| CertifiedHeaders { headers, certificate }))
+    }
+
+    /// Returns whether the mirror already holds exactly these commits, which then need no check.
+    pub fn has_applied_run(&self, run: &CommitRun) -> bool {
+        let end_number = run.first_number.saturating_add(run.commits.len() as u64);
+        if run.commits.is_empty() || end_number > self.get_next_number(&run.realm) {
+            return false;
+        }
+        let last_hash = (run.first_number..end_number)
+            .zip(&run.commits)
+            .fold(run.previous_hash, |hash, (number, commit)| {
+                commit.compute_header(run.realm, number, hash).compute_hash()
+            });
+        self.read_commit_hash(&run.realm, end_number - 1).is_ok_and(|hash| hash == Some(last_hash))
     }
 
     pub(super) fn read_commit_hash(&self, realm: &RealmId, number: u64) -> Result<Option<Hash>> {

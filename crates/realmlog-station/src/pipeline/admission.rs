@@ -124,7 +124,10 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
 }
 
 /// Returns the organization that orders the event's realm, or `None` if the realm is unknown here.
-fn find_station(node: &Node, event: &VerifiedEvent) -> Result<Option<OrganizationId>, Rejection> {
+pub(super) fn find_station(
+    node: &Node,
+    event: &VerifiedEvent,
+) -> Result<Option<OrganizationId>, Rejection> {
     let realm = event.get_event().get_target_realm(event.get_event_id());
     let station = node.ledgers.get_head(&realm).map(|head| head.station);
     if let (None, Action::RealmCreate(genesis)) = (station, &event.get_event().action) {

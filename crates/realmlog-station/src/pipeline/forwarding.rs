@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{
-    ErrorCode, EventId, OrganizationId, Outcome, Rejection, decode, encode, reject,
-};
+use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Rejection, decode, encode, reject};
 use realmlog_transport::{Link, Priority, TransportError};
 use tokio::time::Instant;
 
 use super::Lookup;
+use super::admission::find_station;
+use super::foreign_receipts::{ExpectedReceipt, replace_invalid_receipts};
 use super::wire::{EVENT_CHANNEL, WireItem};
 use crate::node::Node;
 use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
@@ -44,11 +44,18 @@ pub(super) enum Outbound {
 }
 
 impl Outbound {
-    fn get_event_id(&self) -> EventId {
-        match self {
-            Self::Admitted(entry) => entry.get_event_id(),
-            Self::Lookup(event, _) | Self::Bare(event) => event.get_event_id(),
-        }
+    /// `destination` is the organization to which the event was sent.
+    fn describe_receipt(&self, node: &Node, destination: OrganizationId) -> ExpectedReceipt {
+        let (event, event_id) = match self {
+            Self::Admitted(entry) => (entry.get_event(), entry.get_event_id()),
+            Self::Lookup(event, _) | Self::Bare(event) => (event.get_event(), event.get_event_id()),
+        };
+        let realm = event.get_target_realm(event_id);
+        let station = match self {
+            Self::Bare(event) => find_station(node, event).ok().flatten(),
+            _ => None,
+        };
+        ExpectedReceipt { event_id, realm, station: station.unwrap_or(destination) }
     }
 
     fn into_event(self) -> VerifiedEvent {
@@ -113,9 +120,11 @@ fn deliver_response(
             decode::<Vec<Outcome>>(&payload).ok().filter(|outcomes| outcomes.len() == jobs.len());
         outcomes.ok_or(TransportError::NoResponse)
     };
-    let outcomes = response.and_then(decode_outcomes).unwrap_or_else(|error| {
+    let mut outcomes = response.and_then(decode_outcomes).unwrap_or_else(|error| {
         vec![Outcome::Unknown(describe_failure(organization, &error)); jobs.len()]
     });
+    let expected = jobs.iter().map(|job| job.item.describe_receipt(node, organization));
+    replace_invalid_receipts(node, expected, &mut outcomes);
     let (mut failed_jobs, mut failure) = (Vec::new(), None);
     for (mut job, outcome) in jobs.into_iter().zip(outcomes) {
         match outcome {
@@ -125,13 +134,6 @@ fn deliver_response(
                 job.slot.is_in_doubt = true;
                 failed_jobs.push(job.map_item(Outbound::into_event));
                 failure = Some(rejection);
-            }
-            // Clients verify the certificate. This protects one that reads only the status.
-            Outcome::Committed(receipt) if !receipt.includes_event(&job.item.get_event_id()) => {
-                job.slot.send_outcome(Outcome::Unknown(reject!(
-                    InvalidCertificate,
-                    "organization {organization} returned a receipt that does not prove this event"
-                )));
             }
             outcome => job.slot.send_outcome(outcome),
         }

@@ -1,6 +1,7 @@
 //! One cycle on the leader, from queued requests to their outcomes.
 
 mod admission;
+mod foreign_receipts;
 mod forwarding;
 mod intake;
 mod receipts;

@@ -9,6 +9,7 @@ mod dev;
 mod disk;
 mod disk_recovery;
 mod fault_check;
+mod format;
 mod former_station;
 mod key_rotation;
 mod node_faults;
