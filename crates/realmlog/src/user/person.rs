@@ -1,13 +1,13 @@
 //! `realmlog person`.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use realmlog_client::files::save_bundle;
+use realmlog_client::files::{load_bundle, save_bundle};
 use realmlog_client::{Client, GrantQuery, GrantRequest, GrantView};
-use realmlog_protocol::{GrantKind, PublicKey, require};
+use realmlog_protocol::{Grant, GrantKind, PublicKey, reject, require};
 use serde_json::json;
 
 use super::Session;
@@ -47,6 +47,9 @@ pub struct RotateArguments {
     /// Sign with the root key, if you are not the administrator who enrolled the person
     #[arg(long, value_name = "FILE")]
     root_key: Option<PathBuf>,
+    /// An earlier bundle or credential file of a person who has no live grant. Nothing is revoked
+    #[arg(long, value_name = "FILE")]
+    previous_bundle: Option<PathBuf>,
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
@@ -91,24 +94,38 @@ async fn list_person_grants(client: &Client, reference: &str) -> Result<Vec<Gran
     Ok(grants)
 }
 
+/// Returns the grant of the person `person_id` in the bundle at `path`.
+fn load_person_grant(path: &Path, person_id: &str) -> Result<Grant> {
+    let bundle = load_bundle(path)?;
+    let grant = bundle.list_grants().find(|grant| grant.kind == GrantKind::Person);
+    let grant = grant.ok_or_else(|| reject!(InvalidRequest, "{path:?} holds no person's grant"))?;
+    require!(
+        grant.person.to_string() == person_id,
+        InvalidRequest,
+        "{path:?} belongs to person {}, not {person_id:?}; give the full id",
+        grant.person
+    );
+    Ok(grant.clone())
+}
+
 async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Session) -> Result<()> {
     check_new_file(&arguments.output)?;
-    let (grants, root_key_path) =
-        (list_person_grants(client, &arguments.person).await?, arguments.root_key.as_deref());
-    let current = &grants[0].grant;
+    let root_key_path = arguments.root_key.as_deref();
+    let (current, old_grant_ids) = match &arguments.previous_bundle {
+        Some(path) => (load_person_grant(path, &arguments.person)?, Vec::new()),
+        None => {
+            let grants = list_person_grants(client, &arguments.person).await?;
+            (grants[0].grant.clone(), Vec::from_iter(grants.iter().map(|view| view.id)))
+        }
+    };
     let request = match root_key_path {
-        Some(_) => GrantRequest::renewal(current, arguments.public_key),
-        None => client.create_renewal(current, arguments.public_key)?,
+        Some(_) => GrantRequest::renewal(&current, arguments.public_key),
+        None => client.create_renewal(&current, arguments.public_key)?,
     };
     let (grant_id, bundle) = submit_grant(request, root_key_path, session).await?;
     save_bundle(&arguments.output, &bundle)?;
-    if !arguments.keep_old_keys {
-        submit_revocations(
-            &Vec::from_iter(grants.iter().map(|view| view.id)),
-            root_key_path,
-            session,
-        )
-        .await?;
+    if !arguments.keep_old_keys && !old_grant_ids.is_empty() {
+        submit_revocations(&old_grant_ids, root_key_path, session).await?;
     }
     print_issued(grant_id, current.expires_at, &arguments.output, session)
 }

@@ -98,3 +98,21 @@ async fn rotated_key_keeps_memberships_and_ends_the_old_key() {
     cli.run_json("post shared/private text --credential new.json").await;
     assert_exit_status(&cli, "post shared/private text", 3, "grant_revoked").await;
 }
+
+#[tokio::test]
+async fn a_person_without_a_live_grant_gets_a_new_key_from_an_earlier_credential() {
+    let project = Project::start(1).await;
+    let cli = create_administrator_cli(&project).await;
+    let person = project.alice.credential().identity().person;
+    cli.run_json("person offboard alice -c admin").await;
+    let generated = cli.run_json("key generate new.json").await;
+    let rotate = format!(
+        "person rotate-key {person} -c admin --root-key root.json -o bundle.json --public-key {}",
+        generated["public_key"].as_str().unwrap()
+    );
+    assert_exit_status(&cli, &format!("{rotate} --previous-bundle bob.json"), 2, "invalid_request")
+        .await;
+    cli.run_json(&format!("{rotate} --previous-bundle alice.json")).await;
+    cli.run_json("key install new.json bundle.json").await;
+    cli.run_json("post shared/private text --credential new.json").await;
+}
