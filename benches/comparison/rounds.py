@@ -24,5 +24,5 @@ def print_progress(label, report):
 
 def compute_ratio(runs, numerator, denominator, field="events_per_second"):
     """Returns the median over rounds of the ratio between two measurements."""
-    pairs = zip(runs[numerator], runs[denominator])
+    pairs = zip(runs[numerator], runs[denominator], strict=True)
     return round(statistics.median(left[field] / right[field] for left, right in pairs), 3)
