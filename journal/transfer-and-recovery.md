@@ -12,6 +12,10 @@ Revocation entries are not signed. A restored station that took its log from a p
 A pushed checkpoint is therefore an admission of the zero event id, peers keep the highest admission that they have seen, and only
 its issuer ever checks that signature. This needed no new signed object.
 
+At first a pushed checkpoint waited for the receiver's next proposal. An idle receiver held it only in its leader's memory, lost it
+at a leader change, and a restored station then admitted a revoked person: a violation of P5, found by following the operator's manual.
+The receiver now proposes it after 100 ms.
+
 ## A mirror proves nothing by absence
 
 Importing from the mirror serves both transfer and recovery. Four bugs came from trusting that the mirror is complete:

@@ -29,6 +29,7 @@ const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
 const MAX_NOTICES_IN_PROGRESS: usize = 4096;
 /// A notice with more new revocations gets its own proposal, so that it delays no cycle.
 const MAX_DEFERRED_REVOCATIONS: u64 = 256;
+const MAX_PENDING_DURATION: Duration = Duration::from_millis(100);
 const MAX_NOTICE_BYTES: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -203,10 +204,36 @@ impl Node {
                 Proposal { evidence: evidence.objects, checkpoints: vec![notice], command: None };
             self.replicate(proposal, Vec::new(), priority).await?;
         }
-        if let Some(responder) = responder {
-            responder.respond(&[]);
+        match responder {
+            Some(responder) => responder.respond(&[]),
+            None => self.store_pending_checkpoints().await?,
         }
         Ok(())
+    }
+
+    /// Proposes the pending checkpoints unless a cycle soon does. An idle station would otherwise
+    /// hold them only in its leader's memory, and a restored peer could not get them back.
+    async fn store_pending_checkpoints(&self) -> Result<(), Rejection> {
+        loop {
+            sleep(MAX_PENDING_DURATION).await;
+            self.require_leadership()?;
+            let mut evidence = EvidenceCollector::default();
+            let checkpoints = self.collect_pending_checkpoints(&mut evidence);
+            if checkpoints.is_empty() {
+                return Ok(());
+            }
+            let proposal = Proposal { evidence: evidence.objects, checkpoints, command: None };
+            // Under load this shares a cycle's round, and on a full disk it uses the reserve.
+            let result = match self.consensus.get_status().is_disk_full {
+                true => {
+                    self.replicate(proposal, Vec::new(), realmlog_consensus::Priority::High).await
+                }
+                false => self.replicate_with_next_cycle(proposal).await,
+            };
+            if result.is_ok() {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the received checkpoints that are not yet applied, and adds their evidence.

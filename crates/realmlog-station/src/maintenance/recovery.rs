@@ -99,8 +99,13 @@ impl Node {
         );
         // The lost data may hold a whole tenure, which must be known so that it is not begun again.
         let has_unknown_tenure = |head: &RealmHead| {
+            let known_end =
+                self.read_state().incomplete_realms.get(&head.realm).copied().unwrap_or(0);
             let has_tenure = |state: &RealmState| {
-                state.list_tenures().iter().any(|(_, station)| *station == self.organization)
+                state
+                    .list_tenures()
+                    .iter()
+                    .any(|(start, station)| *station == self.organization && *start >= known_end)
             };
             self.ledgers.mirror.read_state(&head.realm, has_tenure) == Some(true)
         };
@@ -116,6 +121,11 @@ impl Node {
             // Bodies that only this station held are lost for good, so the result does not matter.
             peers.complete_bodies(head.realm).await;
             self.import_realm(head).await?;
+            let awaits_next_station =
+                self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);
+            if head.station != self.organization && awaits_next_station == Some(false) {
+                self.replicate_command(Command::ReleaseRealm(head.realm), Priority::Normal).await?;
+            }
         }
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }

@@ -118,3 +118,32 @@ async fn station_restored_from_a_copy_of_its_disk_continues_after_its_lost_commi
     assert_eq!(next.receipt.header.previous_hash, lost.receipt.header.compute_hash());
     partners.wait_for_equal_heads().await;
 }
+
+#[tokio::test]
+async fn revocation_survives_at_idle_peers_that_restart_before_the_recovery() {
+    let partners = Partners::start(1).await;
+    let (station, peers) = partners.organizations.split_first().unwrap();
+    let leaver = station.enroll_person("leaver").await.unwrap();
+    partners.run_station_command(0, "backup backup.bin").await;
+    let peer = peers[0].node(0);
+    let idle_index = peer.get_status().await.unwrap().consensus.applied_index;
+    // No later event carries this revocation, and nobody waits for the peers to store it.
+    leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+    let has_stored = || async {
+        anyhow::ensure!(
+            peer.get_status().await?.consensus.applied_index > idle_index,
+            "the peer has stored nothing"
+        );
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_stored).await.unwrap();
+
+    station.node(0).kill().unwrap();
+    station.node(0).wipe_disk().unwrap();
+    peers.iter().for_each(|peer| peer.node(0).restart().unwrap());
+    partners.run_station_command(0, "restore backup.bin").await;
+    start_without_quorum(station).await;
+    partners.certify_key(0, "key.json").await;
+    partners.run_station_command(0, "recover key.json").await;
+    assert_eq!(leaver.list_realms().await.unwrap_err().code(), ErrorCode::GrantRevoked);
+}
