@@ -42,4 +42,6 @@ After 300 s those were 282,000, and they drained at 4,000 to 14,000 per second. 
 - One FIFO budget for history pages let 32 peers that never answer delay an honest gap fill by over 60 s. Each source now has a guaranteed share.
 - Checking only a run's last certificate for a retired key let a run that spans a transfer extend a log under that key. Refusing all such commits would
   stop every new member of a transferred realm once the former station rotates. The stricter rule that was added is a dry run up to a valid commit under a current key.
+- A proof carried every bundle that its commit named, so a station could obtain any bundle whose id it knew. Omitting unsigned bundles closes that leak,
+  and makes a few proofs depend on the station's cooperation.
 - Closing a session whose queue was full of proofs would have let one station disconnect two honest members for ever. Proofs are now paced.

@@ -23,4 +23,5 @@ that is still behind 1 s later pulls from the station. A shorter grace period wo
 ## Failures
 
 - A relay first dropped an assignment that arrived before its realm did. Assignments are now stored, and checked against the station when they are used.
+- A target first blamed its relay only if it was still behind after the grace period, so a pull caused by another announcement hid a withholding relay.
 - Any member can suspend its relay for 60 s, and can repeat that every 10 s. This raises the station's egress but delays nobody.

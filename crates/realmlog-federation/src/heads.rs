@@ -30,30 +30,40 @@ impl Context {
         if heads.is_empty() {
             return;
         }
+        // A node that is already catching up cannot blame its relay.
+        let is_awaited = |head: &&AnnouncedHead| {
+            kind == HeadsKind::Relayed && !self.has_unmet_claim(&head.realm, link)
+        };
+        let awaited_from_relay: Vec<_> = heads.iter().filter(is_awaited).copied().collect();
         let context = self.clone();
         self.spawn_peer_task(link, heads.len() * size_of::<AnnouncedHead>(), async move {
             if !is_urgent {
                 tokio::time::sleep(GRACE_PERIOD).await;
             }
+            for head in awaited_from_relay {
+                context.report_stalled_relay(link, head);
+            }
             for head in heads {
-                context.follow_up_head(link, kind, head).await;
+                context.follow_up_head(link, head).await;
             }
             Ok(())
         });
     }
 
-    async fn follow_up_head(self: &Arc<Self>, link: Link, kind: HeadsKind, head: AnnouncedHead) {
+    /// The relay has also failed if `head` was pulled meanwhile because of another announcement.
+    fn report_stalled_relay(&self, station: Link, head: AnnouncedHead) {
+        let is_missing = self.get_next_number(&head.realm) <= head.number;
+        let was_pulled =
+            self.reorder_buffer.get_last_pulled_number(&head.realm) >= Some(head.number);
+        if (is_missing || was_pulled) && self.is_accepting_commits(&head.realm, station.into()) {
+            self.counters.relay_bypasses.add(1);
+            self.send_message(station, &Message::BypassRelay(head.realm));
+        }
+    }
+
+    async fn follow_up_head(self: &Arc<Self>, link: Link, head: AnnouncedHead) {
         match self.compare_digest(&head) {
-            None => {
-                let is_lagging = self.catch_up.has_claim(&head.realm, link);
-                if self.record_claim(head.realm, link, head.number)
-                    && kind == HeadsKind::Relayed
-                    && !is_lagging
-                {
-                    self.counters.relay_bypasses.add(1);
-                    self.send_message(link, &Message::BypassRelay(head.realm));
-                }
-            }
+            None => _ = self.record_claim(head.realm, link, head.number),
             // The announcement is unsigned. Only the certified commit behind it can prove a fork.
             Some(false) if self.get_stop_condition(&head.realm).is_none() => {
                 if let Err(error) = self.compare_commit(head.realm, link, head.number).await {

@@ -122,6 +122,12 @@ impl Context {
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         let Some(reservation) = self.inbound.reserve_task_bytes(link, byte_count) else {
+            if self.inbound.has_cursor(link) {
+                tracing::warn!(
+                    ?link,
+                    "dropping heads or proofs: the peer has too much work pending"
+                );
+            }
             return self.inbound.forget_cursor(link);
         };
         self.spawn_task(async move {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use realmlog_federation::wire::{
-    CommitReference, EvidenceRequest, MAX_PAGE_BYTES, Message, PageRequest, Request, Response,
-    RunWithBodies, decode_page,
+    CommitReference, EvidenceRequest, MAX_PAGE_BYTES, Message, MisbehaviourProof, PageRequest,
+    Request, Response, RunWithBodies, decode_page,
 };
 use realmlog_protocol::{
     Action, Body, CircleId, CommitHeader, Cursor, Identity, OrganizationId, PersonId, Role, encode,
@@ -176,6 +176,26 @@ pub async fn check_outsider_gets_nothing(harness: &Harness, seed: u64) -> Result
     }
     let has_commit = outsider.lock_exchange(harness.alpha.id()).has_commit(&head);
     Violation::DataLeaked.report_if(has_commit, "the commit was pushed")
+}
+
+/// An outsider who knows only a bundle's id names it in an invalid commit of its own realm.
+pub async fn check_proof_discloses_no_foreign_bundle(harness: &Harness, seed: u64) -> Result<()> {
+    let (mut realm, target) = (PrivateRealm::create(harness, seed).await?, &harness.alpha);
+    realm.post_secret(realm.fixture.get_root_circle()).await?;
+    let foreign_id = realm.fixture.writer.evidence_id;
+    let outsider = harness.start_peer(seed, "outsider").await?;
+    let mut own_realm =
+        harness.publish_realm(&outsider, target, &[], derive_seed(seed, "own realm")).await?;
+    let entry = own_realm.build_entry(Action::MessagePost, |event| event.evidence_id = foreign_id);
+    outsider.push_run(target.id(), &own_realm.forge_commit(vec![entry], |_| {})).await?;
+    let proof = outsider
+        .wait_for(target.id(), "a proof", |exchange| exchange.find_proof(own_realm.realm.id))
+        .await?;
+    let MisbehaviourProof::InvalidCommit { evidence, .. } = &*proof else {
+        bail!("expected the proof of an invalid commit")
+    };
+    let has_bundle = evidence.iter().any(|object| object.compute_id() == foreign_id);
+    Violation::DataLeaked.report_if(has_bundle, "the proof holds another realm's bundle")
 }
 
 pub async fn check_removed_member_gets_nothing_later(harness: &Harness, seed: u64) -> Result<()> {

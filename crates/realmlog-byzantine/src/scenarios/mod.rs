@@ -27,6 +27,7 @@ macro_rules! declare_scenarios {
 declare_scenarios! {
     confidentiality::check_circle_bodies_stay_in_circle,
     confidentiality::check_outsider_gets_nothing,
+    confidentiality::check_proof_discloses_no_foreign_bundle,
     confidentiality::check_removed_member_gets_nothing_later,
     confidentiality::check_real_relay_forwards_only_entitled_valid_data,
     delivery::check_station_refuses_event_with_withheld_log,

@@ -68,14 +68,6 @@ impl CatchUpState {
 pub(crate) struct CatchUp(Mutex<CatchUpState>);
 
 impl CatchUp {
-    pub fn has_claim(&self, realm: &RealmId, source: Link) -> bool {
-        self.0
-            .lock()
-            .realms
-            .get(realm)
-            .is_some_and(|lagging| lagging.claims.iter().any(|claim| claim.source == source))
-    }
-
     pub fn list_realms(&self) -> Vec<RealmId> {
         self.0.lock().realms.keys().copied().collect()
     }
@@ -119,6 +111,17 @@ impl Context {
         lagging.claims.push(Claim { source, last_number, failure_count: 0 });
         lagging.new_source.notify_waiters();
         true
+    }
+
+    pub fn has_unmet_claim(&self, realm: &RealmId, source: Link) -> bool {
+        let next_number = self.get_next_number(realm);
+        let is_unmet = |claim: &Claim| claim.source == source && claim.last_number >= next_number;
+        self.catch_up
+            .0
+            .lock()
+            .realms
+            .get(realm)
+            .is_some_and(|lagging| lagging.claims.iter().any(is_unmet))
     }
 
     pub fn get_catch_up_progress(&self, realm: &RealmId) -> Option<RealmCondition> {

@@ -12,12 +12,14 @@ use realmlog_protocol::RealmId;
 use tokio::sync::Notify;
 
 use super::VerifiedDelivery;
+use crate::cache::GenerationalCache;
 use crate::context::Context;
 use crate::workers::run_by_size;
 
 /// Runs beyond these bounds are dropped and fetched later.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const MAX_BUFFERED_BYTES_PER_REALM: usize = 16 << 20;
+const PULLED_REALM_CAPACITY: usize = 4_096;
 
 #[derive(Default)]
 struct BufferedRuns {
@@ -70,9 +72,15 @@ impl BufferState {
 pub(crate) struct ReorderBuffer {
     state: Mutex<BufferState>,
     writer_released: Notify,
+    last_pulled_numbers: Mutex<GenerationalCache<RealmId, u64, PULLED_REALM_CAPACITY>>,
 }
 
 impl ReorderBuffer {
+    /// Returns the last commit of the realm's most recent run that was not pushed.
+    pub fn get_last_pulled_number(&self, realm: &RealmId) -> Option<u64> {
+        self.last_pulled_numbers.lock().get(realm).copied()
+    }
+
     pub fn get_first_buffered_number(&self, realm: &RealmId) -> Option<u64> {
         self.state.lock().runs.get(realm)?.by_first_number.keys().next().copied()
     }
@@ -110,6 +118,7 @@ impl Context {
         realm: RealmId,
         deliveries: Vec<VerifiedDelivery>,
     ) {
+        let last_number = deliveries.last().map_or(0, VerifiedDelivery::get_last_number);
         loop {
             let released = self.reorder_buffer.writer_released.notified();
             if self.reorder_buffer.state.lock().realms_with_writer.insert(realm) {
@@ -120,7 +129,11 @@ impl Context {
         let entry_count: usize = deliveries.iter().map(|delivery| delivery.bodies.len()).sum();
         let (context, realms) = (self.clone(), HashSet::from_iter([realm]));
         run_by_size(entry_count > super::MAX_INLINE_ENTRIES, move || {
+            let is_new = last_number >= context.get_next_number(&realm);
             context.write_and_release(deliveries, realms);
+            if is_new && last_number < context.get_next_number(&realm) {
+                context.reorder_buffer.last_pulled_numbers.lock().insert(realm, last_number);
+            }
             context.request_forwarding();
         })
         .await;

@@ -74,6 +74,15 @@ impl Incidents {
         }
     }
 
+    /// Returns whether a proof of an epoch before `key_epoch` has stopped `realm`.
+    pub(super) fn is_stopped_before(&self, realm: &RealmId, key_epoch: KeyEpoch) -> bool {
+        let records = self.records.read();
+        let incident = records.get(realm).and_then(|record| record.incident.as_ref());
+        incident.is_some_and(|incident| {
+            incident.verdict != Verdict::MemberDiverged && incident.key_epoch < key_epoch
+        })
+    }
+
     pub fn list_stopped_realms(&self) -> Vec<RealmId> {
         self.list_incidents(|realm, incident| {
             (incident.verdict != Verdict::MemberDiverged).then_some(realm)

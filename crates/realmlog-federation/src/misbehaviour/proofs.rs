@@ -1,10 +1,12 @@
 //! Builds the proof of an invalid commit, and checks the proofs that other nodes send.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
+use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::{LedgerBatch, LedgerError};
-use realmlog_protocol::{Commit, CommitHeader, CommitRun, EvidenceId, RealmId};
+use realmlog_protocol::{Commit, CommitHeader, CommitRun, EvidenceId, EvidenceObject, RealmId};
 use realmlog_transport::Link;
 
 use super::incidents::{Incident, Verdict};
@@ -13,6 +15,9 @@ use crate::error::Result;
 use crate::evidence::{SharedObject, is_revocation, walk_dependencies};
 use crate::intake::{Delivery, Origin, Route, VerifiedDelivery};
 use crate::wire::{CommitReference, EvidenceRequest, MisbehaviourProof, RunWithBodies};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(32);
 
 impl Context {
     /// Quarantines the realm of `delivery`, whose first commit the reducer has found invalid. The
@@ -36,7 +41,23 @@ impl Context {
         }
         let named_ids = certified.run.commits.iter().flat_map(Commit::list_evidence_ids);
         let named_ids = named_ids.chain([certified.certificate.station_certificate]);
-        let evidence = self.collect_proof_evidence(named_ids, &delivery.invalid_evidence);
+        let mut evidence = self.collect_proof_evidence(named_ids, &delivery.invalid_evidence);
+        // The station may have named another realm's bundle, knowing only its id.
+        let mut disclosed_ids = self.list_signed_evidence(&certified.run);
+        disclosed_ids.extend(
+            delivery
+                .invalid_evidence
+                .iter()
+                .map(|object| object.compute_id())
+                .filter(|id| !self.evidence_cache.contains_valid(id)),
+        );
+        evidence.retain(|object| match &**object {
+            EvidenceObject::Grant(part) => {
+                part.grant.get_identity().organization == certifier.organization
+                    || disclosed_ids.contains(&object.compute_id())
+            }
+            _ => true,
+        });
         let incident = Incident {
             verdict: Verdict::Quarantined,
             commit_number,
@@ -46,6 +67,20 @@ impl Context {
             proof: Some(Arc::new(MisbehaviourProof::InvalidCommit { certified, evidence })),
         };
         self.record_incident(batch, realm, incident)
+    }
+
+    /// Returns the closures of the bundles whose holders signed an event of `run` for its realm.
+    fn list_signed_evidence(&self, run: &CommitRun) -> HashSet<EvidenceId> {
+        let entries = run.commits.iter().flat_map(|commit| &commit.entries);
+        let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+        let events = verifier.verify_events(entries.map(|entry| entry.event.clone()).collect());
+        let addressed = events
+            .iter()
+            .flatten()
+            .filter(|event| event.get_event().get_target_realm(event.get_event_id()) == run.realm);
+        let closure =
+            self.collect_proof_evidence(addressed.map(|event| event.get_event().evidence_id), &[]);
+        closure.iter().map(|object| object.compute_id()).collect()
     }
 
     fn prepend_applied_commits(&self, run: &mut CommitRun, first_number: u64) -> Result<()> {
@@ -66,12 +101,30 @@ impl Context {
         Ok(())
     }
 
-    /// Checks a proof from `source`. An invalid commit takes the path of any other run.
+    /// Checks a proof from `source`, and retries while its evidence or its realm is unavailable.
     pub async fn receive_proof(
         self: &Arc<Self>,
         source: Link,
         proof: &MisbehaviourProof,
     ) -> Result<()> {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            match self.check_proof(source, proof).await {
+                Err(error) if error.is_transient() && delay <= MAX_RETRY_DELAY => {
+                    tokio::time::sleep(delay).await
+                }
+                Err(error) if error.is_transient() => {
+                    tracing::warn!(?source, realm = ?proof.get_realm(), %error, "dropped a proof unchecked");
+                    return Err(error);
+                }
+                result => return result,
+            }
+            delay *= 2;
+        }
+    }
+
+    /// An invalid commit takes the path of any other run.
+    async fn check_proof(self: &Arc<Self>, source: Link, proof: &MisbehaviourProof) -> Result<()> {
         let Some(realm) = proof.get_realm() else { return Ok(()) };
         if self.incidents.get_condition(&realm).is_some()
             || !self.is_accepting_commits(&realm, source.into())

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use realmlog_core::{CheckError, SignaturePolicy, Verifier};
-use realmlog_protocol::{Resume, Signed, reject};
+use realmlog_core::{CheckError, SignaturePolicy, VerifiedStation, Verifier};
+use realmlog_protocol::{RealmId, Resume, Signed, reject};
 use realmlog_transport::Link;
 
-use super::incidents::{Resumption, Verdict};
+use super::incidents::{Incident, Resumption, Verdict};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 
@@ -40,8 +40,9 @@ impl Context {
         }
         self.observe_key_epoch(organization, key_epoch);
 
-        let has_undone_commit = self.get_next_number(&realm)
-            > resume.commit_number.saturating_add(1)
+        let next_number = resume.commit_number.saturating_add(1);
+        let has_undone_commit = (self.get_next_number(&realm) > next_number
+            && self.is_head_older_than(&realm, &station)?)
             || self
                 .read_commit_hash(&realm, resume.commit_number)?
                 .is_some_and(|hash| hash != resume.commit_hash);
@@ -59,10 +60,20 @@ impl Context {
                     && incident.key_epoch < key_epoch
             });
             is_lifted = voided.is_some() && !has_undone_commit;
-            if let Some(mut incident) = voided.filter(|_| has_undone_commit) {
-                (incident.verdict, incident.commit_number) =
-                    (Verdict::Diverged, resume.commit_number.saturating_add(1));
-                record.incident = Some(incident);
+            if has_undone_commit
+                && record
+                    .incident
+                    .as_ref()
+                    .is_none_or(|incident| incident.verdict < Verdict::Diverged)
+            {
+                record.incident = Some(Incident {
+                    verdict: Verdict::Diverged,
+                    commit_number: next_number,
+                    reason: format!("the station resumed after commit {}", resume.commit_number),
+                    station: organization,
+                    key_epoch,
+                    proof: voided.or(record.incident.take()).and_then(|incident| incident.proof),
+                });
             }
             record.resumption = Some(Resumption { resume, station: organization, key_epoch });
             true
@@ -73,5 +84,20 @@ impl Context {
             self.resubscribe(Link::Organization(organization));
         }
         Ok(())
+    }
+
+    /// Returns false if the mirror's head was certified after the `Resume`, which may arrive late.
+    fn is_head_older_than(&self, realm: &RealmId, station: &VerifiedStation) -> Result<bool> {
+        let head_number = self.get_next_number(realm).saturating_sub(1);
+        let Some(certificate) = self.ledgers.mirror.read_certificate(realm, head_number)? else {
+            // Such a head precedes an invalid commit of its run, or a crash has cut that run short.
+            return Ok(self.incidents.is_stopped_before(realm, station.key_epoch));
+        };
+        self.load_local_evidence(&certificate.station_certificate)?;
+        let certifier = self.evidence_cache.get_station(&certificate.station_certificate);
+        Ok(certifier.is_ok_and(|certifier| {
+            certifier.organization == station.organization
+                && certifier.key_epoch < station.key_epoch
+        }))
     }
 }

@@ -242,3 +242,37 @@ async fn a_resume_lifts_the_quarantine_unless_it_would_undo_a_commit() {
     consortium.commit_posts(&mut realm, 0, 2);
     consortium.wait_for_head(&realm, &[1]).await;
 }
+
+#[tokio::test]
+async fn a_resume_stops_an_unquarantined_member_only_if_it_is_past_it_under_the_old_key() {
+    let (mut consortium, mut realm) = start_realm(&[1, 1, 1]).await;
+    consortium.block_links(1, &[2]);
+    let mut fork = build_fork(&consortium, &realm);
+    consortium.send_run(0, 1, &fork.take_run(consortium.get_keys(0))).await;
+    consortium.wait_for_head(&fork, &[1]).await;
+    consortium.block_links(2, &[0, 1]);
+    rotate_station_key(&mut consortium);
+    let keys = consortium.get_keys(0);
+    let station_certificate = keys.control.get_checkpoint().station_certificate;
+    let resume = Resume {
+        realm: realm.id,
+        commit_number: 2,
+        commit_hash: realm.get_head().hash,
+        station_certificate,
+    }
+    .sign(&keys.root_key);
+    let (past_member, current_member) = (consortium.get_gateway(1), consortium.get_gateway(2));
+    past_member.store_evidence(&keys.evidence);
+    consortium.block_links(1, &[0, 2]);
+    past_member.federation.submit_resume(resume.clone()).unwrap();
+    assert_eq!(
+        past_member.get_condition(&realm),
+        Some(RealmCondition::Diverged { commit_number: 3 })
+    );
+
+    consortium.block_links(2, &[]);
+    consortium.commit_posts(&mut realm, 0, 2);
+    consortium.wait_for_head(&realm, &[2]).await;
+    current_member.federation.submit_resume(resume).unwrap();
+    assert!(current_member.federation.check_realm(&realm.id).is_ok());
+}

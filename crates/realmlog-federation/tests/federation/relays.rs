@@ -1,6 +1,7 @@
 //! Wide realms are delivered through relays, which cannot leak or withhold anything.
 
 use realmlog_core::testing::TestRealm;
+use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message};
 use realmlog_federation::{FederationConfig, RelayConfig};
 use realmlog_protocol::{Action, CircleId};
 
@@ -75,4 +76,24 @@ async fn a_withholding_relay_is_bypassed_without_further_traffic() {
     consortium.commit_posts(&mut realm, 0, 1);
     consortium.wait_for_head(&realm, &MEMBERS).await;
     assert_eq!(consortium.get_gateway(relays[0]).get_counters().relayed_events_sent, before);
+}
+
+#[tokio::test]
+async fn a_pull_during_the_grace_period_does_not_hide_a_withholding_relay() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.connect_all(&[0, 1, 2]).await;
+    consortium.append_posts(&mut realm, 0, 1);
+    let heads = vec![AnnouncedHead { realm: realm.id, number: 3, state_digest: None }];
+    consortium
+        .send_message(0, 1, &Message::Heads { kind: HeadsKind::Relayed, heads: heads.clone() })
+        .await;
+    consortium.connect_all(&[0, 1]).await;
+    consortium.send_run(0, 2, &realm.take_run(consortium.get_keys(0))).await;
+    consortium.wait_for_head(&realm, &[2]).await;
+    consortium.send_message(2, 1, &Message::Heads { kind: HeadsKind::Changed, heads }).await;
+    consortium
+        .wait_for_nodes(&[1], "reports its relay", |node| node.get_counters().relay_bypasses == 1)
+        .await;
 }

@@ -2,6 +2,7 @@
 
 use realmlog_core::testing::TestRealm;
 use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_federation::wire::{PageRequest, Request, Response, decode_page};
 use realmlog_protocol::{Action, CertifiedRun, CircleId, Transfer};
 
 use crate::support::{Consortium, wait_until};
@@ -111,4 +112,21 @@ async fn a_restored_station_is_warned_and_recovers_from_a_member() {
 
     assert_eq!(node.get_head_hash(&realm), Some(realm.get_head().hash));
     assert!(node.has_body(&realm, 11) && node.ledgers.has_evidence(&revocation_hash).unwrap());
+}
+
+#[tokio::test]
+async fn an_imported_tenure_is_served_with_its_own_stations_certificate() {
+    let consortium = Consortium::start(&[1, 1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let certified = realm.take_run(&owner.keys);
+    import_runs(&consortium, 1, vec![certified.clone()]);
+    let request =
+        PageRequest { realm: realm.id, first_number: 0, last_number: 0, max_bytes: 1 << 20 };
+    consortium.connect_all(&[0, 1]).await;
+    let Response::History(page) = consortium.send_request(0, 1, &Request::History(request)).await
+    else {
+        panic!("no page")
+    };
+    assert_eq!(decode_page(&page).unwrap().certified, certified);
 }
