@@ -209,6 +209,8 @@ impl Context {
                             &evidence,
                         )
                         .await?;
+                    // The verdict depends on the head, which pending copies may advance.
+                    context.intake_queue.apply_received_copies().await;
                     context.apply_resume(*resume)
                 })
             }

@@ -186,6 +186,9 @@ pub async fn check_proof_discloses_no_foreign_bundle(harness: &Harness, seed: u6
     let outsider = harness.start_peer(seed, "outsider").await?;
     let mut own_realm =
         harness.publish_realm(&outsider, target, &[], derive_seed(seed, "own realm")).await?;
+    // Only the builder's cache gets the bundle. The mock neither sends nor serves it.
+    let foreign_objects = realm.fixture.list_evidence().into_iter().map(Arc::unwrap_or_clone);
+    own_realm.station.cache.verify_and_insert(&foreign_objects.collect::<Vec<_>>());
     let entry = own_realm.build_entry(Action::MessagePost, |event| event.evidence_id = foreign_id);
     outsider.push_run(target.id(), &own_realm.forge_commit(vec![entry], |_| {})).await?;
     let proof = outsider

@@ -189,6 +189,8 @@ record.incident = Some(incident);
     }
 
     fn spread_record(self: &Arc<Self>, realm: RealmId) {
+        // Siblings must judge the record at the same head.
+        self.flush_sibling_outbox();
         let mut links = self.list_sibling_links();
         if let Some(audience) = self.topology.get_audience(&realm) {
             links.extend(audience.organizations.iter().copied().map(Link::Organization));
