@@ -39,6 +39,8 @@ impl Context {
         self.spawn_peer_task(link, heads.len() * size_of::<AnnouncedHead>(), async move {
             if !is_urgent {
                 tokio::time::sleep(GRACE_PERIOD).await;
+                // A node that is behind on what it has received must not blame its relay or pull.
+                context.intake_queue.wait_for_received_pushes().await;
             }
             for head in awaited_from_relay {
                 context.report_stalled_relay(link, head);

@@ -34,7 +34,7 @@ const HEAD_FILE_NAME: &str = "head";
 const LEDGER_DIRECTORY_NAME: &str = "ledger";
 
 /// The arguments that determine the history.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct HistoryArguments {
     /// Events in the realm's history, at least those that add its members
     #[arg(long, default_value_t = 30_000_000)]
@@ -60,7 +60,22 @@ pub struct CachedHistory {
 
 impl HistoryArguments {
     /// Finds or generates a realm of `station` in which `administrator` manages every circle.
-    pub fn prepare_history(
+    pub async fn prepare_history(
+        &self,
+        default_directory: &Path,
+        station: Arc<Organization>,
+        administrator: Identity,
+    ) -> Result<CachedHistory> {
+        let (arguments, directory) = (self.clone(), default_directory.to_owned());
+        let (sender, result) = tokio::sync::oneshot::channel();
+        // The thread is detached, so that a signal ends the command without waiting for it.
+        std::thread::spawn(move || {
+            let _ = sender.send(arguments.load_history(&directory, &station, administrator));
+        });
+        result.await?
+    }
+
+    fn load_history(
         &self,
         default_directory: &Path,
         station: &Organization,

@@ -52,7 +52,8 @@ impl LargeRealm {
         let mut request = GrantRequest::person("administrator", key.public_key());
         request.terms.identity_nonce = Default::default();
         let identity = Grant::new(station.id(), None, request.terms.clone()).get_identity();
-        let history = history.prepare_history(federation.directory(), &station, identity)?;
+        let history =
+            history.prepare_history(federation.directory(), station.clone(), identity).await?;
         report_progress(format!("starting nodes that hold {} events", history.event_count));
         // A replica discards its ledger when it first joins. The station forms first, and then
         // replays its short Raft log over the installed ledgers.

@@ -12,8 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::wire::MAX_PAGE_BYTES;
 
-const SHARED_BYTES: usize = 64 << 20;
-const MAX_BYTES_PER_SOURCE: usize = 24 << 20;
+const SHARED_BYTES: usize = 96 << 20;
+const MAX_BYTES_PER_SOURCE: usize = 44 << 20;
 /// What each source can use even while others hold all of `SHARED_BYTES`.
 const GUARANTEED_BYTES_PER_SOURCE: usize = MAX_PAGE_BYTES as usize;
 

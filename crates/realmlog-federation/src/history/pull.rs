@@ -224,7 +224,7 @@ impl Pull {
             let byte_count =
                 page.byte_count + page.delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
             self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
-            self.window = (2 * self.window).min(4 * self.context.workers.get_thread_count() + 8);
+            self.window = (2 * self.window).min(6 * self.context.workers.get_thread_count() + 16);
             deliveries.push(page.delivery);
 
             let first_number =

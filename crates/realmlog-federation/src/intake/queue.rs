@@ -51,6 +51,8 @@ struct QueueState {
     sibling_pacer: Pacer,
     /// Siblings' frames since the node started.
     received_copy_count: u64,
+    /// Peers' frames since the node started.
+    received_push_count: u64,
     last_read_at: Option<Instant>,
     is_urgent: bool,
     is_closed: bool,
@@ -75,6 +77,7 @@ pub(crate) struct IntakeQueue {
     state: Mutex<QueueState>,
     state_changed: Condvar,
     applied_copy_count: watch::Sender<u64>,
+    processed_push_count: watch::Sender<u64>,
     /// Returns whether a client waits for this node's next commits.
     pub reader_probe: OnceLock<ReaderProbe>,
 }
@@ -87,6 +90,7 @@ impl IntakeQueue {
             peer_pacer: Pacer::new(PEER_FRAME_COST, max_peer_interval),
             sibling_pacer: Pacer::new(COPIED_KIB_COST, MAX_COPY_INTERVAL),
             received_copy_count: 0,
+            received_push_count: 0,
             last_read_at: None,
             is_urgent: false,
             is_closed: false,
@@ -95,6 +99,7 @@ impl IntakeQueue {
             state: Mutex::new(state),
             state_changed: Condvar::new(),
             applied_copy_count: watch::Sender::new(0),
+            processed_push_count: watch::Sender::new(0),
             reader_probe: OnceLock::new(),
         }
     }
@@ -113,6 +118,7 @@ impl IntakeQueue {
         backlog.byte_count += byte_count;
         backlog.frames.push((session.clone(), data));
         state.received_copy_count += u64::from(is_copy);
+        state.received_push_count += u64::from(!is_copy);
         state.is_urgent |= backlog.byte_count >= URGENT_BYTES
             || has_waiting_reader
             || (is_copy && state.last_read_at.is_some_and(|time| time.elapsed() < READ_WINDOW));
@@ -135,6 +141,13 @@ impl IntakeQueue {
         };
         let _ =
             self.applied_copy_count.subscribe().wait_for(|count| *count >= expected_count).await;
+    }
+
+    /// Returns once every frame that a peer has pushed so far is processed.
+    pub async fn wait_for_received_pushes(&self) {
+        let expected_count = self.state.lock().received_push_count;
+        let _ =
+            self.processed_push_count.subscribe().wait_for(|count| *count >= expected_count).await;
     }
 
     pub fn close(&self) {
@@ -160,14 +173,17 @@ impl IntakeQueue {
                     state.sibling_pacer.charge_batch(now, copies.byte_count >> 10);
                     state.peer_pacer.charge_batch(now, pushes.frames.len());
                     state.is_urgent = false;
-                    let copy_count = state.received_copy_count;
+                    let (copy_count, push_count) =
+                        (state.received_copy_count, state.received_push_count);
                     drop(state);
                     process(copies, pushes);
                     self.applied_copy_count.send_replace(copy_count);
+                    self.processed_push_count.send_replace(push_count);
                     state = self.state.lock();
                 }
             }
         }
         self.applied_copy_count.send_replace(u64::MAX);
+        self.processed_push_count.send_replace(u64::MAX);
     }
 }
