@@ -51,7 +51,7 @@ Before the fixes, 11 nodes on separate machines also passed two runs: 34,418 eve
 | 13301 and others | A plain kill made a node discard the end of its mirror | Fixed in the ledger's replay |
 | 1153, 11291, 11303 | `station recover` timed out although the station had recovered | Fixed |
 | 11318, 12317 | During a disk fault, the signer's own organization gave the permanent refusal `unknown_evidence` for a confirmed grant | Fixed: storage errors are retryable |
-| 41001 | After a transfer away and a recovery of the former station, followers that lost their disks stopped mirroring that realm | Open at 0752576 |
+| 41001 | After a transfer away and a recovery of the former station, followers that lost their disks stopped mirroring that realm | Fixed: the recovered station had certified its successor's commits in history pages, which receivers refuse, and had not released the realm |
 | 4002 | Catch-up took 30.8 s | The test machine stalled for about 25 s, as three simultaneous runs showed |
 
 The default schedule reported only the timeout of `station recover`. The serious bugs needed two procedures on one realm, which a uniform draw over

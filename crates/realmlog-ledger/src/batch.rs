@@ -161,6 +161,16 @@ impl LedgerBatch<'_> {
         })
     }
 
+    /// Records that this governed ledger holds the imported `realm` for `station`, so that history
+    /// pages leave only the tenures of `station` to be certified on demand.
+    pub fn set_own_station(&mut self, realm: &RealmId, station: &OrganizationId) -> Result<()> {
+        self.ledger.shared.write(|content| {
+            let result =
+                content.update_realm(realm, |realm| realm.summary.builder = Some(*station));
+            result.ok_or(LedgerError::UnknownRealm(*realm))
+        })
+    }
+
     /// Stores the body of an entry that was applied without it. Returns `false`, storing nothing,
     /// if `body` does not match the entry, or the entry's body is present, redacted or expired.
     pub fn put_body(&mut self, realm: &RealmId, position: Cursor, body: Body) -> Result<bool> {

@@ -86,7 +86,7 @@ pub(crate) struct RealmSummary {
     pub organizations: BTreeMap<OrganizationId, Option<u64>>,
     /// The first commit and the station of each tenure.
     pub tenures: Vec<(u64, OrganizationId)>,
-    /// The organization for which this ledger has built commits.
+    /// The organization for which this ledger has built or imported commits.
     pub builder: Option<OrganizationId>,
 }
 

@@ -26,6 +26,8 @@ impl Machine {
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
         let outcome = batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()))?;
         if outcome.applied_count > 0 {
+            // A recovered log can end in the tenure of another station.
+            batch.set_own_station(&realm, &self.organization)?;
             let needs_handoff =
                 self.ledger.read_state_with_history(&realm, |state, _| state.needs_handoff())?;
             let mut state = self.shared.state.write();

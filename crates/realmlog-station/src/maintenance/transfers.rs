@@ -23,6 +23,8 @@ pub(super) fn register_mirror_listener(node: &Arc<Node>) {
         let has_transfer = batch.runs.iter().any(|run| {
             run.head.station == node.organization
                 || run.commits.iter().any(|applied| applied.commit.get_handoff().is_some())
+                // Recovery can import a realm beyond its handoff. Any later commit releases it.
+                || node.ledgers.governed.get_head(&run.head.realm).is_some()
         });
         if has_transfer {
             node.maintenance.request_work();

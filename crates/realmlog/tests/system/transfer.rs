@@ -204,3 +204,50 @@ async fn station_hosts_only_its_quota_of_another_organizations_realms() {
         member.create_realm(name, station.id()).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn station_that_recovers_a_finished_tenure_serves_valid_history_and_releases_the_realm() {
+    let partners = Partners::start(1).await;
+    let (owner, realm, cli) = (&partners.persons[0], partners.realm, &partners.cli);
+    owner.credential().save(cli.directory().join("owner.json")).unwrap();
+    partners.run_station_command(1, "backup backup.bin").await;
+    for new_station in [1, 2] {
+        transfer_realm(&partners, new_station).await;
+        owner.post_message(realm, realm.get_root_circle(), "moved").await.unwrap();
+        partners.wait_for_equal_heads().await;
+    }
+    let node = partners.organizations[1].node(0);
+    node.wipe_disk().unwrap();
+    partners.run_station_command(1, "restore backup.bin").await;
+    node.start().unwrap();
+    retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+    partners.certify_key(1, "key.json").await;
+
+    // An unreachable peer delays the last import until the mirror ends in organization 2's tenure.
+    let peer = &partners.organizations[0];
+    peer.node(0).kill().unwrap();
+    let recover = partners.format_station_command(1, "recover key.json --wait 1");
+    cli.assert_failure(&recover, peer.name()).await;
+    let operators = [1, 2].map(|index| partners.organizations[index].node(0).operator().clone());
+    wait_for_equal_heads(&operators, realm).await;
+    peer.start().await.unwrap();
+    let recovery = retry_until_ok(TIMEOUT, || async {
+        let status = serde_json::to_value(node.get_status().await?)?;
+        ensure!(status["station"]["recovery"].is_null(), "still recovering: {status}");
+        Ok(())
+    });
+    recovery.await.unwrap();
+
+    let config = format!("--config {}", node.directory().display());
+    cli.run_json(&format!("audit export --realm {realm} -o recovered.audit {config}")).await;
+    cli.run_json(&format!("audit verify recovered.audit --realm {realm}")).await;
+
+    owner.post_message(realm, realm.get_root_circle(), "after the recovery").await.unwrap();
+    let release = retry_until_ok(TIMEOUT, || async {
+        let usage = cli.run_json(&format!("disk {config}")).await;
+        let copies = usage["realms"].as_array().unwrap();
+        ensure!(copies.iter().all(|copy| copy["is_governed"] == false), "not released: {usage}");
+        Ok(())
+    });
+    release.await.unwrap();
+}
