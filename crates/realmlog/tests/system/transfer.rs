@@ -206,7 +206,7 @@ async fn station_hosts_only_its_quota_of_another_organizations_realms() {
 }
 
 #[tokio::test]
-async fn station_that_recovers_a_finished_tenure_serves_valid_history_and_releases_the_realm() {
+async fn station_that_recovers_a_finished_tenure_exports_and_releases_the_realm() {
     let partners = Partners::start(1).await;
     let (owner, realm, cli) = (&partners.persons[0], partners.realm, &partners.cli);
     owner.credential().save(cli.directory().join("owner.json")).unwrap();
