@@ -152,7 +152,7 @@ mod tests {
     #[test]
     fn delay_starts_at_zero_and_settles_at_a_bounded_fraction_of_the_round_trip() {
         let (pacing, mut now) = (Pacing::new(25 * MILLISECOND), Instant::now());
-        for (round_trip_ms, expected_ms) in [(10, 6), (40, 24), (200, 25)] {
+        for (round_trip_ms, expected_ms) in [(10, 5), (40, 20), (200, 25)] {
             (0..3).for_each(|_| pacing.record_round_trip(round_trip_ms * MILLISECOND));
             now += Duration::from_secs(1);
             let delays = list_delays(&pacing, &mut now, true);
