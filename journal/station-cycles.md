@@ -59,3 +59,9 @@ threads" splits a proposal by realm over three threads. Alternating runs:
 
 The profile gained futex and yield time at the ledger's one writer and its index lock. A gain would need a writer per thread.
 Large proposals still leave the async thread, so that a node with only one keeps answering revocations.
+
+## A peer that did not lag
+
+`bench revocation` first cut the lagging peer off from two stations only, and counted its backlog from receipts. It "caught up"
+2 million events in 1 s, so it must have been fetching them from the third member. The peer is now cut off from all, and the
+benchmark checks its heads. Figures from before that change are void.

@@ -41,7 +41,7 @@ pub enum Phase {
 pub struct Tally {
     pub unanswered_count: u64,
     pub in_flight_count: u64,
-    /// Committed events that were first sent after the lagging peer was cut off from their station.
+    /// Committed events that were first sent after the lagging peer was cut off.
     pub lagging_count: u64,
     pub overloaded_count: u64,
     pub refused_count: u64,
@@ -145,7 +145,7 @@ impl Stream {
                         .record_receipt(&self.connection, &event, receipt, &mut verified_commit)
                         .await?;
                 }
-                if !self.record_outcome(event.0, &outcome, first_phase)? {
+                if !self.record_outcome(&outcome, first_phase)? {
                     ensure!(
                         start_time.elapsed() < ANSWER_TIMEOUT,
                         "an event got no final answer: {outcome:?}"
@@ -161,17 +161,11 @@ impl Stream {
     }
 
     /// Returns whether `outcome` is final. `first_phase` is the phase of the event's first attempt.
-    fn record_outcome(
-        &self,
-        realm_index: usize,
-        outcome: &Outcome,
-        first_phase: Phase,
-    ) -> Result<bool> {
+    fn record_outcome(&self, outcome: &Outcome, first_phase: Phase) -> Result<bool> {
         let (is_revoked, mut tally) = (self.get_agent().is_revoked, self.flood.tally.lock());
         match outcome {
             Outcome::Committed(receipt) => {
-                let is_lagging = self.flood.scenario.realms[realm_index].is_lagging;
-                tally.lagging_count += u64::from(is_lagging && first_phase >= Phase::PeerLagging);
+                tally.lagging_count += u64::from(first_phase >= Phase::PeerLagging);
                 let describe = || {
                     format!(
                         "an event first sent after its revocation is in commit {} of realm {}",

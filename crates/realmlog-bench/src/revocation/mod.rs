@@ -49,7 +49,8 @@ pub struct RevocationReport {
     violations: Violations,
     /// From sending the revocation to its commit number.
     revocation_commit_ms: f64,
-    /// From sending the revocation until every other station has confirmed that it stored it.
+    /// From sending the revocation until every reachable station's leader reports that it has
+    /// accepted it, after which the revocation precedes every event that the leader proposes.
     enforcement_ms: f64,
     /// Signature checks beyond one per event that a node queued or applied, by the nodes' counters.
     signatures_reverified: u64,
@@ -104,7 +105,7 @@ impl fmt::Display for RevocationReport {
         )?;
         writeln!(
             formatter,
-            "revocation: committed in {:.1} ms, stored by every station in {:.1} ms",
+            "revocation: committed in {:.1} ms, enforced at every reachable station in {:.1} ms",
             self.revocation_commit_ms, self.enforcement_ms
         )?;
         writeln!(

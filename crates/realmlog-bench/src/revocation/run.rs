@@ -117,13 +117,31 @@ impl Run {
             self.administrator.connection().get_control_head().await?;
         }
         let organizations = &self.flood.scenario.organizations;
-        let station_nodes: Vec<_> = organizations[1..WRITER_COUNT]
+        let station_nodes: Vec<_> = organizations[..WRITER_COUNT]
             .iter()
             .flat_map(|station| station.nodes().to_vec())
             .collect();
         partition_nodes(organizations[LAGGING_ORGANIZATION].nodes(), &station_nodes).await?;
         self.flood.phase.send_replace(Phase::PeerLagging);
-        self.wait_for_tally(|tally| tally.lagging_count >= event_count).await
+        self.wait_for_tally(|tally| tally.lagging_count >= event_count).await?;
+        self.confirm_peer_backlog(event_count).await
+    }
+
+    /// Fails unless every node of the lagging peer lacks at least `event_count` committed events.
+    async fn confirm_peer_backlog(&self, event_count: u64) -> Result<()> {
+        let scenario = &self.flood.scenario;
+        let setup_count: u64 = scenario.realms.iter().map(|realm| realm.setup_event_count).sum();
+        let committed_count =
+            setup_count + self.flood.tally.lock().committed_counts_by_realm.iter().sum::<u64>();
+        for node in scenario.organizations[LAGGING_ORGANIZATION].nodes() {
+            let applied_count: u64 =
+                node.operator().list_heads().await?.iter().map(|head| head.event_count).sum();
+            ensure!(
+                applied_count + event_count <= committed_count,
+                "{node} has applied {applied_count} of {committed_count} events; expected it to lack {event_count}"
+            );
+        }
+        Ok(())
     }
 
     async fn wait_for_tally(&mut self, condition: impl Fn(&Tally) -> bool) -> Result<()> {
@@ -153,21 +171,26 @@ impl Run {
     }
 
     pub async fn revoke_person(&self) -> Result<RevocationTiming> {
+        let stations = self.flood.scenario.organizations[1..WRITER_COUNT].iter();
+        let leaders =
+            futures::future::try_join_all(stations.map(|station| station.wait_for_leader()))
+                .await?;
         self.flood.phase.send_replace(Phase::Revoking);
         let start_time = Instant::now();
-        let revocation = self
-            .administrator
+        self.administrator
             .revoke_grant(self.flood.scenario.revoked_person.credential().grant_id())
             .await?;
         let commit = start_time.elapsed();
         self.flood.phase.send_replace(Phase::Revoked);
-        let delivery = self.administrator.wait_for_revocation(revocation.revocation_count).await?;
-        let other_count = self.flood.scenario.organizations.len() - 1;
-        ensure!(
-            delivery.stored.len() == other_count,
-            "only {} of {other_count} stations stored the revocation",
-            delivery.stored.len()
-        );
+        for leader in leaders {
+            while leader.operator().get_counters().await?["station_notices_received"] == 0 {
+                ensure!(
+                    start_time.elapsed() < STALL_TIMEOUT,
+                    "{leader} did not accept the revocation"
+                );
+                sleep(POLL_INTERVAL).await;
+            }
+        }
         Ok(RevocationTiming { commit, enforcement: start_time.elapsed() })
     }
 

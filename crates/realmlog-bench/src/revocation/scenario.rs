@@ -15,7 +15,7 @@ use super::Arguments;
 
 /// Organizations 0 to 2 write and are stations. Organization 0 revokes.
 pub const WRITER_COUNT: usize = 3;
-/// Cut off from stations 1 and 2, but not from the revoking organization.
+/// Cut off from all others, because any member that it could reach would supply the commits.
 pub const LAGGING_ORGANIZATION: usize = 3;
 /// The station of each realm, repeated.
 pub const STATION_PATTERN: [usize; 5] = [0, 1, 2, 1, 2];
@@ -29,8 +29,6 @@ const CONCURRENT_REALM_CREATIONS: usize = 256;
 pub struct Realm {
     pub id: RealmId,
     pub station: OrganizationId,
-    /// Whether the lagging peer is cut off from the station.
-    pub is_lagging: bool,
     /// The head after the set-up.
     pub basis: Basis,
     pub setup_event_count: u64,
@@ -129,7 +127,7 @@ async fn create_realm(members: &[&Client], station: usize) -> Result<Realm> {
     Ok(Realm {
         id,
         station: owner_identity.organization,
-        is_lagging: station != 0,
+
         basis,
         setup_event_count: members.len() as u64,
     })
