@@ -44,3 +44,9 @@ Ten targets ran for 25 s each without a sanitizer, with 14,000 to 2.2 million ex
 nine that did not crash. `ledger_files` found a panic and an unbounded allocation for a manifest
 whose snapshot catalog points outside its files. Both need a matching CRC, so they are unlikely on
 a real disk. The catalog is now validated when it is opened, and 23,000 further executions passed.
+
+## The check ran out of file descriptors
+
+A run on two cores failed with "Too many open files". The 113 mocks gossiped the directory with each other, and their
+process reached its limit of 20,000 descriptors after 16 s. From then on a mock's dial or accept could fail, which may
+explain the intermittent failures above, although that is not shown. Mocks no longer dial to gossip. No case, timeout or seed changed.

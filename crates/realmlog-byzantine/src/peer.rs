@@ -66,7 +66,7 @@ impl MockPeer {
         }
         let peer = Self { id, seed, transport, exchanges: Arc::default() };
         peer.register_handlers();
-        peer.transport.start(listener);
+        peer.transport.start_without_gossip(listener);
         peer.transport.set_gateway(Some(0), 1);
         Ok(Arc::new(peer))
     }

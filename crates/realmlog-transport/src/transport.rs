@@ -118,11 +118,17 @@ impl Transport {
 
     /// Accepts on `listener` and dials, on the current runtime. Register all handlers first.
     pub fn start(&self, listener: TcpListener) {
+        self.start_without_gossip(listener);
+        self.0.spawn(run_gossip(self.clone()));
+    }
+
+    /// Like [`Self::start`], but never dials a peer only to exchange directory entries. Mock peers
+    /// need this: in one process, their sessions with each other exhaust the file descriptors.
+    pub fn start_without_gossip(&self, listener: TcpListener) {
         let shared = &self.0;
         shared.runtime.set(Handle::current()).expect("the transport is started once");
         shared.spawn(accept_connections(shared.clone(), listener));
         shared.spawn(shared.flush_tick.clone().run(shared.max_flush_interval));
-        shared.spawn(run_gossip(self.clone()));
         shared.spawn(shared.clone().follow_directory());
         shared.spawn(shared.clone().detect_dead_peers());
     }
