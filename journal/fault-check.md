@@ -63,3 +63,13 @@ scripts/check-fault-seeds 1 100 results --max-overlap 4 --kinds realm_transfer,s
 
 One rule was relaxed after the first runs: a node of another organization may answer `unknown_evidence`, because without the bundle it cannot tell
 where to forward an event.
+
+## The repeat at `483e771`
+
+No rule of P1 to P7 failed: 11 separate machines with 5 partitions and 7 power losses, 216 default seeds and 192 dense ones.
+Seeds 81175 and 92046 failed the liveness rule, and **this is open**: after a node discarded the end of its mirror log, a body stayed
+`unavailable`. The likely cause, from reading `bodies/missing.rs`: the record that marks a circle incomplete is written after the commits
+that lack the bodies, so a cut between the two leaves nothing to start a repair. Writing it first needs a bound, since the commits may be invalid.
+
+`check byzantine` failed 2 of 12 seeds in `withholding_relay_is_bypassed`. After the mocks stopped gossiping, that scenario passed in 18 of 18
+runs, but `circle_bodies_stay_in_circle` timed out waiting for a push in 3 of them.
