@@ -73,3 +73,4 @@ that lack the bodies, so a cut between the two leaves nothing to start a repair.
 
 `check byzantine` failed 2 of 12 seeds in `withholding_relay_is_bypassed`. After the mocks stopped gossiping, that scenario passed in 18 of 18
 runs, but `circle_bodies_stay_in_circle` timed out waiting for a push in 3 of them.
+Mocks now subscribe again on each new session, as real peers do. It still timed out in 1 of 14 runs, so the cause is open.

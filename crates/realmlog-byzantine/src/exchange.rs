@@ -22,6 +22,8 @@ type BuildOutcome = Box<dyn Fn(&Entry) -> Outcome + Send>;
 /// What a mock serves to one organization, and what it has received from it.
 #[derive(Default)]
 pub struct Exchange {
+    /// Whether the mock subscribes again on each new session, as a real peer does.
+    pub is_subscribed: bool,
     pub served_runs: HashMap<RealmId, Vec<CertifiedRun>>,
     /// The answer to a request for each id, which need not hash to that id.
     pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
@@ -80,6 +82,10 @@ impl Exchange {
                 let message = Message::Heads { kind: HeadsKind::Changed, heads };
                 // If this session has closed, the next one subscribes again.
                 let _ = session.send(STREAM_CHANNEL, &encode(&message));
+                if self.is_subscribed {
+                    let _ = session
+                        .send(STREAM_CHANNEL, &encode(&Message::Subscribe(Default::default())));
+                }
             }
             Message::CompactRuns(bytes) => {
                 let (_, decoder) = self.codecs.entry(session.id()).or_default();
