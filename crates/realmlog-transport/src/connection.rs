@@ -2,14 +2,13 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead, IoSlice, Write};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
@@ -33,13 +32,41 @@ const RATE_LIMIT_LOOKAHEAD: Duration = Duration::from_millis(4);
 thread_local! {
     // Shared by all connections of a thread, so an idle connection holds no buffer.
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
-    static PLAINTEXT_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+
 }
 
-/// Ciphertext that may be written from `release_at` on.
+/// Ciphertext in the TLS send buffer that may be written from `release_at` on.
 struct Segment {
-    ciphertext: Bytes,
+    byte_count: usize,
     release_at: Instant,
+}
+
+/// Writes at most `byte_limit` bytes to `socket`, without blocking.
+struct LimitedWriter<'a> {
+    socket: &'a TcpStream,
+    byte_limit: usize,
+}
+
+impl Write for LimitedWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        let limited = slices.iter().scan(self.byte_limit, |remaining_bytes, slice| {
+            let length = slice.len().min(*remaining_bytes);
+            *remaining_bytes -= length;
+            (length > 0).then(|| IoSlice::new(&slice[..length]))
+        });
+        match &limited.collect::<Vec<_>>()[..] {
+            [slice] => self.socket.try_write(slice),
+            slices => self.socket.try_write_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) struct Connection {
@@ -137,11 +164,11 @@ impl Connection {
         while self.poll_write_segments(context, now)?.is_ready()
             && self.segment_bytes < MAX_DELAYED_BYTES
             && self.next_encrypt_at <= now
-            && let Some(ciphertext) = self.encrypt_segment()?
+            && let byte_count @ 1.. = self.encrypt_segment()?
         {
-            let release_at = self.schedule_segment(ciphertext.len(), now);
-            self.segment_bytes += ciphertext.len();
-            self.segments.push_back(Segment { ciphertext, release_at });
+            let release_at = self.schedule_segment(byte_count, now);
+            self.segment_bytes += byte_count;
+            self.segments.push_back(Segment { byte_count, release_at });
         }
         Ok(())
     }
@@ -155,34 +182,33 @@ impl Connection {
         while let Some(segment) = self.segments.front_mut()
             && segment.release_at <= now
         {
-            let socket = Pin::new(&mut self.socket);
-            let byte_count = std::task::ready!(socket.poll_write(context, &segment.ciphertext))?;
+            std::task::ready!(self.socket.poll_write_ready(context))?;
+            let mut writer = LimitedWriter { socket: &self.socket, byte_limit: segment.byte_count };
+            let byte_count = match self.tls.write_tls(&mut writer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                Ok(0) => Err(io::ErrorKind::WriteZero.into()),
+                result => result,
+            }?;
             let is_own_organization = self.session.is_own_organization();
             self.shared.counters.record_write(self.session.link(), is_own_organization, byte_count);
             self.segment_bytes -= byte_count;
-            segment.ciphertext.advance(byte_count);
-            if segment.ciphertext.is_empty() {
+            segment.byte_count -= byte_count;
+            if segment.byte_count == 0 {
                 self.segments.pop_front();
             }
         }
         Poll::Ready(Ok(()))
     }
 
-    fn encrypt_segment(&mut self) -> io::Result<Option<Bytes>> {
-        let plaintext_length = PLAINTEXT_BUFFER.with_borrow_mut(|plaintext| {
-            plaintext.clear();
-            self.session.drain_chunks(plaintext, SEGMENT_BYTES);
-            self.tls.writer().write_all(plaintext).map(|()| plaintext.len())
-        })?;
+    /// Encrypts queued frames, and returns the number of ciphertext bytes that no segment covers.
+    fn encrypt_segment(&mut self) -> io::Result<usize> {
+        self.session.drain_chunks(&mut self.tls.writer(), SEGMENT_BYTES)?;
         if !self.tls.wants_write() {
-            return Ok(None);
+            return Ok(0);
         }
-        // TLS adds 22 bytes per record of 16 KiB.
-        let mut ciphertext = Vec::with_capacity(plaintext_length + plaintext_length / 512 + 64);
-        while self.tls.wants_write() {
-            self.tls.write_tls(&mut ciphertext)?;
-        }
-        Ok(Some(ciphertext.into()))
+        // No received record is pending here, so this only reports the buffers' lengths.
+        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+        Ok(state.tls_bytes_to_write() - self.segment_bytes)
     }
 
     /// Returns when a segment may be written under the injected bandwidth limit and delay.

@@ -6,7 +6,7 @@
 //! bits, length in the low 14), so a large frame never delays one of higher priority.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice, Write};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
@@ -104,26 +104,37 @@ impl Encoder {
         self.queues.iter().map(|queue| queue.bytes.len()).sum()
     }
 
-    /// Moves chunks to `output` until it holds at least `byte_limit` bytes or the queues are empty.
-    /// Every priority that has data gets at least one chunk, so none starves.
-    pub fn drain_chunks(&mut self, output: &mut Vec<u8>, byte_limit: usize) {
-        match self.signal.take() {
-            Some(Signal::Keepalive) => output.put_u16(KEEPALIVE_HEADER),
-            Some(Signal::Ping) => output.put_u16(PING_HEADER),
-            None => {}
-        }
-        for (priority_index, queue) in self.queues.iter_mut().enumerate() {
-            while !queue.bytes.is_empty() {
-                let length = queue.bytes.len().min(MAX_CHUNK_BYTES);
-                output.put_u16((priority_index << 14 | length) as u16);
-                output.extend_from_slice(&queue.bytes[..length]);
-                queue.bytes.advance(length);
-                if output.len() >= byte_limit {
+    /// Writes chunks until they total at least `byte_limit` bytes or the queues are empty, in one
+    /// call, which `output` must accept whole. Every priority that has data gets at least one chunk.
+    pub fn drain_chunks(&mut self, output: &mut impl Write, byte_limit: usize) -> io::Result<()> {
+        let signal = self.signal.take().map(|signal| match signal {
+            Signal::Keepalive => KEEPALIVE_HEADER,
+            Signal::Ping => PING_HEADER,
+        });
+        let mut chunks = Vec::from_iter(signal.map(|header| (header.to_be_bytes(), &[][..])));
+        let mut drained_lengths = [0; PRIORITY_COUNT];
+        for (priority_index, queue) in self.queues.iter().enumerate() {
+            for chunk in queue.bytes.chunks(MAX_CHUNK_BYTES) {
+                chunks.push((((priority_index << 14 | chunk.len()) as u16).to_be_bytes(), chunk));
+                drained_lengths[priority_index] += chunk.len();
+                if drained_lengths.iter().sum::<usize>() >= byte_limit {
                     break;
                 }
             }
+        }
+        let slices: Vec<_> = chunks
+            .iter()
+            .flat_map(|(header, chunk)| [IoSlice::new(header), IoSlice::new(chunk)])
+            .collect();
+        if output.write_vectored(&slices)? != slices.iter().map(|slice| slice.len()).sum::<usize>()
+        {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        for (queue, length) in self.queues.iter_mut().zip(drained_lengths) {
+            queue.bytes.advance(length);
             queue.release_excess_memory();
         }
+        Ok(())
     }
 }
 
@@ -316,9 +327,9 @@ mod tests {
             encoder.push_frame(channel, kind, &payload);
             expected.push(DecodedFrame { channel, kind, payload });
             encoder.push_signal(Signal::Ping);
-            encoder.drain_chunks(&mut wire, 0);
+            encoder.drain_chunks(&mut wire, 0).unwrap();
         }
-        encoder.drain_chunks(&mut wire, usize::MAX);
+        encoder.drain_chunks(&mut wire, usize::MAX).unwrap();
 
         let (mut decoder, mut actual, mut rest) = (Decoder::default(), Vec::new(), &wire[..]);
         while !rest.is_empty() {
@@ -335,9 +346,9 @@ mod tests {
     fn high_priority_frame_overtakes_partly_sent_low_priority_frame() {
         let (mut encoder, mut wire) = (Encoder::default(), Vec::new());
         encoder.push_frame(Channel::new(1, Priority::Low), FrameKind::OneWay, &vec![0; 1 << 20]);
-        encoder.drain_chunks(&mut wire, 0);
+        encoder.drain_chunks(&mut wire, 0).unwrap();
         encoder.push_frame(Channel::new(2, Priority::High), FrameKind::OneWay, b"revocation");
-        encoder.drain_chunks(&mut wire, 0);
+        encoder.drain_chunks(&mut wire, 0).unwrap();
         let frames = decode_frames(&mut Decoder::default(), &wire).unwrap();
         assert_eq!(frames.len(), 1);
         assert_eq!(frames[0].payload, &b"revocation"[..]);

@@ -1,10 +1,10 @@
 //! The sending side of one connection: bounded queues and outstanding requests.
 
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -242,17 +242,22 @@ impl Session {
     }
 
     /// Moves about `byte_limit` bytes of plaintext to `output`, if a flush is due.
-    pub(crate) fn drain_chunks(&self, output: &mut Vec<u8>, byte_limit: usize) {
+    pub(crate) fn drain_chunks(
+        &self,
+        output: &mut impl io::Write,
+        byte_limit: usize,
+    ) -> io::Result<()> {
         let mut state = self.0.state.lock();
         if state.flush_state != FlushState::Flushing {
-            return;
+            return Ok(());
         }
-        state.encoder.drain_chunks(output, byte_limit);
+        state.encoder.drain_chunks(output, byte_limit)?;
         if state.encoder.queued_bytes() == 0 {
             state.flush_state = FlushState::Empty;
         }
         drop(state);
         self.0.queue_drained.notify_waiters();
+        Ok(())
     }
 
     pub(crate) fn record_receipt(&self, received: Received) {
