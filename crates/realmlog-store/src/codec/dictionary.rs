@@ -3,8 +3,6 @@
 //! A value is either a zero byte followed by the literal, or a nonzero varint that the dictionary
 //! resolves to an earlier literal.
 
-use foldhash::HashMap;
-
 use super::primitives::{CodecError, read_array, read_varint, write_varint};
 use crate::files::decode_integer;
 
@@ -35,7 +33,7 @@ pub trait DecodeDictionary {
 }
 
 /// The number of values that a stream's dictionary keeps per [`ValueClass`]. Both ends must use
-/// the same capacity. Tables grow on demand, to about 50 bytes per value in an encoder and 32 in
+/// the same capacity. Tables grow on demand, to 40 bytes per value in an encoder and 32 in
 /// a decoder.
 #[derive(Clone, Copy, Debug)]
 pub struct StreamCapacity([usize; 2]);
@@ -53,6 +51,9 @@ impl Default for StreamCapacity {
     }
 }
 
+/// The least length of an encoder's hash table, per value in its ring.
+const TABLE_ITEMS_PER_VALUE: usize = 4;
+
 /// The most recent literals of one class.
 #[derive(Clone, Debug, Default)]
 struct LiteralRing {
@@ -61,15 +62,15 @@ struct LiteralRing {
 }
 
 impl LiteralRing {
-    /// Stores `value` and returns its slot and the value that it evicts.
-    fn insert(&mut self, value: [u8; 32], capacity: usize) -> (usize, Option<[u8; 32]>) {
+    /// Stores `value`, replacing the oldest one if the ring is full, and returns its slot.
+    fn insert(&mut self, value: [u8; 32], capacity: usize) -> usize {
         let slot = self.next_slot;
         self.next_slot = if slot + 1 == capacity { 0 } else { slot + 1 };
-        if slot == self.values.len() {
-            self.values.push(value);
-            return (slot, None);
+        match self.values.get_mut(slot) {
+            Some(stored) => *stored = value,
+            None => self.values.push(value),
         }
-        (slot, Some(std::mem::replace(&mut self.values[slot], value)))
+        slot
     }
 }
 
@@ -78,7 +79,8 @@ impl LiteralRing {
 pub struct StreamEncoder {
     capacity: StreamCapacity,
     rings: [LiteralRing; 2],
-    slots_by_hash: [HashMap<u32, u32>; 2],
+    /// Direct-mapped tables of ring slots. A stale or colliding item costs only compression.
+    slots_by_hash: [Vec<u16>; 2],
 }
 
 impl StreamEncoder {
@@ -92,19 +94,27 @@ impl EncodeDictionary for StreamEncoder {
     fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
         let ring = &mut self.rings[class as usize];
         let slots_by_hash = &mut self.slots_by_hash[class as usize];
-        let hash = hash_value(value);
-        if let Some(&slot) = slots_by_hash.get(&hash)
-            && ring.values[slot as usize] == *value
-        {
-            return write_varint(u64::from(slot) + 1, output);
+        if slots_by_hash.len() < TABLE_ITEMS_PER_VALUE * ring.values.len().max(1) {
+            *slots_by_hash = build_slot_table(&ring.values);
+        }
+        let index = hash_value(value) as usize & (slots_by_hash.len() - 1);
+        let slot = &mut slots_by_hash[index];
+        if ring.values.get(usize::from(*slot)) == Some(value) {
+            return write_varint(u64::from(*slot) + 1, output);
         }
         write_literal(value, output);
-        let (slot, evicted) = ring.insert(*value, self.capacity.0[class as usize]);
-        if let Some(evicted) = evicted {
-            slots_by_hash.remove(&hash_value(&evicted));
-        }
-        slots_by_hash.insert(hash, slot as u32);
+        *slot = ring.insert(*value, self.capacity.0[class as usize]) as u16;
     }
+}
+
+/// Returns a table whose length is a power of two.
+fn build_slot_table(values: &[[u8; 32]]) -> Vec<u16> {
+    let length = (TABLE_ITEMS_PER_VALUE * values.len().max(16)).next_power_of_two();
+    let mut table = vec![0; length];
+    for (slot, value) in (0..).zip(values) {
+        table[hash_value(value) as usize & (length - 1)] = slot;
+    }
+    table
 }
 
 /// The receiver's counterpart of a [`StreamEncoder`]. After an error the stream is unusable.
