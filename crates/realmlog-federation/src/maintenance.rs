@@ -15,6 +15,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 const RESYNCHRONIZATION_INTERVALS: u64 = 3;
 const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(5);
+/// A mirror with more unsaved bytes leaves a new realm to its next checkpoint.
+const MAX_NEW_REALM_SYNC_BYTES: u64 = 8 << 20;
 const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Context {
@@ -63,6 +65,13 @@ impl Context {
             if updates.changed().await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// A busy mirror gains realms so often that it would sync every byte that it appends.
+    pub fn request_sync_of_new_realm(&self) {
+        if self.ledgers.mirror.get_bytes_since_checkpoint() < MAX_NEW_REALM_SYNC_BYTES {
+            self.sync_request.notify_one();
         }
     }
 

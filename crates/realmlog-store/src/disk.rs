@@ -25,6 +25,9 @@ pub struct DiskFaults {
     /// Every write that extends a file fails with [`io::ErrorKind::StorageFull`]. Overwriting
     /// preallocated space still succeeds.
     pub is_full: bool,
+    /// Unsynced writes are no longer tracked, which saves a benchmark about 1% of its CPU time, and
+    /// [`Disk::simulate_power_loss`] fails.
+    pub is_power_loss_disabled: bool,
 }
 
 /// What a power loss restores for one unsynced write or truncation.
@@ -97,6 +100,11 @@ impl Disk {
     pub fn simulate_power_loss(&self) -> io::Result<()> {
         let Some(state) = &self.fault_state else { return Ok(()) };
         let mut state = state.lock();
+        if state.faults.is_power_loss_disabled {
+            return Err(io::Error::other(
+                "cannot inject a power loss: is_power_loss_disabled is set",
+            ));
+        }
         state.has_lost_power = true;
         while let Some(record) = state.undo_log.pop_back() {
             record.file.write_all_at(&record.previous_bytes, record.offset)?;
@@ -240,6 +248,26 @@ impl DiskFile {
         })
     }
 
+    /// Asks the kernel to start writing the dirty pages of `range`. It guarantees nothing, and
+    /// leaves write errors for [`DiskFile::sync`] to report.
+    pub fn start_write_back(&self, range: std::ops::Range<u64>) {
+        #[cfg(target_os = "linux")]
+        #[expect(unsafe_code, reason = "no library wraps sync_file_range")]
+        // SAFETY: the call takes only integers, and `self.file` keeps the descriptor open.
+        unsafe {
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&*self.file);
+            let length = range.end - range.start;
+            libc::sync_file_range(
+                descriptor,
+                range.start as _,
+                length as _,
+                libc::SYNC_FILE_RANGE_WRITE,
+            );
+        }
+        #[cfg(not(target_os = "linux"))]
+        let _ = range;
+    }
+
     /// Makes all earlier writes and the length durable (`fdatasync`). After an error the state of
     /// those writes is unknown, and a retry proves nothing.
     pub fn sync(&self) -> io::Result<()> {
@@ -264,6 +292,10 @@ impl DiskFile {
         let Some(state) = &self.disk.fault_state else { return modify() };
         let mut state = state.lock();
         state.check_power()?;
+        if state.faults.is_power_loss_disabled && !state.faults.is_full {
+            drop(state);
+            return modify();
+        }
         let previous_length = self.get_length()?;
         if state.faults.is_full && required_length > previous_length {
             return Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk"));

@@ -17,6 +17,7 @@ mod record;
 mod segment_log;
 mod snapshots;
 mod store;
+mod write_back;
 mod writer;
 
 pub use checkpoint::CheckpointPosition;

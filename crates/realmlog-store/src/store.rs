@@ -69,6 +69,8 @@ pub(crate) struct StoreState {
     pub index_levels: Arc<IndexLevels>,
     pub snapshots: Arc<Snapshots>,
     pub checkpoint_ends: LogEnds,
+    /// The write-back of every byte before these locations has started.
+    pub write_back_ends: LogEnds,
     pub is_disk_full: bool,
 }
 
@@ -118,13 +120,15 @@ impl Store {
         };
         let runs = manifest.runs.iter().map(|run| Run::open(&directory, *run).map(Arc::new));
         let runs = runs.collect::<Result<_>>()?;
+        let checkpoint_ends = LogEnds(manifest.logs.each_ref().map(|extent| extent.end));
         let state = StoreState {
             logs: [open_log(0)?, open_log(1)?, open_log(2)?],
             literals: LiteralTable::default(),
             memtable: Memtable::default(),
             index_levels: Arc::new(IndexLevels { runs, frozen_memtables: Vec::new() }),
             snapshots: Arc::new(Snapshots::open(&directory, manifest.snapshots.clone())?),
-            checkpoint_ends: LogEnds(manifest.logs.each_ref().map(|extent| extent.end)),
+            checkpoint_ends,
+            write_back_ends: checkpoint_ends,
             is_disk_full: false,
         };
         Ok(Self {

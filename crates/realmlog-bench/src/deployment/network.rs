@@ -16,12 +16,18 @@ impl Deployment {
     /// Gives every local node its conditions at `time` of the schedule, or those without any fault.
     pub async fn apply_link_conditions(&self, time: Option<Micros>) -> Result<()> {
         let (organizations, mut updates) = (self.federation.list_organizations(), Vec::new());
+        let has_power_loss =
+            self.model.schedule.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss);
         for (index, organization) in organizations.iter().enumerate() {
             for node in organization.local_nodes() {
                 let conditions = self.compute_link_conditions(index, time);
-                updates.push(
-                    async move { node.update_faults(|faults| faults.link = conditions).await },
-                );
+                updates.push(async move {
+                    node.update_faults(|faults| {
+                        faults.link = conditions;
+                        faults.disk.is_power_loss_disabled = !has_power_loss;
+                    })
+                    .await
+                });
             }
         }
         try_join_all(updates).await.map(drop)

@@ -71,6 +71,7 @@ async fn inject_fault(station: &Station, node_count: NodeIndex, generator: &mut 
         2 => station.links.lock().fault_generator = Some(StdRng::from_rng(generator)),
         3 => station.heal_network(),
         4 => node.disk.set_faults(DiskFaults {
+            is_power_loss_disabled: false,
             sync_delay_ms: 80,
             is_full: generator.random(),
             fail_sync: false,

@@ -180,7 +180,7 @@ impl Context {
         for run in applied.runs.iter().filter(|run| run.membership_changed) {
             if run.commits.first().is_some_and(|first| first.commit.get_header().number == 0) {
                 self.policy.count_new_realm(run.head.station);
-                self.sync_request.notify_one();
+                self.request_sync_of_new_realm();
             }
             self.enforce_station_policy(run.head.realm, &run.head.station);
             self.schedule_body_repair(run.head.realm);
