@@ -25,7 +25,9 @@ pub use control::{
 };
 pub use error::{CheckError, CommitError, Pending};
 pub use evidence::{EvidenceCache, VerifiedBundle, VerifiedCheckpoint, VerifiedStation};
-pub use realm::{BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState};
+pub use realm::{
+    BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, StateDelta,
+};
 pub use signature_batch::SignaturePolicy;
 pub use verify::{
     RunError, Unverified, VerifiedCommit, VerifiedEntry, VerifiedEvent, VerifiedRun, Verifier,

@@ -49,7 +49,7 @@ impl RealmState {
         let mut open = self.open_commit(commit.header.timestamp, commit.entries.len());
         match self.apply_entries(commit, &mut open, history) {
             Ok(head) => {
-                self.close_commit(head, &open);
+                self.close_commit(head, open.has_authority_change);
                 Ok(())
             }
             Err(error) => {
@@ -354,7 +354,7 @@ impl RealmState {
         let map_root = self.map.compute_root();
         let head =
             self.log.compute_next_head(open.timestamp, entries_hash, entries.len(), map_root);
-        self.close_commit(head, open);
+        self.close_commit(head, open.has_authority_change);
         VerifiedCommit {
             header: head.header,
             hash: head.hash,
@@ -368,10 +368,10 @@ impl RealmState {
         }
     }
 
-    fn close_commit(&mut self, head: Head, open: &OpenCommit) {
+    pub(super) fn close_commit(&mut self, head: Head, has_authority_change: bool) {
         self.map.commit();
         self.log.append_head(head);
-        if !open.has_authority_change {
+        if !has_authority_change {
             return;
         }
         self.last_authority_change = head.header.number;

@@ -2,6 +2,7 @@
 
 mod authorization;
 mod commits;
+mod deltas;
 mod history;
 mod preconditions;
 mod prefetch;
@@ -10,6 +11,7 @@ mod state_map;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use commits::BuiltCommit;
+pub use deltas::StateDelta;
 pub(crate) use history::check_basis;
 pub use history::{CommitSummary, History, MemoryHistory};
 use realmlog_protocol::{

@@ -75,6 +75,8 @@ pub(super) struct StateMap {
     record_count: usize,
     /// The previous value of each key written since the last commit.
     undo_log: Vec<(StateKey, Option<StateValue>)>,
+    /// While set, receives the encoded key and value of each write.
+    pub recorded_writes: Option<Vec<u8>>,
 }
 
 impl StateMap {
@@ -112,6 +114,9 @@ impl StateMap {
 
     /// Writes or deletes `key`. The circle of a member or record must exist.
     pub fn write(&mut self, key: StateKey, value: Option<StateValue>) {
+        if let Some(output) = &mut self.recorded_writes {
+            (&key, &value).serialize(output).expect("writing to a vector cannot fail");
+        }
         let previous = self.replace(key, value);
         self.undo_log.push((key, previous));
     }
@@ -128,7 +133,8 @@ impl StateMap {
         }
     }
 
-    fn replace(&mut self, key: StateKey, value: Option<StateValue>) -> Option<StateValue> {
+    /// Like [`Self::write`], without the undo log. Returns the previous value.
+    pub fn replace(&mut self, key: StateKey, value: Option<StateValue>) -> Option<StateValue> {
         match &value {
             Some(value) => self.merkle_map.insert(key.compute_hash(), value.compute_hash()),
             None => drop(self.merkle_map.remove(&key.compute_hash())),

@@ -6,6 +6,7 @@ mod basis;
 mod churn;
 mod commits;
 mod control;
+mod deltas;
 mod evidence;
 mod fixture;
 mod preconditions;

@@ -1,0 +1,40 @@
+//! State deltas give the state that the rules give, and a wrong one is detected.
+
+use std::sync::Arc;
+
+use realmlog_core::{RealmState, SignaturePolicy, StateDelta, Verifier, testing::*};
+use realmlog_protocol::*;
+
+#[test]
+fn deltas_reproduce_the_state_and_altered_ones_are_refused() {
+    let cache = Arc::default();
+    let (mut generator, genesis) = ChurnGenerator::new(1, &cache);
+    let TestMirror { mut state, mut history, .. } = TestMirror::new(generator.realm.id, &cache);
+    let (mut copy, mut delta) = (RealmState::new(generator.realm.id), StateDelta::default());
+    let runs = [genesis].into_iter().chain((0..300).flat_map(|_| generator.generate_runs()));
+    let runs = Verifier::new(&cache, SignaturePolicy::Verify).verify_runs(runs.collect());
+    let mut max_commit_count = 0;
+    for commit in runs.into_iter().flatten().flat_map(|run| run.commits) {
+        if state.apply_commit_recording_writes(&commit, &history, &mut delta.writes).is_err() {
+            continue;
+        }
+        history.append_commit(&commit);
+        let header = commit.get_header();
+        delta.commit_hashes.push(commit.get_hash());
+        (delta.timestamp, delta.entries_hash) = (header.timestamp, header.entries_hash);
+        delta.event_count = state.get_head().unwrap().event_count;
+        delta.has_authority_change = state.get_last_authority_change() == header.number;
+        if !delta.has_authority_change {
+            continue;
+        }
+        let mut altered = delta.clone();
+        *altered.writes.last_mut().unwrap() ^= 1;
+        let rejection = copy.clone().apply_delta(&altered).unwrap_err();
+        assert_eq!(rejection.code, ErrorCode::WrongStateDigest);
+
+        max_commit_count = delta.commit_hashes.len().max(max_commit_count);
+        copy.apply_delta(&std::mem::take(&mut delta)).unwrap();
+        assert!(encode(&copy) == encode(&state), "commit {}", header.number);
+    }
+    assert!(max_commit_count > 2);
+}
