@@ -43,7 +43,7 @@ pub(crate) struct Context {
     pub page_budgets: history::PageBudgets,
     pub evidence_source: evidence::EvidenceSource,
     pub evidence_fetcher: evidence::EvidenceFetcher,
-    pub missing_bodies: bodies::MissingBodies,
+    pub body_repairs: bodies::BodyRepairs,
     pub early_bodies: bodies::EarlyBodies,
     pub incidents: misbehaviour::Incidents,
     /// Asks for an fsync of the mirror.

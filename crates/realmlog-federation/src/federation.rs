@@ -71,7 +71,7 @@ impl Federation {
             page_budgets: Default::default(),
             evidence_source: Default::default(),
             evidence_fetcher: Default::default(),
-            missing_bodies: Default::default(),
+            body_repairs: Default::default(),
             early_bodies: Default::default(),
             incidents: Default::default(),
             sync_request: Default::default(),
@@ -84,7 +84,9 @@ impl Federation {
         context.register_handlers();
         register_listeners(&context);
         context.rebuild_topology();
-        context.load_missing_bodies();
+        for head in context.ledgers.mirror.list_heads() {
+            context.schedule_body_repair(head.realm);
+        }
         context.start_intake_thread().map_err(FederationError::ThreadStart)?;
         context.spawn_task(context.clone().run_publisher(publish_interval));
         context.spawn_task(context.clone().run_maintenance());
@@ -197,7 +199,7 @@ impl Federation {
 }
 
 fn register_listeners(context: &Arc<Context>) {
-    let build_listener = |handle_batch: fn(&Context, &Arc<AppliedBatch>)| {
+    let build_listener = |handle_batch: fn(&Arc<Context>, &Arc<AppliedBatch>)| {
         let weak_context = Arc::downgrade(context);
         Arc::new(move |batch: &Arc<AppliedBatch>| {
             if let Some(context) = weak_context.upgrade() {
@@ -205,11 +207,14 @@ fn register_listeners(context: &Arc<Context>) {
             }
         })
     };
-    context.ledgers.governed.add_listener(build_listener(Context::handle_governed_batch));
     context
         .ledgers
-        .mirror
-        .add_listener(build_listener(|context, batch| context.update_topology(batch)));
+        .governed
+        .add_listener(build_listener(|context, batch| context.handle_governed_batch(batch)));
+    context.ledgers.mirror.add_listener(build_listener(|context, batch| {
+        context.update_topology(batch);
+        context.schedule_body_repairs(batch);
+    }));
     let weak_context = Arc::downgrade(context);
     context.transport.add_flush_hook(move || {
         let Some(context) = weak_context.upgrade() else { return };

@@ -106,7 +106,6 @@ impl Context {
             }) {
                 let mut batch = self.ledgers.mirror.begin_batch();
                 batch.drop_realm(&mirrored.realm)?;
-                self.forget_missing_bodies(&mut batch, &mirrored.realm)?;
                 batch.finish()?;
             }
         }
@@ -115,7 +114,6 @@ impl Context {
 
     fn handle_mirror_reset(self: &Arc<Self>) {
         self.load_policy_state();
-        self.load_missing_bodies();
         if let Err(error) = self.rewrite_incidents() {
             tracing::error!(%error, "cannot store misbehaviour proofs in the new mirror");
         }

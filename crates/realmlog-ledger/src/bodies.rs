@@ -71,6 +71,14 @@ impl RealmReader<'_> {
         })
     }
 
+    /// Returns whether `entry` has a body that was never stored and is not redacted.
+    pub fn is_body_missing(&mut self, entry: &LocatedEntry) -> Result<bool> {
+        let event = &entry.stored.entry.event;
+        Ok(event.body.is_some()
+            && self.locate_body(entry)?.is_none()
+            && !self.is_redacted(event)?)
+    }
+
     pub fn is_redacted(&mut self, event: &Event) -> Result<bool> {
         match &event.action {
             Action::MessagePost if self.view.has_redactions => {
@@ -201,10 +209,7 @@ impl Content {
         let mut reader = RealmReader::starting_at(self, realm, position.commit_number);
         let Some(entry) = reader.read_entry(position)? else { return Ok(false) };
         let event = &entry.stored.entry.event;
-        if event.check_body(Some(body)).is_err()
-            || reader.locate_body(&entry)?.is_some()
-            || reader.is_redacted(event)?
-        {
+        if event.check_body(Some(body)).is_err() || !reader.is_body_missing(&entry)? {
             return Ok(false);
         }
         let mut writer = self.store.lock_writer();
@@ -232,5 +237,6 @@ impl Content {
         *commits = start..commits.end.max(number + 1);
         summary.usage.body_bytes += u64::from(body.length);
         summary.usage.missing_body_count -= 1;
+        self.missing_bodies.lock().remove_cursor(&summary.view.head.realm, position);
     }
 }

@@ -131,7 +131,8 @@ impl Content {
         let changed_realms = changed_ids.iter().filter_map(|id| self.get_realm(id));
         let changed_realms = changed_realms.map(register_capture).collect();
         let realm_ids = self.realms.read().keys().copied().collect();
-        let state = self.state.lock().clone();
+        let mut state = self.state.lock().clone();
+        self.missing_bodies.lock().save_circles(&mut state.metadata);
         let position = self.store.begin_checkpoint();
         CheckpointPlan { position, cursor, state, caller_blob, realm_ids, changed_realms }
     }

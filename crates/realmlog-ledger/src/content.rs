@@ -20,6 +20,7 @@ use crate::erasure::{DroppedRealm, ErasureQueue};
 use crate::error::{LedgerError, Result};
 use crate::evidence::RecentIdSet;
 use crate::keys::{Key, REALM_STATE_NAMESPACE};
+use crate::missing_bodies::MissingBodies;
 use crate::realm::{Realm, ResidentState, SharedRealm};
 
 /// The checkpointed state that belongs to no single realm.
@@ -36,6 +37,7 @@ pub(crate) struct Content {
     pub realms: RwLock<HashMap<RealmId, SharedRealm>>,
     pub changes: Mutex<ChangeLog>,
     pub state: Mutex<LedgerState>,
+    pub missing_bodies: Mutex<MissingBodies>,
     /// Ids that are known to be in the store.
     pub stored_evidence: Mutex<RecentIdSet>,
     /// Each write holds it shared, and the beginning of a checkpoint holds it exclusively.
@@ -136,6 +138,7 @@ impl Content {
 
     /// Forgets a realm, whose records all precede `end_location`, and queues its bodies for erasure.
     pub fn remove_realm(&self, id: &RealmId, end_location: u64) {
+        self.missing_bodies.lock().remove_realm(id);
         let Some(shared) = self.realms.write().remove(id) else { return };
         let mut realm = shared.write();
         realm.is_dropped = true;

@@ -133,8 +133,7 @@ impl Ledger {
                 if let (Some(digest), None) = (event.body, entry.stored.body)
                     && let circle = event.get_body_circle(event.compute_id())
                     && includes_circle(&circle)
-                    && reader.locate_body(&entry)?.is_none()
-                    && !reader.is_redacted(event)?
+                    && reader.is_body_missing(&entry)?
                 {
                     bodies.push(MissingBody { position: entry.position, circle, digest });
                 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use realmlog_core::{CommitSummary, RealmState, VerifiedCommit, VerifiedEntry};
-use realmlog_protocol::{Action, Body, CommitCertificate};
+use realmlog_protocol::{Action, Body, CommitCertificate, Cursor};
 use realmlog_store::{BodyLocation, Result, StoreWriter};
 
 use crate::bodies::append_body;
@@ -97,14 +97,21 @@ impl Content {
         if header.first_entry_index == 0 {
             insert_key(Key::Commit(&id, header.commit_number));
         }
-        for (entry, body) in entries.iter().zip(bodies) {
+        for ((entry, body), entry_index) in
+            entries.iter().zip(bodies).zip(header.first_entry_index..)
+        {
             let event = entry.get_event();
             insert_key(Key::Event(&entry.get_event_id()));
             if let Action::MessageEdit(reference) = &event.action {
                 insert_key(Key::Edit(&reference.compute_message_id(id, event.circle)));
             }
             usage.body_bytes += body.map_or(0, |body| u64::from(body.length));
-            usage.missing_body_count += u64::from(body.is_none() && event.body.is_some());
+            if body.is_none() && event.body.is_some() {
+                usage.missing_body_count += 1;
+                let cursor = Cursor { commit_number: header.commit_number, entry_index };
+                let circle = event.get_body_circle(entry.get_event_id());
+                self.missing_bodies.lock().insert_cursor(id, circle, cursor);
+            }
         }
     }
 

@@ -30,6 +30,7 @@ impl Content {
     ) -> Result<Self> {
         let store = Store::open(directory, disk.clone(), options.segment_bytes)?;
         let content = Self::load_checkpoint(store)?;
+        content.load_missing_bodies()?;
         let ends = match kind {
             LedgerKind::Governed => content.store.get_checkpoint_ends(),
             LedgerKind::Mirror => TailReplay::new(&content, evidence_cache).replay_records()?,
@@ -56,6 +57,7 @@ impl Content {
             store,
             realms: RwLock::new(realms),
             changes: Mutex::new(changes),
+            missing_bodies: Mutex::default(),
             stored_evidence: Mutex::default(),
             write_gate: RwLock::new(()),
             creation_lock: Mutex::new(()),

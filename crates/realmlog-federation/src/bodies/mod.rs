@@ -1,14 +1,13 @@
 //! Bodies that travel apart from their commits, and the rule of who may receive a body.
 
 mod early;
-mod missing;
 mod repair;
 
 pub(crate) use early::EarlyBodies;
-pub(crate) use missing::{MissingBodies, list_absent_bodies};
 use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
 use realmlog_ledger::BodyStatus;
 use realmlog_protocol::{Body, CircleId, Cursor, Event, EventId, OrganizationId, RealmId};
+pub(crate) use repair::BodyRepairs;
 
 use crate::context::Context;
 use crate::wire::{MAX_PAGE_BYTES, MAX_REQUEST_ITEMS};

@@ -1,17 +1,18 @@
 //! Fetches missing bodies: a circle's history after joining it, and bodies that a relay lacked.
 
-use std::collections::{BTreeSet, hash_map::Entry};
-use std::ops::Range;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashSet;
-use realmlog_ledger::BodyStatus;
-use realmlog_protocol::{Body, CircleId, Cursor, RealmId, encode};
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use realmlog_ledger::{AppliedBatch, AppliedRun, RepairPlan};
+use realmlog_protocol::{Body, Cursor, RealmId, encode};
 use realmlog_transport::{Link, Priority};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::is_entitled_to_circle;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{MAX_REQUEST_ITEMS, Message, Request, Response, STREAM_CHANNEL};
@@ -24,12 +25,50 @@ const MAX_FAST_RETRIES: u32 = 20;
 const SLOW_RETRY_DELAY: Duration = Duration::from_secs(600);
 const MAX_INLINE_BODIES: usize = 16;
 
+/// The realms with a repair task, which is notified of new work.
+pub(crate) type BodyRepairs = Mutex<HashMap<RealmId, Arc<Notify>>>;
+
 impl Context {
+    /// The mirror's listener. A change of membership may entitle the node to earlier bodies.
+    pub fn schedule_body_repairs(self: &Arc<Self>, batch: &AppliedBatch) {
+        for run in &batch.runs {
+            if run.membership_changed || self.lacks_entitled_body(run) {
+                self.schedule_body_repair(run.head.realm);
+            }
+        }
+    }
+
+    fn lacks_entitled_body(&self, run: &AppliedRun) -> bool {
+        let entries = run
+            .commits
+            .iter()
+            .flat_map(|applied| applied.commit.get_entries().iter().zip(&applied.bodies));
+        let mut circles = entries
+            .filter(|(entry, body)| body.is_none() && entry.get_event().body.is_some())
+            .map(|(entry, _)| entry.get_event().get_body_circle(entry.get_event_id()))
+            .peekable();
+        circles.peek().is_some()
+            && self.ledgers.mirror.read_state(&run.head.realm, |state| {
+                circles.any(|circle| is_entitled_to_circle(state, &self.organization, &circle))
+            }) == Some(true)
+    }
+
+    /// Returns `None` if every circle to which the own organization is entitled is complete.
+    fn plan_body_repair(&self, realm: &RealmId) -> Result<Option<RepairPlan>> {
+        Ok(self.ledgers.mirror.plan_body_repair(realm, |state, circle| {
+            is_entitled_to_circle(state, &self.organization, circle)
+        })?)
+    }
+
+    fn needs_body_repair(&self, realm: &RealmId) -> bool {
+        !matches!(self.plan_body_repair(realm), Ok(None))
+    }
+
     /// Starts a repair if the mirror lacks bodies of `realm` to which it is entitled.
     pub fn schedule_body_repair(self: &Arc<Self>, realm: RealmId) {
-        match self.missing_bodies.repairs.lock().entry(realm) {
+        match self.body_repairs.lock().entry(realm) {
             Entry::Occupied(entry) => entry.get().notify_one(),
-            Entry::Vacant(entry) if self.plan_body_repair(&realm).is_some() => {
+            Entry::Vacant(entry) if self.needs_body_repair(&realm) => {
                 self.spawn_task(
                     self.clone().run_body_repair(realm, entry.insert(Arc::default()).clone()),
                 );
@@ -40,7 +79,7 @@ impl Context {
 
     /// Ends the backoff of the repairs for which `link` is the first source.
     pub fn retry_body_repairs(&self, link: Link) {
-        for (realm, wake_up) in self.missing_bodies.repairs.lock().iter() {
+        for (realm, wake_up) in self.body_repairs.lock().iter() {
             if matches!(link, Link::Sibling(_))
                 || self.get_mirrored_station(realm).map(Link::Organization) == Some(link)
             {
@@ -55,16 +94,9 @@ impl Context {
         realm: RealmId,
         mut sources: Vec<Link>,
     ) -> Result<()> {
-        let Some(plan) = self.plan_body_repair(&realm) else { return Ok(()) };
+        let Some(plan) = self.plan_body_repair(&realm)? else { return Ok(()) };
         let mut body_count = self.fetch_bodies(realm, plan.cursors.clone(), &mut sources).await?;
-        let mut scanned_end = 0;
-        if let Some(range) = plan.scan_range.clone() {
-            let scan_count =
-                self.scan_and_fetch(realm, range.clone(), &plan.circles, &mut sources).await?;
-            scanned_end = if scan_count == 0 { range.end } else { 0 };
-            body_count += scan_count;
-        }
-        self.finish_body_repair(&realm, &plan, scanned_end)?;
+        body_count += self.scan_and_fetch(realm, &plan, &mut sources).await?;
         if body_count > 0 {
             return Err(FederationError::BodiesUnavailable { realm, body_count });
         }
@@ -92,9 +124,9 @@ impl Context {
         source: Link,
         realm: RealmId,
         bodies: Vec<(Cursor, Body)>,
-    ) -> Result<BTreeSet<Cursor>> {
+    ) -> Result<HashSet<Cursor>> {
         if bodies.is_empty() {
-            return Ok(BTreeSet::new());
+            return Ok(HashSet::default());
         }
         let mut stored = Vec::new();
         let mut batch = self.ledgers.mirror.begin_batch();
@@ -106,7 +138,6 @@ impl Context {
         batch.finish()?;
         self.counters.bodies_fetched.add(stored.len());
         let cursors = stored.iter().map(|(cursor, _)| *cursor).collect();
-        self.missing_bodies.remove_cursors(&realm, &cursors);
         if self.get_link_organization(source) != self.organization && !stored.is_empty() {
             // A sibling that misses this message fetches the bodies itself.
             let payload = encode(&Message::Bodies { realm, bodies: stored });
@@ -132,13 +163,15 @@ impl Context {
                 tracing::debug!(%realm, %error, "bodies are still missing");
                 sleep(MAX_FAST_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8))))
                     .await;
-                failure_count += 1;
+                // No event reports the end of a local failure, so it never starts the slow retries.
+                let is_local = matches!(error, FederationError::Ledger(_));
+                failure_count += u32::from(!is_local || failure_count < MAX_FAST_RETRIES);
                 if failure_count > MAX_FAST_RETRIES {
                     let _ = timeout(SLOW_RETRY_DELAY, wake_up.notified()).await;
                 }
             }
-            let mut repairs = self.missing_bodies.repairs.lock();
-            if self.plan_body_repair(&realm).is_none() {
+            let mut repairs = self.body_repairs.lock();
+            if !self.needs_body_repair(&realm) {
                 repairs.remove(&realm);
                 return;
             }
@@ -149,11 +182,10 @@ impl Context {
     async fn scan_and_fetch(
         self: &Arc<Self>,
         realm: RealmId,
-        range: Range<u64>,
-        circles: &HashSet<CircleId>,
+        plan: &RepairPlan,
         sources: &mut Vec<Link>,
     ) -> Result<u64> {
-        let circles = Arc::new(circles.clone());
+        let (circles, range) = (Arc::new(plan.circles.clone()), &plan.scan_range);
         let mut start = Cursor { commit_number: range.start, entry_index: 0 };
         let mut body_count = 0;
         while start.commit_number < range.end.min(self.get_next_number(&realm))
@@ -167,6 +199,9 @@ impl Context {
             let cursors = page.bodies.iter().map(|body| body.position).collect();
             body_count += self.fetch_bodies(realm, cursors, sources).await?;
             start = page.next;
+        }
+        if body_count == 0 {
+            self.ledgers.mirror.finish_body_scan(&realm, plan);
         }
         Ok(body_count)
     }
@@ -214,13 +249,6 @@ impl Context {
         let bodies = answers.into_iter().filter_map(|(cursor, body)| Some((cursor, body?)));
         let stored = self.store_late_bodies(source, realm, bodies.collect())?;
         cursors.retain(|cursor| !stored.contains(cursor));
-        let is_resolved = |cursor: &mut Cursor| {
-            let entry = self.ledgers.mirror.read_entry(&realm, *cursor);
-            entry.is_ok_and(|entry| {
-                entry.is_none_or(|entry| !matches!(entry.body, BodyStatus::Unavailable))
-            })
-        };
-        self.missing_bodies.remove_cursors(&realm, &cursors.extract_if(.., is_resolved).collect());
-        Ok(cursors)
+        Ok(self.ledgers.mirror.filter_missing_bodies(&realm, &cursors)?)
     }
 }

@@ -83,13 +83,10 @@ impl Context {
         let repeated_entry_count: usize = repeated.map(|commit| commit.get_entries().len()).sum();
         delivery.bodies.drain(..repeated_entry_count);
 
-        let absent_bodies =
-            crate::bodies::list_absent_bodies(&delivery.run.commits, &delivery.bodies);
         let (commits, bodies) =
             (std::mem::take(&mut delivery.run.commits), std::mem::take(&mut delivery.bodies));
         let outcome =
             batch.apply_commits(&realm, commits, bodies, Some(delivery.run.certificate.clone()))?;
-        self.record_absent_bodies(batch, realm, absent_bodies)?;
         let Some(failure) = outcome.failure else { return Ok(true) };
         delivery.run.commits = outcome.unapplied;
         self.handle_failed_commit(batch, delivery, next_number, failure)?;
@@ -183,7 +180,6 @@ impl Context {
                 self.request_sync_of_new_realm();
             }
             self.enforce_station_policy(run.head.realm, &run.head.station);
-            self.schedule_body_repair(run.head.realm);
         }
         if has_foreign_run {
             self.forward_relayed_runs(&applied);

@@ -4,4 +4,5 @@ mod bodies;
 mod checkpoints;
 mod corruption;
 mod fixture;
+mod missing_bodies;
 mod reads;
