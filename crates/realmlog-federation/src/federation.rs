@@ -83,7 +83,7 @@ impl Federation {
         context.observe_directory_key_epochs();
         context.register_handlers();
         register_listeners(&context);
-        context.rebuild_topology();
+        context.refresh_topology();
         for head in context.ledgers.mirror.list_heads() {
             context.schedule_body_repair(head.realm);
         }

@@ -76,6 +76,8 @@ impl Handler for StreamHandler {
     fn handle_session_up(&self, session: &Session) {
         let Some(context) = self.get_context(session) else { return };
         let link = session.link();
+        context.refresh_topology();
+        context.add_to_audiences(session.peer().organization);
         context.open_outbound_stream(session);
         let cursor = context.inbound.cursors.lock().get(&link).copied().unwrap_or_default();
         context.send_message(link, &Message::Subscribe(cursor));

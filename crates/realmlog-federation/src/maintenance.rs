@@ -21,19 +21,13 @@ const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Context {
     pub async fn run_maintenance(self: Arc<Self>) {
-        let get_epochs = || {
-            [&self.ledgers.governed, &self.ledgers.mirror]
-                .map(|ledger| ledger.get_change_cursor().epoch)
-        };
-        let mut epochs = get_epochs();
+        let get_mirror_epoch = || self.ledgers.mirror.get_change_cursor().epoch;
+        let mut mirror_epoch = get_mirror_epoch();
         let mut refreshed_epochs = HashMap::default();
         for round in 1.. {
             sleep(MAINTENANCE_INTERVAL).await;
-            let previous_epochs = std::mem::replace(&mut epochs, get_epochs());
-            if previous_epochs != epochs {
-                self.rebuild_topology();
-            }
-            if previous_epochs[1] != epochs[1] {
+            self.refresh_topology();
+            if std::mem::replace(&mut mirror_epoch, get_mirror_epoch()) != mirror_epoch {
                 self.handle_mirror_reset();
             }
             if round % RESYNCHRONIZATION_INTERVALS == 0 {
@@ -57,9 +51,9 @@ impl Context {
         let mut organization_count = 0;
         loop {
             self.observe_directory_key_epochs();
-            let current_count = self.transport.directory().list_organizations().len();
-            if std::mem::replace(&mut organization_count, current_count) != current_count {
-                self.rebuild_topology();
+            let records = self.transport.directory().list_organizations();
+            if std::mem::replace(&mut organization_count, records.len()) != records.len() {
+                records.into_iter().for_each(|record| self.add_to_audiences(record.id));
                 sleep(MIN_DIRECTORY_INTERVAL).await;
             }
             if updates.changed().await.is_err() {

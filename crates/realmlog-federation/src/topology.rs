@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_ledger::AppliedBatch;
 use realmlog_protocol::{OrganizationId, RealmId};
@@ -43,8 +43,18 @@ pub(crate) struct Audience {
     pub indexes: PeerSet,
 }
 
+/// What the audiences reflect, besides the commits that the ledgers' listeners report.
+#[derive(Default)]
+struct AudienceInputs {
+    ledger_epochs: Option<[u64; 2]>,
+    /// Audiences omit the members that are not in the directory, of which a realm can name 100,000.
+    directory_organizations: HashSet<OrganizationId>,
+}
+
 #[derive(Default)]
 pub(crate) struct Topology {
+    /// Locked throughout a rebuild, so that a second caller waits for its result.
+    inputs: Mutex<AudienceInputs>,
     /// A dense index for every organization that has shared a realm since this process started.
     peer_indexes: Mutex<HashMap<OrganizationId, usize>>,
     audiences: Mutex<HashMap<RealmId, Arc<Audience>>>,
@@ -83,14 +93,39 @@ impl Context {
         Some(*peer_indexes.entry(organization).or_insert(next_index))
     }
 
-    /// Rebuilds every audience, after the ledgers or the directory changed without a listener call.
-    pub fn rebuild_topology(&self) {
-        self.ledgers.list_heads().iter().for_each(|head| self.rebuild_audience(&head.realm));
-        // A removed organization may still lack the commit that removed it.
+    /// Rebuilds every audience if a ledger's content has been replaced, which no listener reports.
+    pub fn refresh_topology(&self) {
+        let mut inputs = self.topology.inputs.lock();
+        let ledgers = [&self.ledgers.governed, &self.ledgers.mirror];
+        let epochs = ledgers.map(|ledger| ledger.get_change_cursor().epoch);
+        if inputs.ledger_epochs.replace(epochs) == Some(epochs) {
+            return;
+        }
         for record in self.transport.directory().list_organizations() {
-            if !self.ledgers.governed.list_realms_of_organization(&record.id).is_empty() {
-                self.register_peer(record.id);
+            inputs.directory_organizations.insert(record.id);
+            self.register_former_member(record.id);
+        }
+        self.ledgers.list_heads().iter().for_each(|head| self.rebuild_audience(&head.realm));
+    }
+
+    /// Adds `organization`, which is in the directory, to the audiences of its realms.
+    ///
+    /// This must precede the answer to its first `Subscribe`. A commit that was published between
+    /// the two would be neither pushed nor announced.
+    pub fn add_to_audiences(&self, organization: OrganizationId) {
+        let mut inputs = self.topology.inputs.lock();
+        if inputs.directory_organizations.insert(organization) {
+            self.register_former_member(organization);
+            for realm in self.ledgers.list_realms_of_organization(&organization) {
+                self.rebuild_audience(&realm);
             }
+        }
+    }
+
+    /// A removed organization may still lack the commit that removed it.
+    fn register_former_member(&self, organization: OrganizationId) {
+        if !self.ledgers.governed.list_realms_of_organization(&organization).is_empty() {
+            self.register_peer(organization);
         }
     }
 

@@ -63,6 +63,7 @@ impl Context {
     /// Returns the number of streams that received runs.
     fn publish_batches(self: &Arc<Self>, batches: &[Arc<AppliedBatch>]) -> usize {
         let Some(last_batch) = batches.last() else { return 0 };
+        self.refresh_topology();
         let updates = self.merge_batches(batches);
         let hashes: Vec<_> = updates.iter().map(|update| update.head.commit_hash).collect();
         let certificates = if hashes.is_empty() { None } else { self.certify_commits(&hashes) };

@@ -207,3 +207,17 @@ async fn a_restart_keeps_commits_that_name_a_revocation_log() {
     consortium.restart_node(1, 0, true).await;
     assert_eq!(consortium.get_gateway(1).get_head_number(&realm), Some(1));
 }
+
+#[tokio::test]
+async fn a_member_that_enters_the_directory_by_connecting_gets_the_next_commit() {
+    let mut consortium = Consortium::start_with_empty_directories(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    let [station, member] = [0, 1].map(|index| consortium.get_gateway(index).transport.directory());
+    member.insert_entry(station.get_own_organization().entry.clone()).unwrap();
+    consortium.connect_all(&[1, 0]).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+
+    consortium.commit_posts(&mut realm, 0, 1);
+
+    consortium.wait_for_head(&realm, &[1]).await;
+}

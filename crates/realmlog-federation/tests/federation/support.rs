@@ -15,7 +15,7 @@ use realmlog_federation::{
 use realmlog_ledger::{BodyStatus, Ledger, LedgerKind, Ledgers};
 use realmlog_protocol::{
     Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
-    KeyEpoch, RealmId, Role, Signable, decode, encode, limits::MAX_BODY_BYTES,
+    KeyEpoch, RealmId, Role, Signable, SigningKey, decode, encode, limits::MAX_BODY_BYTES,
 };
 use realmlog_store::disk::Disk;
 use realmlog_transport::testing::TestNetwork;
@@ -139,12 +139,12 @@ pub struct Organization {
     pub config: FederationConfig,
     pub nodes: Vec<Node>,
     gateway: (u16, u64),
+    network: Arc<TestNetwork>,
 }
 
 /// Organizations are named by their index.
 pub struct Consortium {
     pub organizations: Vec<Organization>,
-    network: TestNetwork,
     realm_count: u64,
 }
 
@@ -154,7 +154,24 @@ impl Consortium {
     }
 
     pub fn start_with_config(node_counts: &[u16], config: &FederationConfig) -> Self {
-        let (network, cache) = (TestNetwork::new(), Arc::default());
+        let network = Arc::new(TestNetwork::new());
+        Self::start_on_networks(node_counts, config, || network.clone())
+    }
+
+    /// Starts organizations whose directories hold only their own entry.
+    pub fn start_with_empty_directories(node_counts: &[u16]) -> Self {
+        let key = SigningKey::generate();
+        Self::start_on_networks(node_counts, &FederationConfig::default(), || {
+            Arc::new(TestNetwork::with_consortium_key(key.clone()))
+        })
+    }
+
+    fn start_on_networks(
+        node_counts: &[u16],
+        config: &FederationConfig,
+        get_network: impl Fn() -> Arc<TestNetwork>,
+    ) -> Self {
+        let cache = Arc::default();
         let create_organization = |(seed, node_count): (u64, &u16)| {
             let mut keys = TestOrganization::new(seed, &cache);
             let person = keys.add_person();
@@ -162,6 +179,7 @@ impl Consortium {
                 signer: Mutex::new(keys.clone()),
                 commits_ahead: Mutex::default(),
             });
+            let network = get_network();
             let transports = network.add_organization(
                 &format!("org{seed}"),
                 keys.identity.clone(),
@@ -178,14 +196,16 @@ impl Consortium {
                 )
             };
             let nodes = transports.into_iter().map(open_node).collect();
-            Organization { keys, person, station, config, nodes, gateway: (0, 1) }
+            Organization { keys, person, station, config, nodes, gateway: (0, 1), network }
         };
         let organizations: Vec<_> = (0..).zip(node_counts).map(create_organization).collect();
-        for node in organizations.iter().flat_map(|organization| &organization.nodes) {
-            node.transport.set_gateway(Some(0), 1);
-            network.start(&node.transport);
+        for Organization { nodes, network, .. } in &organizations {
+            for node in nodes {
+                node.transport.set_gateway(Some(0), 1);
+                network.start(&node.transport);
+            }
         }
-        Self { organizations, network, realm_count: 0 }
+        Self { organizations, realm_count: 0 }
     }
 
     pub fn get_gateway(&self, index: usize) -> &Node {
@@ -211,7 +231,7 @@ impl Consortium {
         let directory =
             if keeps_disk { old.directory.clone() } else { Arc::new(TempDir::new().unwrap()) };
         let (transport, mirror) =
-            (self.network.recreate(&old.transport), Arc::downgrade(&old.ledgers.mirror));
+            (organization.network.recreate(&old.transport), Arc::downgrade(&old.ledgers.mirror));
         old.ledgers.mirror.sync().unwrap();
         drop(old);
         wait_until("the old node has closed its ledgers", || mirror.strong_count() == 0).await;
@@ -222,7 +242,7 @@ impl Consortium {
             organization.station.clone(),
         );
         node.transport.set_gateway(Some(organization.gateway.0), organization.gateway.1);
-        self.network.start(&node.transport);
+        organization.network.start(&node.transport);
         organization.nodes.insert(node_index, node);
     }
 
