@@ -6,7 +6,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 use realmlog_federation::wire::{
     AnnouncedHead, HeadsKind, Message, MisbehaviourProof, PageRequest, Request, Response,
-    RunWithBodies, STREAM_CHANNEL, StreamDecoder, StreamEncoder, decode_compact_runs, encode_page,
+    RunWithBodies, STREAM_CHANNEL, StreamDecoder, decode_compact_runs, encode_page,
 };
 use realmlog_protocol::{
     CertifiedRun, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
@@ -14,6 +14,7 @@ use realmlog_protocol::{
 };
 use realmlog_transport::{Responder, Session, SessionId};
 
+use crate::outbox::Outbox;
 use crate::runs::{attach_bodies, build_body, skip_commits};
 use crate::station_wire::EventItem;
 
@@ -22,8 +23,6 @@ type BuildOutcome = Box<dyn Fn(&Entry) -> Outcome + Send>;
 /// What a mock serves to one organization, and what it has received from it.
 #[derive(Default)]
 pub struct Exchange {
-    /// Whether the mock subscribes again on each new session, as a real peer does.
-    pub is_subscribed: bool,
     pub served_runs: HashMap<RealmId, Vec<CertifiedRun>>,
     /// The answer to a request for each id, which need not hash to that id.
     pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
@@ -35,7 +34,8 @@ pub struct Exchange {
     /// While this is set, calls are collected here and never answered.
     pub unanswered_calls: Option<Vec<Responder>>,
     pub admitted_entries: Vec<Entry>,
-    pub codecs: HashMap<SessionId, (StreamEncoder, StreamDecoder)>,
+    pub outbox: Outbox,
+    decoders: HashMap<SessionId, StreamDecoder>,
 }
 
 impl Exchange {
@@ -78,17 +78,14 @@ impl Exchange {
     pub fn handle_message(&mut self, session: &Session, payload: &[u8]) -> Result<Vec<u8>> {
         match decode(payload)? {
             Message::Subscribe(_) => {
+                self.outbox.attach_session(session)?;
                 let heads = self.served_runs.values().filter_map(|runs| find_head(runs)).collect();
                 let message = Message::Heads { kind: HeadsKind::Changed, heads };
                 // If this session has closed, the next one subscribes again.
                 let _ = session.send(STREAM_CHANNEL, &encode(&message));
-                if self.is_subscribed {
-                    let _ = session
-                        .send(STREAM_CHANNEL, &encode(&Message::Subscribe(Default::default())));
-                }
             }
             Message::CompactRuns(bytes) => {
-                let (_, decoder) = self.codecs.entry(session.id()).or_default();
+                let decoder = self.decoders.entry(session.id()).or_default();
                 self.messages.push(Message::Runs(decode_compact_runs(&bytes, decoder)?));
             }
             Message::Heads { .. } | Message::Cursor(_) => {}

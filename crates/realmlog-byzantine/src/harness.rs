@@ -114,7 +114,6 @@ impl Harness {
 
     /// Makes `target` push to `peer` the commits that it is entitled to from now on.
     pub async fn subscribe_peer(&self, peer: &Arc<MockPeer>, target: &Organization) -> Result<()> {
-        peer.lock_exchange(target.id()).is_subscribed = true;
         peer.send_message(target.id(), &Message::Subscribe(ChangeCursor::default())).await?;
         self.wait_for_intake(peer, target).await
     }

@@ -11,6 +11,7 @@ mod fixture;
 mod harness;
 mod honest_traffic;
 mod observer;
+mod outbox;
 mod peer;
 mod routes;
 mod runs;

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use realmlog_core::testing::TestOrganization;
 use realmlog_federation::wire::{
-    HeadsKind, Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL, encode_compact_run,
+    HeadsKind, Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL,
 };
 use realmlog_protocol::{
     CertifiedRun, CommitHeader, Entry, EvidenceObject, OrganizationId, Outcome, Signable,
@@ -23,6 +23,7 @@ use tokio::net::TcpListener;
 
 use crate::TIMEOUT;
 use crate::exchange::{Exchange, find_head};
+use crate::outbox::OutgoingMessage;
 use crate::runs::attach_bodies;
 use crate::station_wire::{EVENT_CHANNEL, EventItem};
 
@@ -147,7 +148,16 @@ impl MockPeer {
         organization: OrganizationId,
         message: &Message,
     ) -> Result<()> {
-        Ok(self.connect(organization).await?.send(STREAM_CHANNEL, &encode(message))?)
+        self.queue_message(organization, OutgoingMessage::Encoded(encode(message))).await
+    }
+
+    async fn queue_message(
+        &self,
+        organization: OrganizationId,
+        message: OutgoingMessage,
+    ) -> Result<()> {
+        let session = self.connect(organization).await?;
+        Ok(self.lock_exchange(organization).outbox.send_message(&session, message)?)
     }
 
     /// Pushes `run` in plain Borsh, as a relay does.
@@ -167,11 +177,8 @@ impl MockPeer {
         organization: OrganizationId,
         run: &CertifiedRun,
     ) -> Result<()> {
-        let (session, mut bytes) = (self.connect(organization).await?, Vec::new());
-        let mut exchange = self.lock_exchange(organization);
-        let (encoder, _) = exchange.codecs.entry(session.id()).or_default();
-        encode_compact_run(&attach_bodies(run), encoder, &mut bytes);
-        Ok(session.send(STREAM_CHANNEL, &encode(&Message::CompactRuns(bytes)))?)
+        self.queue_message(organization, OutgoingMessage::CompactRun(Box::new(attach_bodies(run))))
+            .await
     }
 
     pub fn serve_evidence(&self, organization: OrganizationId, objects: &[Arc<EvidenceObject>]) {
