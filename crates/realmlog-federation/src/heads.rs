@@ -1,7 +1,7 @@
 //! Announced heads: what they make this node fetch, and their comparison with the mirror.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use realmlog_core::History;
 use realmlog_transport::Link;
@@ -11,6 +11,11 @@ use crate::wire::{AnnouncedHead, HeadsKind, Message};
 
 /// How long commits may take to arrive by their usual route after another route announced them.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// Commits that keep arriving by push are not pulled as well until they are this late. A second
+/// copy would add load to a node or relay that is already short of CPU time.
+const MAX_PUSH_DELAY: Duration = Duration::from_secs(8);
+/// Pushes have stopped if none is applied for this long.
+const PUSH_PROGRESS_INTERVAL: Duration = Duration::from_millis(750);
 
 impl Context {
     pub fn receive_heads(
@@ -37,24 +42,52 @@ impl Context {
         let awaited_from_relay: Vec<_> = heads.iter().filter(is_awaited).copied().collect();
         let context = self.clone();
         self.spawn_peer_task(link, heads.len() * size_of::<AnnouncedHead>(), async move {
-            if !is_urgent {
-                tokio::time::sleep(GRACE_PERIOD).await;
-                // A node that is behind on what it has received must not blame its relay or pull.
-                context.intake_queue.wait_for_received_pushes().await;
-            }
-            for head in awaited_from_relay {
-                context.report_stalled_relay(link, head);
-            }
-            for head in heads {
-                context.follow_up_head(link, head).await;
+            match is_urgent {
+                true => context.follow_up_heads(link, heads).await,
+                false => context.wait_for_pushes(link, heads, awaited_from_relay).await,
             }
             Ok(())
         });
     }
 
+    /// Follows up each of `heads` after the grace period, once its realm has stopped advancing.
+    async fn wait_for_pushes(
+        self: &Arc<Self>,
+        link: Link,
+        mut heads: Vec<AnnouncedHead>,
+        mut awaited_from_relay: Vec<AnnouncedHead>,
+    ) {
+        let deadline = Instant::now() + MAX_PUSH_DELAY;
+        tokio::time::sleep(GRACE_PERIOD - PUSH_PROGRESS_INTERVAL).await;
+        while !heads.is_empty() {
+            let numbers: Vec<_> =
+                heads.iter().map(|head| self.get_next_number(&head.realm)).collect();
+            tokio::time::sleep(PUSH_PROGRESS_INTERVAL).await;
+            // A node that is behind on what it has received must not blame its relay or pull.
+            self.intake_queue.wait_for_received_pushes().await;
+            awaited_from_relay.drain(..).for_each(|head| self.report_stalled_relay(link, head));
+            let mut numbers = numbers.into_iter();
+            let is_due = |head: &mut AnnouncedHead| {
+                let next_number = self.get_next_number(&head.realm);
+                numbers.next() == Some(next_number)
+                    || next_number > head.number
+                    || Instant::now() > deadline
+            };
+            let due_heads = heads.extract_if(.., is_due).collect();
+            self.follow_up_heads(link, due_heads).await;
+        }
+    }
+
+    async fn follow_up_heads(self: &Arc<Self>, link: Link, heads: Vec<AnnouncedHead>) {
+        for head in heads {
+            self.follow_up_head(link, head).await;
+        }
+    }
+
     /// The relay has also failed if `head` was pulled meanwhile because of another announcement.
     fn report_stalled_relay(&self, station: Link, head: AnnouncedHead) {
-        let is_missing = self.get_next_number(&head.realm) <= head.number;
+        let is_missing = self.get_next_number(&head.realm) <= head.number
+            && !self.live_runs.is_waiting_for_evidence(&head.realm);
         let was_pulled =
             self.reorder_buffer.get_last_pulled_number(&head.realm) >= Some(head.number);
         if (is_missing || was_pulled) && self.is_accepting_commits(&head.realm, station.into()) {

@@ -4,6 +4,7 @@ mod comparison;
 mod fan_out;
 mod publisher;
 mod relay;
+mod relay_plan;
 mod siblings;
 mod streams;
 

@@ -1,82 +1,91 @@
 //! One level of relays for wide, busy realms: the station's plan, and forwarding as a relay.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use foldhash::quality::FixedState;
 use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
 use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use super::OutboundState;
 use super::fan_out::{OutgoingRun, Streams, count_events, is_too_large_to_push};
+use super::relay_plan::{Assignments, RelayPlan};
 use crate::context::Context;
 use crate::topology::Audience;
 use crate::wire::{HeadsKind, Message};
 
 /// How often the station measures wide realms, revises plans and announces relayed heads.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
-/// How long an organization that bypassed its relay is served directly.
-const BYPASS_DURATION: Duration = Duration::from_secs(10);
-/// How long a bypassed relay is not used.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
+/// A relayed realm is served directly after this many intervals below a quarter of the rate that
+/// starts relaying.
+const MAX_QUIET_INTERVALS: u32 = 4;
 /// A realm that has had no commit for this many intervals is forgotten.
 const MAX_IDLE_INTERVALS: u32 = 10;
 const MAX_ASSIGNMENTS_PER_STATION: usize = 1_024;
-
-type RelayPlan = HashMap<OrganizationId, Vec<OrganizationId>>;
 
 pub(super) struct WideRealm {
     head: RealmHead,
     announced_number: u64,
     interval_event_count: u64,
+    /// Planning intervals since the last one in which the realm was busy enough for relays.
+    quiet_interval_count: u32,
     idle_interval_count: u32,
-    targets_by_relay: RelayPlan,
+    plan: RelayPlan,
+    /// What the relays have been told.
+    assignments: Assignments,
     relays_by_target: HashMap<OrganizationId, OrganizationId>,
-    /// Organizations that are served directly, and relay nothing, until the given time.
-    excluded_until: HashMap<OrganizationId, Instant>,
 }
 
 impl WideRealm {
+    fn new(head: RealmHead, announced_number: u64) -> Self {
+        Self {
+            head,
+            announced_number,
+            interval_event_count: 0,
+            quiet_interval_count: 0,
+            idle_interval_count: 0,
+            plan: RelayPlan::default(),
+            assignments: Assignments::default(),
+            relays_by_target: HashMap::default(),
+        }
+    }
+
     /// Returns the relay of `receiver`, or `None` if it is served directly.
     pub fn find_relay(&self, receiver: &OrganizationId) -> Option<&OrganizationId> {
-        self.relays_by_target
-            .get(receiver)
-            .filter(|relay| self.targets_by_relay.contains_key(relay))
+        self.relays_by_target.get(receiver)
     }
 
-    /// Serves the targets of `relay` directly until the next plan.
-    pub fn remove_relay(&mut self, relay: &OrganizationId) {
-        self.targets_by_relay.remove(relay);
+    /// Takes a member whose session has ended out of the plan.
+    pub fn remove_member(&mut self, streams: &mut Streams, member: &OrganizationId) {
+        if self.assignments.contains_key(member) {
+            self.plan.retain_members(|other| other != member);
+            self.send_assignments(streams);
+        }
     }
 
-    fn replace_plan(&mut self, streams: &mut Streams, plan: RelayPlan) {
-        let realm = self.head.realm;
-        let dismissed = self.targets_by_relay.keys().filter(|relay| !plan.contains_key(relay));
-        let changed = plan
+    /// Tells the relays what has changed in the plan.
+    fn send_assignments(&mut self, streams: &mut Streams) {
+        let (realm, assignments) = (self.head.realm, self.plan.list_assignments());
+        if assignments == self.assignments {
+            return;
+        }
+        let dismissed = self.assignments.keys().filter(|relay| !assignments.contains_key(relay));
+        let changed = assignments
             .iter()
-            .filter(|(relay, targets)| self.targets_by_relay.get(relay) != Some(targets));
+            .filter(|(relay, targets)| self.assignments.get(relay) != Some(targets));
         let changed = changed.map(|(relay, targets)| (relay, targets.clone()));
         for (relay, targets) in dismissed.map(|relay| (relay, Vec::new())).chain(changed) {
             if let Some(stream) = streams.get_mut(&Link::Organization(*relay)) {
                 stream.send_message(&Message::AssignRelay { realm, targets });
             }
         }
-        let pairs =
-            plan.iter().flat_map(|(relay, targets)| targets.iter().map(|target| (*target, *relay)));
+        let pairs = assignments
+            .iter()
+            .flat_map(|(relay, targets)| targets.iter().map(|target| (*target, *relay)));
         self.relays_by_target = pairs.collect();
-        self.targets_by_relay = plan;
+        self.assignments = assignments;
     }
-}
-
-/// Splits `candidates` into groups of about their count's square root, each led by a relay. The
-/// order differs per realm, which spreads the work of relaying.
-fn build_plan(realm: &RealmId, mut candidates: Vec<OrganizationId>) -> RelayPlan {
-    candidates.sort_by_cached_key(|id| FixedState::default().hash_one((realm, id)));
-    let groups = candidates.chunks(candidates.len().isqrt() + 1);
-    groups.map(|group| (group[0], group[1..].to_vec())).collect()
 }
 
 impl Context {
@@ -96,17 +105,17 @@ impl Context {
         if state.wide_realms.is_empty() {
             self.spawn_task(self.clone().run_relay_planning());
         }
-        let realm = state.wide_realms.entry(head.realm).or_insert_with(|| WideRealm {
-            head: *head,
-            announced_number: head.number,
-            interval_event_count: 0,
-            idle_interval_count: 0,
-            targets_by_relay: HashMap::default(),
-            relays_by_target: HashMap::default(),
-            excluded_until: HashMap::default(),
-        });
+        let previous_number = head.number.saturating_sub(commits.len() as u64);
+        let realm = state.wide_realms.entry(head.realm);
+        let realm = realm.or_insert_with(|| WideRealm::new(*head, previous_number));
         (realm.head, realm.idle_interval_count) = (*head, 0);
         realm.interval_event_count += count_events(commits) as u64;
+        // A burst must not reach every member directly before the interval ends.
+        if realm.plan.is_empty()
+            && self.compute_relay_load(realm, audience.organizations.len()) >= 1.0
+        {
+            self.revise_plan(&mut state.streams, realm);
+        }
     }
 
     /// Sends each relay target the heads by which it can tell that its relay has stalled.
@@ -132,18 +141,13 @@ impl Context {
         }
     }
 
-    /// Serves `target` and the rest of its group directly, and suspends their relay.
+    /// Replaces the relay of `target`, which has stalled.
     pub fn bypass_relay(&self, target: OrganizationId, realm: &RealmId) {
         let state = &mut *self.outbound.state.lock();
-        let Some(wide_realm) = state.wide_realms.get_mut(realm) else { return };
-        let Some(relay) = wide_realm.find_relay(&target).copied() else { return };
-        wide_realm.remove_relay(&relay);
-        let now = Instant::now();
-        wide_realm
-            .excluded_until
-            .extend([(target, now + BYPASS_DURATION), (relay, now + SUSPENSION_DURATION)]);
-        if let Some(stream) = state.streams.get_mut(&Link::Organization(relay)) {
-            stream.send_message(&Message::AssignRelay { realm: *realm, targets: Vec::new() });
+        if let Some(realm) = state.wide_realms.get_mut(realm)
+            && realm.plan.replace_relay(target, Instant::now())
+        {
+            realm.send_assignments(&mut state.streams);
         }
     }
 
@@ -182,14 +186,21 @@ impl Context {
             let Some((targets, certificate)) = targets.zip(applied.certificate.as_ref()) else {
                 continue;
             };
-            if commits.is_empty() || is_too_large_to_push(commits) {
+            if commits.is_empty() {
                 continue;
             }
             *has_relayed_runs = true;
+            let announcement = is_too_large_to_push(commits).then(|| Message::Heads {
+                kind: HeadsKind::Changed,
+                heads: vec![(&applied.head).into()],
+            });
             self.ledgers.mirror.read_state(realm, |state| {
                 let run = OutgoingRun { commits, certificate, state };
                 for target in targets.iter().filter(|target| run.is_visible_to(target)) {
-                    self.buffer_run(streams, &run, target);
+                    match (&announcement, streams.get_mut(&Link::Organization(*target))) {
+                        (Some(announcement), Some(stream)) => stream.send_message(announcement),
+                        _ => self.buffer_run(streams, &run, target),
+                    }
                     self.counters.relayed_events_sent.add(count_events(commits));
                 }
             });
@@ -211,8 +222,8 @@ impl Context {
             self.announce_relayed_heads(state);
             state.wide_realms.retain(|_, realm| {
                 realm.idle_interval_count += 1;
-                let plan = self.plan_relays(&state.streams, realm);
-                realm.replace_plan(&mut state.streams, plan);
+                self.revise_plan(&mut state.streams, realm);
+                realm.interval_event_count = 0;
                 realm.idle_interval_count <= MAX_IDLE_INTERVALS
             });
             if state.wide_realms.is_empty() {
@@ -221,27 +232,37 @@ impl Context {
         }
     }
 
-    fn plan_relays(&self, streams: &Streams, realm: &mut WideRealm) -> RelayPlan {
-        let now = Instant::now();
-        realm.excluded_until.retain(|_, until| *until > now);
+    fn revise_plan(&self, streams: &mut Streams, realm: &mut WideRealm) {
         let audience = self.topology.get_audience(&realm.head.realm);
-        let mut candidates =
+        let mut members =
             audience.map(|audience| audience.organizations.clone()).unwrap_or_default();
-        candidates.retain(|id| {
+        members.retain(|id| {
             streams.get(&Link::Organization(*id)).is_some_and(|stream| !stream.is_overflowed)
         });
-        let delivery_count =
-            std::mem::take(&mut realm.interval_event_count) * candidates.len() as u64;
-        let rate = delivery_count as f64 / PLANNING_INTERVAL.as_secs_f64();
-        // The lower threshold for a relayed realm keeps its plan stable.
-        let factor = if realm.relays_by_target.is_empty() { 1.0 } else { 0.25 };
-        if candidates.len() < self.config.relay.min_organization_count
-            || rate < factor * self.config.relay.min_deliveries_per_second as f64
+        let load = self.compute_relay_load(realm, members.len());
+        realm.quiet_interval_count = if load < 0.25 { realm.quiet_interval_count + 1 } else { 0 };
+        let is_busy = match realm.plan.is_empty() {
+            true => load >= 1.0,
+            false => realm.quiet_interval_count <= MAX_QUIET_INTERVALS,
+        };
+        if !is_busy
+            || members.len() < self.config.relay.min_organization_count
             || realm.idle_interval_count > MAX_IDLE_INTERVALS
         {
-            return RelayPlan::default();
+            members.clear();
         }
-        candidates.retain(|id| !realm.excluded_until.contains_key(id));
-        build_plan(&realm.head.realm, candidates)
+        realm.plan.set_members(&realm.head.realm, &members, Instant::now());
+        realm.send_assignments(streams);
+    }
+
+    /// Returns the deliveries of the current interval as a multiple of those that start relaying.
+    fn compute_relay_load(&self, realm: &WideRealm, member_count: usize) -> f64 {
+        let min_rate = self.config.relay.min_deliveries_per_second as f64;
+        let delivery_count = realm.interval_event_count as f64 * member_count as f64;
+        if min_rate == 0.0 {
+            1.0
+        } else {
+            delivery_count / (min_rate * PLANNING_INTERVAL.as_secs_f64())
+        }
     }
 }

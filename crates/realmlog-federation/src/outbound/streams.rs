@@ -88,11 +88,13 @@ impl Context {
     }
 
     pub fn close_outbound_stream(&self, link: Link) {
-        let mut state = self.outbound.state.lock();
+        let state = &mut *self.outbound.state.lock();
         state.streams.remove(&link);
         if let Link::Organization(peer) = link {
             state.assignments.remove(&peer);
-            state.wide_realms.values_mut().for_each(|realm| realm.remove_relay(&peer));
+            for realm in state.wide_realms.values_mut() {
+                realm.remove_member(&mut state.streams, &peer);
+            }
         }
     }
 
