@@ -2,7 +2,9 @@
 
 use foldhash::HashSet;
 use realmlog_core::Head;
-use realmlog_ledger::{BodyStatus, HistoryRequest, Ledger, LedgerError, Ledgers, StoredCommit};
+use realmlog_ledger::{
+    BodyStatus, EvidenceClosure, HistoryRequest, Ledger, LedgerError, Ledgers, StoredCommit,
+};
 use realmlog_protocol::{
     CertifiedRun, CommitCertificate, Event, EventId, EvidenceId, EvidenceObject, Hash,
     OrganizationId, RealmId, Receipt, Rejection, reject,
@@ -52,8 +54,8 @@ impl AuditSource<'_> {
         if let Some(known_ids) = &request.known_evidence {
             let known_ids: HashSet<_> = known_ids.iter().collect();
             let roots: Vec<_> = page.list_evidence_ids().collect();
-            let closure =
-                self.ledgers.collect_evidence_closure(&roots, |id| known_ids.contains(id));
+            let closure = EvidenceClosure::find(self.ledgers, &roots, |id| known_ids.contains(id))
+                .and_then(EvidenceClosure::collect_objects);
             page.evidence =
                 closure.map_err(reject_storage)?.into_iter().map(|(_, object)| object).collect();
         }

@@ -110,6 +110,7 @@ impl Exchange {
             Request::Bodies { cursors, .. } => {
                 Response::Bodies(vec![Some(build_body()); cursors.len()])
             }
+            Request::Revocations(_) => Response::NotFound,
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
         };
         self.requests.push(request);

@@ -20,11 +20,14 @@ mod verify;
 
 pub use commit_log::Head;
 pub use control::{
-    ControlCommit, ControlOutcome, ControlState, LiveGrant, VerifiedControlEvent,
-    verify_control_events,
+    ControlCommit, ControlOutcome, ControlState, LiveGrant, RevocationHistory,
+    VerifiedControlEvent, verify_control_events,
 };
 pub use error::{CheckError, CommitError, Pending};
-pub use evidence::{EvidenceCache, VerifiedBundle, VerifiedCheckpoint, VerifiedStation};
+pub use evidence::{
+    EvidenceCache, HashedEvidence, IndexedRevocation, LogHandle, RevocationArchive, VerifiedBundle,
+    VerifiedCheckpoint, VerifiedStation,
+};
 pub use realm::{
     BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, StateDelta,
 };

@@ -7,7 +7,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::constants::EIGHT_TORSION;
 
 use crate::byte_array::define_byte_array;
-use crate::verify::{KeyPoint, decompress_key, is_less_than};
+use crate::verify::{KeyPoint, decompress_keys, is_less_than};
 use crate::{BatchItem, Hash, verify_batch};
 
 define_byte_array!(
@@ -107,7 +107,13 @@ pub struct VerifyingKey {
 impl VerifyingKey {
     /// Decompresses `public_key`. Refuses small-order points and non-canonical encodings.
     pub fn parse(public_key: &PublicKey) -> Result<Self, KeyError> {
-        Self::parse_with(*public_key, decompress_key)
+        Self::parse_batch(&[*public_key]).swap_remove(0)
+    }
+
+    /// Returns [`Self::parse`] of each key, in a tenth of the time per key with AVX-512 IFMA.
+    pub fn parse_batch(public_keys: &[PublicKey]) -> Vec<Result<Self, KeyError>> {
+        let points = public_keys.iter().zip(decompress_keys(public_keys));
+        points.map(|(public_key, point)| Self::parse_with(*public_key, |_| point)).collect()
     }
 
     pub(crate) fn parse_with(

@@ -232,6 +232,7 @@ impl Context {
                 (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize)
             }
             Request::Evidence(requests) if is_large_request(requests) => MAX_PAGE_BYTES as usize,
+            Request::Revocations(_) => MAX_PAGE_BYTES as usize,
             // Live commits wait for evidence, so a small request is never queued behind history.
             Request::Evidence(_) | Request::MirroredHeads => 0,
         };
@@ -241,6 +242,9 @@ impl Context {
         let (context, caller) = (self.clone(), session.peer().organization);
         self.spawn_task(async move {
             context.intake_queue.apply_received_copies().await;
+            if let Request::Evidence(requests) = &request {
+                context.wait_for_naming_commit(&caller, requests).await;
+            }
             let worker_context = context.clone();
             let serve = move || worker_context.serve_request(&caller, request);
             // Even short pages leave this thread: a restarted node asks for hundreds at once.
@@ -258,11 +262,8 @@ impl Context {
             Request::MirroredHeads => {
                 encode(&Response::MirroredHeads(self.serve_mirrored_heads(caller)))
             }
-            Request::Evidence(requests) => {
-                let payload = encode(&Response::Evidence(self.serve_evidence(caller, &requests)));
-                self.counters.evidence_bytes_served.add(payload.len());
-                payload
-            }
+            Request::Revocations(request) => encode(&self.serve_revocations(caller, &request)),
+            Request::Evidence(requests) => self.serve_evidence(caller, &requests),
         }
     }
 }

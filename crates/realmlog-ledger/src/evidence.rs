@@ -3,21 +3,20 @@
 use std::borrow::Cow;
 
 use foldhash::HashSet;
-use realmlog_core::{CheckError, EvidenceCache};
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 use realmlog_store::StoreError;
 
 use crate::batch::LedgerBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
+use crate::evidence_closure::{EvidenceReader, load_closure};
 use crate::keys::Key;
 use crate::ledger::Ledger;
+use crate::revocation_log::RevocationSegment;
 use crate::side_record::SideRecord;
 
 /// Fills a hash table of 2^17 slots, 4.3 MB, without a further resize.
 const MAX_IDS_PER_GENERATION: usize = 114_000;
-/// Loads of one closure whose dependencies the cache keeps evicting before they are used.
-const MAX_LOAD_ATTEMPTS: usize = 4;
 
 /// A bounded set that keeps the recently used ids.
 #[derive(Default)]
@@ -67,21 +66,33 @@ impl LedgerBatch<'_> {
     /// Stores those of `objects` that are new. They come dependencies first, and the caller has
     /// found them valid. Fails at the first object that has a dependency outside this ledger.
     pub fn put_evidence(&mut self, objects: &[EvidenceObject]) -> Result<()> {
-        objects.iter().try_for_each(|object| {
-            let id = object.compute_id();
-            self.ledger.shared.write(|content| {
-                if content.has_evidence(&id)? {
-                    return Ok(());
+        let objects = objects.iter().map(|object| (object.compute_id(), object));
+        self.put_identified_evidence(objects)
+    }
+
+    /// Like [`Self::put_evidence`] for objects whose ids the caller has computed.
+    pub fn put_identified_evidence<'a>(
+        &mut self,
+        objects: impl IntoIterator<Item = (EvidenceId, &'a EvidenceObject)>,
+    ) -> Result<()> {
+        self.ledger.shared.write(|content| {
+            let mut last_new_id = EvidenceId::ZERO;
+            for (id, object) in objects {
+                // What depends on a new object is new too, which saves a lookup per revocation.
+                let is_new = object.list_dependencies().any(|id| id == last_new_id);
+                if !is_new && content.has_evidence(&id)? {
+                    continue;
                 }
-                for dependency in object.list_dependencies() {
+                for dependency in object.list_dependencies().filter(|id| *id != last_new_id) {
                     if !content.has_evidence(&dependency)? {
                         return Err(LedgerError::MissingEvidence(dependency));
                     }
                 }
                 content
                     .write_side_record(SideRecord::Evidence { id, object: Cow::Borrowed(object) });
-                Ok(())
-            })
+                last_new_id = id;
+            }
+            Ok(())
         })
     }
 }
@@ -100,59 +111,34 @@ impl Ledger {
     /// Loads the object `id` and its dependencies into the evidence cache. Returns `false` if it
     /// is neither cached nor stored.
     pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool> {
-        load_closure(&self.shared.evidence_cache, id, |id| self.get_evidence(id))
+        load_closure(&self.shared.evidence_cache, id, self)
+    }
+}
+
+impl EvidenceReader for Content {
+    fn read_object(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>> {
+        Ok(self.read_evidence(id)?)
     }
 
-    /// Reads `roots` and their transitive dependencies, dependencies first and each once. The walk
-    /// skips zero ids, and stops at ids for which `is_known`, called once per id, returns `true`.
-    pub fn collect_evidence_closure(
+    fn read_revocation_segment(
         &self,
-        roots: &[EvidenceId],
-        is_known: impl FnMut(&EvidenceId) -> bool,
-    ) -> Result<Vec<(EvidenceId, EvidenceObject)>> {
-        collect_closure(roots, is_known, |id| self.get_evidence(id))
+        last_id: &EvidenceId,
+        max_count: usize,
+    ) -> Result<Option<RevocationSegment>> {
+        Ok(self.read_revocations(last_id, max_count)?)
     }
 }
 
-/// Walks the evidence graph without recursion, since revocation logs are long chains.
-pub(crate) fn collect_closure(
-    roots: &[EvidenceId],
-    mut is_known: impl FnMut(&EvidenceId) -> bool,
-    read_object: impl Fn(&EvidenceId) -> Result<Option<EvidenceObject>>,
-) -> Result<Vec<(EvidenceId, EvidenceObject)>> {
-    let mut closure = Vec::new();
-    let mut visited = HashSet::default();
-    // An item that carries its object has had its dependencies pushed above it.
-    let mut stack: Vec<_> = roots.iter().rev().map(|id| (*id, None)).collect();
-    while let Some((id, object)) = stack.pop() {
-        if let Some(object) = object {
-            closure.push((id, object));
-        } else if id != EvidenceId::ZERO && visited.insert(id) && !is_known(&id) {
-            let object = read_object(&id)?.ok_or(LedgerError::MissingEvidence(id))?;
-            let dependencies = object.list_dependencies();
-            stack.push((id, Some(object)));
-            stack.extend(dependencies.map(|id| (id, None)));
-        }
+impl EvidenceReader for Ledger {
+    fn read_object(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>> {
+        self.get_evidence(id)
     }
-    Ok(closure)
-}
 
-/// Inserts the closure of `id` into `cache`, and returns `false` if a part of it is not stored.
-pub(crate) fn load_closure(
-    cache: &EvidenceCache,
-    id: &EvidenceId,
-    read_object: impl Fn(&EvidenceId) -> Result<Option<EvidenceObject>>,
-) -> Result<bool> {
-    for _ in 0..MAX_LOAD_ATTEMPTS {
-        let objects: Vec<_> = match collect_closure(&[*id], |id| cache.contains(id), &read_object) {
-            Ok(closure) => closure.into_iter().map(|(_, object)| object).collect(),
-            Err(LedgerError::MissingEvidence(_)) => return Ok(false),
-            Err(error) => return Err(error),
-        };
-        let verdicts = cache.insert_trusted(&objects);
-        if !verdicts.iter().any(|(_, verdict)| matches!(verdict, Err(CheckError::Pending(_)))) {
-            return Ok(true);
-        }
+    fn read_revocation_segment(
+        &self,
+        last_id: &EvidenceId,
+        max_count: usize,
+    ) -> Result<Option<RevocationSegment>> {
+        self.shared.read(|content| content.read_revocations(last_id, max_count))
     }
-    Err(LedgerError::MissingEvidence(*id))
 }

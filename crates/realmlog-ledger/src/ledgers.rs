@@ -5,9 +5,10 @@ use std::sync::Arc;
 use realmlog_protocol::{EvidenceId, EvidenceObject, Identity, OrganizationId, RealmId};
 
 use crate::error::Result;
-use crate::evidence::{collect_closure, load_closure};
+use crate::evidence_closure::{EvidenceReader, load_closure};
 use crate::ledger::{BatchListener, Ledger};
 use crate::realm::RealmHead;
+use crate::revocation_log::RevocationSegment;
 
 /// The ledgers of one node. They share an evidence cache.
 #[derive(Clone)]
@@ -66,16 +67,7 @@ impl Ledgers {
 
     /// Like [`Ledger::load_evidence`], from either ledger.
     pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool> {
-        load_closure(self.mirror.get_evidence_cache(), id, |id| self.get_evidence(id))
-    }
-
-    /// Like [`Ledger::collect_evidence_closure`], from either ledger.
-    pub fn collect_evidence_closure(
-        &self,
-        roots: &[EvidenceId],
-        is_known: impl FnMut(&EvidenceId) -> bool,
-    ) -> Result<Vec<(EvidenceId, EvidenceObject)>> {
-        collect_closure(roots, is_known, |id| self.get_evidence(id))
+        load_closure(self.mirror.get_evidence_cache(), id, self)
     }
 
     /// Adds `listener` to both ledgers.
@@ -101,5 +93,22 @@ impl Ledgers {
         realms.sort_unstable();
         realms.dedup();
         realms
+    }
+}
+
+impl EvidenceReader for Ledgers {
+    fn read_object(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>> {
+        self.get_evidence(id)
+    }
+
+    fn read_revocation_segment(
+        &self,
+        last_id: &EvidenceId,
+        max_count: usize,
+    ) -> Result<Option<RevocationSegment>> {
+        match self.mirror.read_revocation_segment(last_id, max_count)? {
+            None => self.governed.read_revocation_segment(last_id, max_count),
+            found => Ok(found),
+        }
     }
 }

@@ -15,6 +15,7 @@ mod entry_reads;
 mod erasure;
 mod error;
 mod evidence;
+mod evidence_closure;
 mod history;
 mod history_reads;
 mod keys;
@@ -29,6 +30,8 @@ mod realm_queries;
 mod realm_reader;
 mod realm_writer;
 mod recovery;
+mod revocation_archive;
+mod revocation_log;
 mod side_record;
 
 pub use batch::{AppliedBatch, AppliedCommit, AppliedRun, ApplyOutcome, BuildOutcome, LedgerBatch};
@@ -39,6 +42,7 @@ pub use entry_reads::{
     EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,
 };
 pub use error::{LedgerError, Result};
+pub use evidence_closure::{EvidenceClosure, EvidenceReader};
 pub use history::LedgerHistory;
 pub use history_reads::{HistoryPage, HistoryRequest, StoredCommit};
 pub use ledger::{BatchListener, CorruptionHandler, Ledger, LedgerKind, LedgerOptions};
@@ -47,3 +51,5 @@ pub use missing_bodies::RepairPlan;
 pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
+pub use revocation_archive::DiskRevocationArchive;
+pub use revocation_log::RevocationSegment;

@@ -14,7 +14,7 @@ use crate::changes::ChangeLog;
 use crate::commit_record::{ChunkHeader, decode_chunk, parse_predecessor};
 use crate::content::{Content, read_snapshot};
 use crate::error::{LedgerError, Result};
-use crate::evidence::load_closure;
+use crate::evidence_closure::load_closure;
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
 use crate::realm::{Realm, ResidentState};
@@ -208,8 +208,7 @@ impl<'a> TailReplay<'a> {
     }
 
     fn load_evidence(&self, id: &EvidenceId) -> Result<()> {
-        let read_object = |id: &EvidenceId| Ok(self.content.read_evidence(id)?);
-        let is_loaded = load_closure(self.evidence_cache, id, read_object)?;
+        let is_loaded = load_closure(self.evidence_cache, id, self.content)?;
         if is_loaded { Ok(()) } else { Err(LedgerError::MissingEvidence(*id)) }
     }
 

@@ -9,7 +9,7 @@ use realmlog_api::{Api, ApiConfig};
 use realmlog_consensus::{Clock, ConsensusConfig};
 use realmlog_core::EvidenceCache;
 use realmlog_federation::Federation;
-use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions, Ledgers};
+use realmlog_ledger::{DiskRevocationArchive, Ledger, LedgerKind, LedgerOptions, Ledgers};
 use realmlog_station::{Station, StationConfig, StationParts};
 use realmlog_store::disk::Disk;
 use realmlog_transport::{DEFAULT_MAX_FLUSH_INTERVAL, Transport, TransportConfig};
@@ -110,7 +110,7 @@ impl Node {
             tracing::warn!("fault injection is enabled; never use it in production");
             apply_faults(faults.clone(), &transport, &disk, &clock);
         }
-        let evidence = Arc::new(EvidenceCache::default());
+        let evidence = create_evidence_cache(&config, &disk)?;
         let open = |name, kind| open_ledger(&config, name, kind, &evidence, &disk);
         let (governed, governed_corruption) = open(GOVERNED_DIRECTORY_NAME, LedgerKind::Governed)?;
         let ledgers = Ledgers { governed, mirror: open("mirror", LedgerKind::Mirror)?.0 };
@@ -287,4 +287,11 @@ fn build_consensus_config(
         consensus.reserved_disk_bytes = byte_count;
     }
     consensus
+}
+
+fn create_evidence_cache(config: &NodeConfig, disk: &Disk) -> Result<Arc<EvidenceCache>> {
+    let directory = config.data_directory.join("revocation-index");
+    let archive = DiskRevocationArchive::create(&directory, disk.clone())
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    Ok(Arc::new(EvidenceCache::with_revocation_archive(Arc::new(archive))))
 }

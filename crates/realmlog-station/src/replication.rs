@@ -6,9 +6,9 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use realmlog_consensus::{PendingProposal, Priority};
-use realmlog_ledger::Ledgers;
+use realmlog_ledger::{EvidenceClosure, Ledgers};
 use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::errors::{convert_consensus_error, convert_ledger_error};
@@ -30,7 +30,8 @@ pub(crate) type DeferredProposals =
 #[derive(Default)]
 pub(crate) struct EvidenceCollector {
     covered_ids: HashSet<EvidenceId>,
-    pub objects: Vec<EvidenceObject>,
+    objects: Vec<EvidenceObject>,
+    large_closure_roots: Vec<EvidenceId>,
 }
 
 impl EvidenceCollector {
@@ -47,13 +48,32 @@ impl EvidenceCollector {
             }
             if !is_replicated(&id) {
                 let is_known = |id: &EvidenceId| self.covered_ids.contains(id) || is_replicated(id);
-                let closure = ledgers.collect_evidence_closure(&[id], is_known);
-                for (id, object) in closure.map_err(convert_ledger_error)? {
-                    self.covered_ids.insert(id);
-                    self.objects.push(object);
-                }
+                let closure = EvidenceClosure::find(ledgers, &[id], is_known);
+                self.add_closure(id, closure.map_err(convert_ledger_error)?)?;
             }
             self.covered_ids.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Returns a proposal of the evidence alone.
+    pub fn into_proposal(self) -> Proposal {
+        let Self { objects: evidence, large_closure_roots, .. } = self;
+        Proposal { evidence, large_closure_roots, ..Proposal::default() }
+    }
+
+    fn add_closure(
+        &mut self,
+        root: EvidenceId,
+        closure: EvidenceClosure<'_, Ledgers>,
+    ) -> Result<(), Rejection> {
+        if closure.len() > 1 {
+            self.large_closure_roots.push(root);
+            return Ok(());
+        }
+        for (id, object) in closure.collect_objects().map_err(convert_ledger_error)? {
+            self.covered_ids.insert(id);
+            self.objects.push(object);
         }
         Ok(())
     }
@@ -67,6 +87,9 @@ impl Node {
         entries: Vec<EntryWithBody>,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
+        for root in std::mem::take(&mut proposal.large_closure_roots) {
+            Box::pin(self.replicate_large_closure(root)).await?;
+        }
         let mut evidence_bytes = 0;
         for object in std::mem::take(&mut proposal.evidence) {
             if evidence_bytes > MAX_EVIDENCE_BYTES_PER_PROPOSAL {
@@ -79,6 +102,26 @@ impl Node {
             proposal.evidence.push(object);
         }
         self.propose(&proposal, entries, priority).await
+    }
+
+    /// Replicates what the governed ledger lacks of the closure of `root`, one batch at a time.
+    async fn replicate_large_closure(&self, root: EvidenceId) -> Result<(), Rejection> {
+        let (ledgers, (sender, mut batches)) = (self.ledgers.clone(), mpsc::channel(1));
+        tokio::task::spawn_blocking(move || {
+            let is_known = |id: &EvidenceId| ledgers.governed.has_evidence(id).unwrap_or(false);
+            let send_batch = |batch| sender.blocking_send(batch).is_ok();
+            match EvidenceClosure::find(&ledgers, &[root], is_known) {
+                Ok(mut closure) => closure.all(send_batch),
+                Err(error) => send_batch(Err(error)),
+            }
+        });
+        while let Some(batch) = batches.recv().await {
+            let objects = batch.map_err(convert_ledger_error)?.into_iter();
+            let evidence = objects.map(|(_, object)| object).collect();
+            let proposal = Proposal { evidence, ..Proposal::default() };
+            self.propose(&proposal, Vec::new(), Priority::Normal).await?;
+        }
+        Ok(())
     }
 
     /// Commits a command that names no new evidence.
@@ -108,6 +151,7 @@ impl Node {
     ) -> Result<Applied, Rejection> {
         let delay = self.pacing.compute_delay(Instant::now());
         if delay.is_zero()
+            || !proposal.large_closure_roots.is_empty()
             || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES)
         {
             return self.replicate(proposal, Vec::new(), Priority::Normal).await;

@@ -12,8 +12,11 @@ use crate::segment_log::LogExtent;
 use crate::snapshots::{SnapshotCatalog, get_snapshot_file_name};
 use crate::store::{LOG_COUNT, LOG_EXTENSIONS};
 
-/// The version of every file in a store.
-pub const STORAGE_FORMAT_VERSION: u32 = 1;
+/// The version of every file in a store. Version 2 differs from 1 only in that a station's older
+/// revoked grants are records instead of a part of its snapshot, where an earlier build would miss them.
+pub const STORAGE_FORMAT_VERSION: u32 = 2;
+/// A store of an earlier version gets the current one with its next checkpoint.
+const MIN_READABLE_VERSION: u32 = 1;
 pub(crate) const MANIFEST_NAME: &str = "manifest";
 const TEMPORARY_MANIFEST_NAME: &str = "manifest.tmp";
 const MAGIC: &[u8; 8] = b"RLMSTORE";
@@ -67,7 +70,7 @@ impl Manifest {
             return Err(StoreError::corrupt(&path, "the manifest fails its checksum"));
         }
         let (found, supported) = (decode_integer(&bytes[12..16]) as u32, STORAGE_FORMAT_VERSION);
-        if found != supported {
+        if !(MIN_READABLE_VERSION..=supported).contains(&found) {
             return Err(StoreError::UnsupportedVersion { path, found, supported });
         }
         borsh::from_slice(&bytes[HEADER_BYTES..])

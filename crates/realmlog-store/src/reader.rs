@@ -66,6 +66,28 @@ impl<'a> StoreReader<'a> {
         })
     }
 
+    /// Reads up to `max_count` times the length of `record` from the bytes before `location`, and
+    /// yields, backwards, what would be the payloads of records of that length. Nothing is verified.
+    pub fn read_preceding_payloads(
+        &self,
+        record: &Record,
+        location: u64,
+        max_count: usize,
+    ) -> Result<impl Iterator<Item = (u64, Bytes)> + use<>> {
+        let record_bytes = RECORD_HEADER_BYTES + record.payload.len();
+        let count = max_count.min(location as usize / record_bytes);
+        let start = location - (count * record_bytes) as u64;
+        let slice = self.store.state.lock().logs[RECORD_LOG].locate(start, count * record_bytes)?;
+        let bytes = Bytes::from(slice.read()?);
+        // A read ends early at the end of a segment.
+        let count = if bytes.len() == count * record_bytes { count } else { 0 };
+        Ok((0..count).rev().map(move |index| {
+            let offset = index * record_bytes;
+            let payload = bytes.slice(offset + RECORD_HEADER_BYTES..offset + record_bytes);
+            (start + offset as u64, payload)
+        }))
+    }
+
     /// Decodes the whole payload of `record` with `decode` and verifies the values it refers to.
     pub fn decode_record<T>(
         &mut self,

@@ -50,19 +50,20 @@ impl Changes {
 }
 
 impl ControlState {
-    /// Applies the valid ones of `events` as the next commit.
-    pub fn build_commit<'a>(
+    /// Applies the valid ones of `events` as the next commit. Fails, with no commit, if the
+    /// [`crate::RevocationHistory`] cannot be read.
+    pub fn build_commit(
         &mut self,
         timestamp: Timestamp,
-        events: impl IntoIterator<Item = &'a VerifiedControlEvent>,
-    ) -> ControlOutcome {
+        events: &[VerifiedControlEvent],
+    ) -> Result<ControlOutcome, Rejection> {
+        events.iter().try_for_each(|verified| self.load_revocations(&verified.event))?;
         let timestamp = timestamp.max(self.log.get_head_timestamp());
         let mut changes = Changes::default();
-        let verdicts = events
-            .into_iter()
-            .map(|event| self.apply_event(event, timestamp, &mut changes))
-            .collect();
-        ControlOutcome { verdicts, commit: self.finish_commit(timestamp, changes) }
+        let verdicts = self.run_without_history(|state| {
+            events.iter().map(|event| state.apply_event(event, timestamp, &mut changes)).collect()
+        });
+        Ok(ControlOutcome { verdicts, commit: self.finish_commit(timestamp, changes) })
     }
 
     /// Makes `identity` current: the first one, or a later key epoch. The current one changes nothing.
@@ -143,7 +144,7 @@ impl ControlState {
         changes: &mut Changes,
     ) -> Result<u64, Rejection> {
         let event = &verified.event;
-        if let Some(commit_number) = self.find_original(&event.action) {
+        if let Some(commit_number) = self.find_original(&event.action)? {
             return Ok(commit_number);
         }
         let organization = self.get_organization();
@@ -209,7 +210,11 @@ impl ControlState {
         timestamp: Timestamp,
     ) -> Result<GrantId, Rejection> {
         let id = grant.compute_id();
-        require!(!self.revocation_commits.contains_key(&id), GrantRevoked, "grant {id} is revoked");
+        require!(
+            self.find_revocation_commit(&id)?.is_none(),
+            GrantRevoked,
+            "grant {id} is revoked"
+        );
         let parent = issuer.and_then(|issuer| self.get_grant(&issuer));
         check_grant_link(
             &self.get_organization(),
@@ -273,7 +278,7 @@ impl ControlState {
         let object = EvidenceObject::Revocation(self.build_revocation_entry(grant));
         self.checkpoint.revocation_count += 1;
         self.checkpoint.revocation_hash = object.compute_id();
-        self.revocation_commits.insert(grant, self.log.get_next_number());
+        self.revoked_grants.recent_commits.insert(grant, self.log.get_next_number());
         self.live_grants.remove_grant(grant, &mut changes.removed_grants);
         changes.evidence.push(object);
     }

@@ -2,6 +2,7 @@
 
 mod commits;
 mod live_grants;
+mod revoked_grants;
 mod signatures;
 
 use std::collections::VecDeque;
@@ -16,6 +17,8 @@ use realmlog_protocol::{
     GrantEvidence, GrantId, OrganizationId, PublicKey, Rejection, SignedControlEvent,
     StationIdentity, Timestamp, reject, require,
 };
+pub use revoked_grants::RevocationHistory;
+use revoked_grants::RevokedGrants;
 pub use signatures::{VerifiedControlEvent, verify_control_events};
 
 use crate::{CommitSummary, Head, VerifiedBundle, commit_log::CommitLog};
@@ -29,8 +32,7 @@ pub struct ControlState {
     identity: Option<StationIdentity>,
     checkpoint: AuthorityCheckpoint,
     live_grants: LiveGrants,
-    /// The commit that appended each grant to the revocation log.
-    revocation_commits: HashMap<GrantId, u64>,
+    revoked_grants: RevokedGrants,
 }
 
 impl ControlState {
@@ -47,7 +49,7 @@ impl ControlState {
                 revocation_hash: EvidenceId::ZERO,
             },
             live_grants: LiveGrants::default(),
-            revocation_commits: HashMap::default(),
+            revoked_grants: RevokedGrants::default(),
         }
     }
 
@@ -79,10 +81,12 @@ impl ControlState {
     }
 
     /// Returns the number of the commit in which `action` already took effect.
-    pub fn find_original(&self, action: &ControlAction) -> Option<u64> {
+    pub fn find_original(&self, action: &ControlAction) -> Result<Option<u64>, Rejection> {
         match action {
-            ControlAction::Grant(grant) => Some(self.get_grant(&grant.compute_id())?.commit_number),
-            ControlAction::Revoke(grant) => self.revocation_commits.get(grant).copied(),
+            ControlAction::Grant(grant) => {
+                Ok(self.get_grant(&grant.compute_id()).map(|live| live.commit_number))
+            }
+            ControlAction::Revoke(grant) => self.find_revocation_commit(grant),
         }
     }
 
@@ -91,7 +95,11 @@ impl ControlState {
         if self.get_grant(&bundle.grant_id).is_some_and(|live| !live.is_expired_at(time)) {
             return Ok(());
         }
-        bundle.check_liveness(time, |grant| self.revocation_commits.contains_key(grant))?;
+        let mut revoked_ids = Vec::new();
+        for link in bundle.list_revocable_links() {
+            revoked_ids.extend(self.find_revocation_commit(&link.grant_id)?.map(|_| link.grant_id));
+        }
+        bundle.check_liveness(time, |grant| revoked_ids.contains(grant))?;
         self.find_live_grant(&bundle.grant_id, time).map(drop)
     }
 
@@ -152,7 +160,7 @@ impl ControlState {
 
     fn find_live_grant(&self, grant: &GrantId, time: Timestamp) -> Result<&LiveGrant, Rejection> {
         require!(
-            !self.revocation_commits.contains_key(grant),
+            self.find_revocation_commit(grant)?.is_none(),
             GrantRevoked,
             "grant {grant} is revoked"
         );

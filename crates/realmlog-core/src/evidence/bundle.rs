@@ -1,6 +1,7 @@
 //! Verified delegation chains.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use realmlog_protocol::{
     Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Scope,
@@ -9,7 +10,8 @@ use realmlog_protocol::{
     reject, require,
 };
 
-use super::revocation_forest::{FilterBit, LogHandle, RevocationForest};
+use super::LogHandle;
+use super::revocation_forest::{FilterBit, RevocationForest};
 
 /// A grant whose whole chain has passed rule V2. It says nothing about revocation or expiry.
 #[derive(Debug)]
@@ -22,6 +24,8 @@ pub struct VerifiedBundle {
     pub key: VerifyingKey,
     pub parent: Option<Arc<VerifiedBundle>>,
     pub(crate) chain: ChainSummary,
+    /// A generation of the revocation archive that holds none of the revocable links.
+    checked_archive_generation: AtomicU32,
 }
 
 /// Lets most entries pass rules V5 and V8 without reading the parent links.
@@ -49,7 +53,9 @@ impl VerifiedBundle {
             is_unrestricted: grant.scope == Scope::ANY
                 && parent.as_ref().is_none_or(|parent| parent.chain.is_unrestricted),
         };
-        let bundle = Self { evidence_id, grant_id, grant, key, parent, chain };
+        let checked_archive_generation = AtomicU32::new(0);
+        let bundle =
+            Self { evidence_id, grant_id, grant, key, parent, chain, checked_archive_generation };
         for (link, bit) in bundle.list_revocable_links().zip(&mut chain.filter_bits) {
             *bit = FilterBit::new(&link.grant_id);
             chain.min_expires_at =
@@ -91,10 +97,28 @@ impl VerifiedBundle {
         time: Timestamp,
     ) -> Result<(), Rejection> {
         let ChainSummary { filter_bits, min_expires_at, .. } = &self.chain;
-        if time < *min_expires_at && !filter_bits.iter().any(|bit| forest.is_filter_bit_set(*bit)) {
+        if time < *min_expires_at
+            && !filter_bits.iter().any(|bit| forest.is_filter_bit_set(*bit))
+            && self.is_absent_from_archive(forest)
+        {
             return Ok(());
         }
         self.check_liveness(time, |grant| forest.contains_grant(log, grant))
+    }
+
+    /// Reads the archive once per bundle and generation, unless a link is in it.
+    fn is_absent_from_archive(&self, forest: &RevocationForest) -> bool {
+        let generation = forest.get_archive_generation();
+        if self.checked_archive_generation.load(Ordering::Relaxed) == generation {
+            return true;
+        }
+        let is_archived =
+            |link: &Self| forest.is_grant_archived(&link.grant.organization, &link.grant_id);
+        let is_absent = !self.list_revocable_links().any(is_archived);
+        if is_absent {
+            self.checked_archive_generation.store(generation, Ordering::Relaxed);
+        }
+        is_absent
     }
 
     /// Rule V5: no revocable link satisfies `is_revoked` or has expired at `time`.

@@ -9,8 +9,8 @@ use realmlog_protocol::{
 };
 
 use super::{
-    VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
-    revocation_forest::{LogHandle, RevocationForest},
+    LogHandle, RevocationArchive, VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
+    revocation_forest::RevocationForest,
 };
 use crate::{CheckError, Pending};
 
@@ -35,7 +35,7 @@ struct CachedObjects {
 ///
 /// Ids are content addresses, so the contents decide only whether a check answers
 /// [`Pending::MissingEvidence`], never its verdict. The oldest bundle parts are evicted; keys and
-/// revocation entries stay.
+/// revocation entries stay, the latter in a [`RevocationArchive`] if there is one.
 pub struct EvidenceCache {
     objects: RwLock<CachedObjects>,
     pub(super) forest: Arc<RwLock<RevocationForest>>,
@@ -58,6 +58,12 @@ impl EvidenceCache {
             capacity,
             ignores_base_logs: false,
         }
+    }
+
+    /// Creates a cache of the default capacity that keeps old revocation entries in `archive`.
+    pub fn with_revocation_archive(archive: Arc<dyn RevocationArchive>) -> Self {
+        let forest = Arc::new(RwLock::new(RevocationForest::with_archive(archive)));
+        Self { forest, ..Self::default() }
     }
 
     /// Creates a cache that accepts a station certificate without the revocation log that it names.
@@ -211,7 +217,7 @@ impl EvidenceCache {
         self.objects.read().by_id.get(id).cloned()
     }
 
-    fn contains_object(&self, id: &EvidenceId) -> bool {
+    pub(super) fn contains_object(&self, id: &EvidenceId) -> bool {
         self.objects.read().by_id.contains_key(id)
     }
 

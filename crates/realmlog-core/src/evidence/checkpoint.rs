@@ -8,10 +8,7 @@ use realmlog_protocol::{
     require,
 };
 
-use super::{
-    VerifiedBundle,
-    revocation_forest::{LogHandle, RevocationForest},
-};
+use super::{LogHandle, VerifiedBundle, revocation_forest::RevocationForest};
 use crate::{CheckError, Pending};
 
 /// A station certificate with its root and revocation log. Dereferences to the key's authority.

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use realmlog_crypto::{Hash, KeyError};
 use realmlog_protocol::{
     ErrorCode, EvidenceId, EvidenceObject, GrantEvidence, Rejection, RevocationEntry,
-    RootAuthority, Signed, StateKey, StateValue, StationCertificate, VerifyingKey, reject, require,
+    RootAuthority, Signed, StateKey, StateProof, StateValue, StationCertificate, VerifyingKey,
+    reject, require,
 };
 
 use super::{
-    EvidenceCache, VerifiedBundle, VerifiedStation, cache::CachedObject, check_grant_link,
+    EvidenceCache, HashedEvidence, VerifiedBundle, VerifiedStation, cache::CachedObject,
+    check_grant_link,
 };
 use crate::{CheckError, SignaturePolicy, signature_batch::SignatureBatch};
 
@@ -50,11 +53,31 @@ impl EvidenceCache {
         objects: impl IntoIterator<Item = &'a EvidenceObject>,
         policy: SignaturePolicy,
     ) -> Vec<(EvidenceId, Result<(), CheckError>)> {
-        let mut verdicts = Vec::new();
+        let objects = objects.into_iter().map(|object| (object.compute_id(), object));
+        self.insert_identified(objects.collect(), policy)
+    }
+
+    /// Like [`Self::insert_objects`], without hashing the objects again.
+    pub fn insert_hashed(
+        &self,
+        objects: &[HashedEvidence],
+        policy: SignaturePolicy,
+    ) -> Vec<(EvidenceId, Result<(), CheckError>)> {
+        let objects = objects.iter().map(|object| (object.get_id(), &**object));
+        self.insert_identified(objects.collect(), policy)
+    }
+
+    fn insert_identified(
+        &self,
+        objects: Vec<(EvidenceId, &EvidenceObject)>,
+        policy: SignaturePolicy,
+    ) -> Vec<(EvidenceId, Result<(), CheckError>)> {
+        let subject_keys = self.parse_subject_keys(&objects);
+        let mut verdicts = Vec::with_capacity(objects.len());
         let mut staged_parts = Vec::new();
         let mut staged_bundles = StagedBundles::default();
-        for (object_index, object) in objects.into_iter().enumerate() {
-            let id = object.compute_id();
+        for (object_index, ((id, object), key)) in objects.into_iter().zip(subject_keys).enumerate()
+        {
             let verdict = match (self.get_object(&id), object) {
                 (Some(CachedObject::Invalid(rejection)), _) => {
                     Err(Rejection::clone(&rejection).into())
@@ -71,7 +94,8 @@ impl EvidenceCache {
                 }
                 (None, EvidenceObject::Revocation(entry)) => self.insert_revocation(id, entry),
                 (None, EvidenceObject::Grant(part)) => {
-                    self.stage_part(object_index, id, part, &staged_bundles).map(|staged| {
+                    let key = key.unwrap_or_else(|| VerifyingKey::parse(&part.grant.subject_key));
+                    self.stage_part(object_index, id, part, key, &staged_bundles).map(|staged| {
                         staged_bundles.insert(id, staged.bundle.clone());
                         staged_parts.push(staged);
                     })
@@ -86,6 +110,26 @@ impl EvidenceCache {
             verdicts[object_index].1 = Err(rejection.into());
         }
         verdicts
+    }
+
+    /// Returns one item per object: the key of a bundle part that is not cached.
+    fn parse_subject_keys(
+        &self,
+        objects: &[(EvidenceId, &EvidenceObject)],
+    ) -> Vec<Option<Result<VerifyingKey, KeyError>>> {
+        let select_key = |(index, (id, object)): (usize, &(_, &EvidenceObject))| match object {
+            EvidenceObject::Grant(part) if !self.contains_object(id) => {
+                Some((index, part.grant.subject_key))
+            }
+            _ => None,
+        };
+        let (indexes, encodings): (Vec<_>, Vec<_>) =
+            objects.iter().enumerate().filter_map(select_key).unzip();
+        let mut keys: Vec<_> = objects.iter().map(|_| None).collect();
+        for (index, key) in indexes.into_iter().zip(VerifyingKey::parse_batch(&encodings)) {
+            keys[index] = Some(key);
+        }
+        keys
     }
 
     fn insert_root(
@@ -127,7 +171,10 @@ impl EvidenceCache {
             &entry.previous,
             ErrorCode::InvalidEvidence,
         )?;
-        self.forest.write().insert_entry(id, entry, parent);
+        let unflushed_archive = self.forest.write().insert_entry(id, entry, parent);
+        if let Some(archive) = unflushed_archive {
+            archive.flush_entries();
+        }
         Ok(())
     }
 
@@ -136,6 +183,7 @@ impl EvidenceCache {
         object_index: usize,
         evidence_id: EvidenceId,
         part: &'a GrantEvidence,
+        subject_key: Result<VerifyingKey, KeyError>,
         staged_bundles: &StagedBundles,
     ) -> Result<StagedPart<'a>, CheckError> {
         let GrantEvidence { issuer, grant, proof } = part;
@@ -155,7 +203,7 @@ impl EvidenceCache {
             grant,
         )
         .map_err(|rejection| reject!(InvalidEvidence, "grant {grant_id}: {}", rejection.message))?;
-        let key = VerifyingKey::parse(&grant.subject_key).map_err(|error| {
+        let key = subject_key.map_err(|error| {
             reject!(InvalidEvidence, "subject_key of grant {grant_id}: {error}")
         })?;
 
@@ -180,17 +228,13 @@ impl EvidenceCache {
     ) -> Vec<(usize, Rejection)> {
         let mut batch = SignatureBatch::new(policy);
         let mut slots = Vec::with_capacity(staged_parts.len());
+        let mut last_message = None;
         for StagedPart { part, bundle, issuer_key, certifier, .. } in staged_parts {
             slots.push((
                 batch.add_signature(issuer_key, bundle.grant_id.0, &part.grant.signature),
                 batch.add_batch_signature(
                     &certifier.station_key,
-                    || {
-                        part.proof
-                            .certificate
-                            .batch
-                            .compute_message(part.proof.compute_commit_hash())
-                    },
+                    || compute_certified_message(&part.proof, &mut last_message),
                     &part.proof.certificate.batch,
                 ),
             ));
@@ -216,5 +260,22 @@ impl EvidenceCache {
             rejections.insert(evidence_id, rejection);
         }
         invalid_parts
+    }
+}
+
+/// Returns what the certificate of `proof` signs. Grants that committed together share it, so the
+/// result for the previous proof is kept in `last_message`.
+fn compute_certified_message<'a>(
+    proof: &'a StateProof,
+    last_message: &mut Option<(&'a StateProof, Option<Hash>)>,
+) -> Option<Hash> {
+    let get_commit =
+        |proof: &'a StateProof| (&proof.summary, proof.previous_hash, &proof.certificate);
+    match *last_message {
+        Some((last_proof, message)) if get_commit(last_proof) == get_commit(proof) => message,
+        _ => {
+            let message = proof.certificate.batch.compute_message(proof.compute_commit_hash());
+            last_message.insert((proof, message)).1
+        }
     }
 }

@@ -3,10 +3,15 @@
 mod bundle;
 mod cache;
 mod checkpoint;
+mod hashed;
 mod intake;
+mod revocation_branches;
 mod revocation_forest;
 
 pub use bundle::VerifiedBundle;
 pub(crate) use bundle::check_grant_link;
 pub use cache::EvidenceCache;
 pub use checkpoint::{VerifiedCheckpoint, VerifiedStation};
+pub use hashed::HashedEvidence;
+pub use revocation_branches::LogHandle;
+pub use revocation_forest::{IndexedRevocation, RevocationArchive};

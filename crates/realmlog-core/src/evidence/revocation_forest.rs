@@ -1,20 +1,55 @@
-//! An index of all known revocation logs, keyed by chain hash.
+//! An index of all known revocation logs, keyed by chain hash. Other branches of a forked log never
+//! affect an answer.
 //!
-//! A dishonest organization can show different logs to different realms, so the entries form a
-//! tree. A log is the path from the root to one node, and other branches never affect an answer.
+//! Recent entries are in memory. Older ones move to a [`RevocationArchive`], if there is one, which
+//! changes no answer. See `journal/revocation-memory.md`.
 
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use realmlog_protocol::{EvidenceId, GrantId, OrganizationId, RevocationEntry};
 
-/// The index of a log's last entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct LogHandle(u32);
+use super::revocation_branches::{Branches, LogHandle};
 
-impl LogHandle {
-    const EMPTY: Self = Self(0);
+/// Entries that stay in memory before they move to the archive together. They fill hash tables of
+/// 2^14 slots and use 2.8 MB.
+const MAX_RECENT_ENTRIES: usize = 14_000;
+/// Archived logs that stay in memory because a checkpoint has named them.
+const MAX_CACHED_HANDLES: usize = 14_000;
+const FILTER_WORD_COUNT: usize = 1 << 12;
+
+/// A revocation entry and its position among all known logs.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct IndexedRevocation {
+    /// The entry's evidence id.
+    pub id: EvidenceId,
+    pub organization: OrganizationId,
+    pub grant: GrantId,
+    pub log: LogHandle,
 }
 
-const FILTER_WORD_COUNT: usize = 1 << 12;
+/// An extension of one [`crate::EvidenceCache`]'s memory. It starts empty and never loses an entry:
+/// an implementation that cannot answer must not return.
+pub trait RevocationArchive: Send + Sync {
+    /// Adds `entries` without blocking. Lookups find them from now on.
+    fn insert_entries(&self, entries: &[IndexedRevocation]);
+
+    /// Moves inserted entries out of memory. It is called with no lock held, and may block.
+    fn flush_entries(&self);
+
+    /// Returns the log of the entry `id`.
+    fn find_log(&self, id: &EvidenceId) -> Option<LogHandle>;
+
+    /// Returns whether an entry of `organization` revokes `grant` and its log `is_selected`.
+    fn has_revocation(
+        &self,
+        organization: &OrganizationId,
+        grant: &GrantId,
+        is_selected: &dyn Fn(LogHandle) -> bool,
+    ) -> bool;
+}
 
 /// The position of a grant in the filter of revoked grants.
 #[derive(Clone, Copy, Debug)]
@@ -32,136 +67,164 @@ impl FilterBit {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Node {
-    count: u32,
-    organization_index: u32,
-    parent: LogHandle,
-    /// An ancestor at a skew-binary distance, which makes ancestor search logarithmic.
-    jump: LogHandle,
-    /// Another entry of this organization that revokes the same grant, or `EMPTY`.
-    same_grant: LogHandle,
-}
-
-#[derive(Debug)]
-pub(crate) struct RevocationForest {
-    nodes: Vec<Node>,
+/// The entries that are not in the archive.
+struct RecentEntries {
+    entries: Vec<IndexedRevocation>,
+    /// For each entry, an earlier one of its organization that revokes the same grant.
+    same_grant_indexes: Vec<Option<u32>>,
     handles: HashMap<EvidenceId, LogHandle>,
-    organization_indexes: HashMap<OrganizationId, u32>,
-    /// The first node of each `same_grant` list.
-    revocations: HashMap<(u32, GrantId), LogHandle>,
-    /// Has the [`FilterBit`] of every revoked grant set. It is small enough to stay in the CPU's cache.
+    last_indexes: HashMap<(OrganizationId, GrantId), u32>,
+    /// Has the [`FilterBit`] of every entry set. It is small enough to stay in the CPU's cache.
     filter: Box<[u64; FILTER_WORD_COUNT]>,
 }
 
-impl Default for RevocationForest {
+impl Default for RecentEntries {
     fn default() -> Self {
-        let empty = LogHandle::EMPTY;
-        let root = Node {
-            count: 0,
-            organization_index: u32::MAX,
-            parent: empty,
-            jump: empty,
-            same_grant: empty,
-        };
         Self {
-            nodes: vec![root],
+            entries: Vec::new(),
+            same_grant_indexes: Vec::new(),
             handles: HashMap::default(),
-            organization_indexes: HashMap::default(),
-            revocations: HashMap::default(),
+            last_indexes: HashMap::default(),
             filter: Box::new([0; FILTER_WORD_COUNT]),
         }
     }
 }
 
-impl RevocationForest {
-    /// Returns the log whose `revocation_hash` is `hash`.
-    pub fn get_handle(&self, hash: &EvidenceId) -> Option<LogHandle> {
-        if *hash == EvidenceId::ZERO {
-            Some(LogHandle::EMPTY)
-        } else {
-            self.handles.get(hash).copied()
-        }
-    }
-
-    /// Returns whether `log` has `count` entries, all of `organization`.
-    pub fn is_log_of(&self, log: LogHandle, organization: &OrganizationId, count: u64) -> bool {
-        let node = self.get_node(log);
-        u64::from(node.count) == count
-            && (count == 0
-                || self.organization_indexes.get(organization) == Some(&node.organization_index))
-    }
-
-    /// Adds `entry`, whose evidence id is `id`, after the log `parent`.
-    pub fn insert_entry(&mut self, id: EvidenceId, entry: &RevocationEntry, parent: LogHandle) {
-        if self.handles.contains_key(&id) {
-            return;
-        }
-        let handle = LogHandle(
-            u32::try_from(self.nodes.len()).expect("fewer than 2^32 entries fit in memory"),
-        );
-        let next_index = self.organization_indexes.len() as u32;
-        let organization_index =
-            *self.organization_indexes.entry(entry.organization).or_insert(next_index);
-        let same_grant = self
-            .revocations
-            .insert((organization_index, entry.grant), handle)
-            .unwrap_or(LogHandle::EMPTY);
-
-        let parent_node = self.get_node(parent);
-        let first_jump = self.get_node(parent_node.jump);
-        let second_jump = self.get_node(first_jump.jump);
-        let has_equal_jumps =
-            parent_node.count - first_jump.count == first_jump.count - second_jump.count;
-        let jump = if has_equal_jumps { first_jump.jump } else { parent };
-
-        self.nodes.push(Node {
-            count: parent_node.count + 1,
-            organization_index,
-            parent,
-            jump,
-            same_grant,
-        });
-        self.handles.insert(id, handle);
+impl RecentEntries {
+    fn insert_entry(&mut self, entry: IndexedRevocation) {
+        let index =
+            u32::try_from(self.entries.len()).expect("fewer than 2^32 entries fit in memory");
+        self.entries.push(entry);
+        self.same_grant_indexes
+            .push(self.last_indexes.insert((entry.organization, entry.grant), index));
+        self.handles.insert(entry.id, entry.log);
         let (word_index, mask) = FilterBit::new(&entry.grant).split();
         self.filter[word_index] |= mask;
     }
 
-    /// Returns whether `log` equals or extends `prefix`.
-    pub fn has_prefix(&self, mut log: LogHandle, prefix: LogHandle) -> bool {
-        let prefix_count = self.get_node(prefix).count;
-        if prefix_count == 0 {
-            return true;
-        }
-        loop {
-            let node = self.get_node(log);
-            if node.count <= prefix_count {
-                return log == prefix;
-            }
-            log = if self.get_node(node.jump).count >= prefix_count {
-                node.jump
-            } else {
-                node.parent
-            };
-        }
+    fn list_revoking_logs(
+        &self,
+        organization: &OrganizationId,
+        grant: &GrantId,
+    ) -> impl Iterator<Item = LogHandle> {
+        let last_index = self.last_indexes.get(&(*organization, *grant)).copied();
+        std::iter::successors(last_index, |index| self.same_grant_indexes[*index as usize])
+            .map(|index| self.entries[index as usize].log)
     }
 
-    /// Returns `false` only if no log holds a grant with this bit.
+    /// Keeps the allocations.
+    fn clear(&mut self) {
+        self.entries.clear();
+        self.same_grant_indexes.clear();
+        self.handles.clear();
+        self.last_indexes.clear();
+        self.filter.fill(0);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RevocationForest {
+    branches: Branches,
+    recent: RecentEntries,
+    archive: Option<Arc<dyn RevocationArchive>>,
+    /// The number of times that entries have moved to the archive.
+    archive_generation: u32,
+    cached_handles: Mutex<HashMap<EvidenceId, LogHandle>>,
+}
+
+impl RevocationForest {
+    pub fn with_archive(archive: Arc<dyn RevocationArchive>) -> Self {
+        Self { archive: Some(archive), ..Self::default() }
+    }
+
+    /// Returns the log whose `revocation_hash` is `hash`.
+    pub fn get_handle(&self, hash: &EvidenceId) -> Option<LogHandle> {
+        if *hash == EvidenceId::ZERO {
+            return Some(LogHandle::EMPTY);
+        }
+        self.recent.handles.get(hash).copied().or_else(|| self.find_archived_handle(hash))
+    }
+
+    /// Returns whether `log` has `count` entries, all of `organization`.
+    pub fn is_log_of(&self, log: LogHandle, organization: &OrganizationId, count: u64) -> bool {
+        self.branches.is_log_of(log, organization, count)
+    }
+
+    /// Returns whether `log` equals or extends `prefix`.
+    pub fn has_prefix(&self, log: LogHandle, prefix: LogHandle) -> bool {
+        self.branches.has_prefix(log, prefix)
+    }
+
+    /// Adds `entry`, whose evidence id is `id`, after the log `parent`. Returns the archive if the
+    /// caller must flush it after releasing the forest.
+    #[must_use]
+    pub fn insert_entry(
+        &mut self,
+        id: EvidenceId,
+        entry: &RevocationEntry,
+        parent: LogHandle,
+    ) -> Option<Arc<dyn RevocationArchive>> {
+        if !self.branches.is_leaf(parent) && self.get_handle(&id).is_some() {
+            return None;
+        }
+        let RevocationEntry { organization, grant, .. } = *entry;
+        let log = self.branches.append_entry(parent, organization);
+        self.recent.insert_entry(IndexedRevocation { id, organization, grant, log });
+        if self.recent.entries.len() < MAX_RECENT_ENTRIES {
+            return None;
+        }
+        self.archive_recent_entries()
+    }
+
+    /// Returns `false` only if no entry in memory revokes a grant with this bit.
     pub fn is_filter_bit_set(&self, bit: FilterBit) -> bool {
         let (word_index, mask) = bit.split();
-        self.filter[word_index] & mask != 0
+        self.recent.filter[word_index] & mask != 0
+    }
+
+    /// Returns a number that changes whenever the archive does. It is 0 for an empty archive.
+    pub fn get_archive_generation(&self) -> u32 {
+        self.archive_generation
+    }
+
+    /// Returns whether an archived entry of any log of `organization` revokes `grant`.
+    pub fn is_grant_archived(&self, organization: &OrganizationId, grant: &GrantId) -> bool {
+        self.get_used_archive()
+            .is_some_and(|archive| archive.has_revocation(organization, grant, &|_| true))
     }
 
     pub fn contains_grant(&self, log: LogHandle, grant: &GrantId) -> bool {
-        let first = self.revocations.get(&(self.get_node(log).organization_index, *grant)).copied();
-        let get_next = |entry: &LogHandle| {
-            Some(self.get_node(*entry).same_grant).filter(|next| *next != LogHandle::EMPTY)
-        };
-        std::iter::successors(first, get_next).any(|entry| self.has_prefix(log, entry))
+        let organization = self.branches.get_organization(log);
+        let is_in_log = |entry| self.has_prefix(log, entry);
+        self.recent.list_revoking_logs(organization, grant).any(is_in_log)
+            || self
+                .get_used_archive()
+                .is_some_and(|archive| archive.has_revocation(organization, grant, &is_in_log))
     }
 
-    fn get_node(&self, handle: LogHandle) -> Node {
-        self.nodes[handle.0 as usize]
+    fn archive_recent_entries(&mut self) -> Option<Arc<dyn RevocationArchive>> {
+        self.archive.as_ref()?.insert_entries(&self.recent.entries);
+        self.recent.clear();
+        self.archive_generation += 1;
+        self.archive.clone()
+    }
+
+    fn get_used_archive(&self) -> Option<&dyn RevocationArchive> {
+        self.archive.as_deref().filter(|_| self.archive_generation > 0)
+    }
+
+    fn find_archived_handle(&self, hash: &EvidenceId) -> Option<LogHandle> {
+        let archive = self.get_used_archive()?;
+        if let Some(log) = self.cached_handles.lock().get(hash) {
+            return Some(*log);
+        }
+        let log = archive.find_log(hash)?;
+        let mut cached_handles = self.cached_handles.lock();
+        if cached_handles.len() >= MAX_CACHED_HANDLES {
+            cached_handles.clear();
+        }
+        cached_handles.insert(*hash, log);
+        Some(log)
     }
 }
 
@@ -172,37 +235,76 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn queries_match_explicit_logs_in_a_random_tree() {
+    impl RevocationArchive for Mutex<Vec<IndexedRevocation>> {
+        fn insert_entries(&self, entries: &[IndexedRevocation]) {
+            self.lock().extend(entries);
+        }
+
+        fn flush_entries(&self) {}
+
+        fn find_log(&self, id: &EvidenceId) -> Option<LogHandle> {
+            self.lock().iter().find(|entry| entry.id == *id).map(|entry| entry.log)
+        }
+
+        fn has_revocation(
+            &self,
+            _organization: &OrganizationId,
+            grant: &GrantId,
+            is_selected: &dyn Fn(LogHandle) -> bool,
+        ) -> bool {
+            self.lock().iter().any(|entry| entry.grant == *grant && is_selected(entry.log))
+        }
+    }
+
+    fn check_random_tree(fork_probability: f64, archive_probability: f64) {
         let mut rng = StdRng::seed_from_u64(1);
         let make_grant = |index: u8| GrantId(sha256(&[index]));
-        let mut forest = RevocationForest::default();
-        let mut logs: Vec<Vec<(usize, u8)>> = vec![Vec::new()];
+        let mut forest = RevocationForest::with_archive(Arc::new(Mutex::new(Vec::new())));
+        let mut logs: Vec<(EvidenceId, Vec<(usize, u8)>)> = vec![(EvidenceId::ZERO, Vec::new())];
         for index in 1..300_usize {
-            let parent = if rng.random_bool(0.95) { index - 1 } else { rng.random_range(0..index) };
+            let is_fork = rng.random_bool(fork_probability);
+            let (previous, prefix) = &logs[if is_fork {
+                rng.random_range(index.saturating_sub(9)..index)
+            } else {
+                index - 1
+            }];
             let grant_index = rng.random_range(0..100);
-            let log = [logs[parent].as_slice(), &[(index, grant_index)]].concat();
+            let log = [prefix.as_slice(), &[(index, grant_index)]].concat();
             let entry = RevocationEntry {
                 organization: OrganizationId::ZERO,
                 count: log.len() as u64,
-                previous: EvidenceId::ZERO,
+                previous: *previous,
                 grant: make_grant(grant_index),
             };
-            forest.insert_entry(
-                EvidenceId(sha256(&index.to_le_bytes())),
-                &entry,
-                LogHandle(parent as u32),
-            );
-            logs.push(log);
+            let id = EvidenceId(sha256(&index.to_le_bytes()));
+            let parent = forest.get_handle(previous).unwrap();
+            assert!(forest.insert_entry(id, &entry, parent).is_none());
+            let handle = forest.get_handle(&id);
+            if rng.random_bool(archive_probability) {
+                forest.archive_recent_entries();
+            }
+            assert!(forest.insert_entry(id, &entry, parent).is_none());
+            assert_eq!(forest.get_handle(&id), handle, "a repeated entry keeps its handle");
+            logs.push((id, log));
         }
-        for (handle, log) in (0..).map(LogHandle).zip(&logs) {
-            for (other_handle, other) in (0..).map(LogHandle).zip(&logs) {
+        let logs: Vec<_> =
+            logs.iter().map(|(id, log)| (forest.get_handle(id).unwrap(), log)).collect();
+        for &(handle, log) in &logs {
+            for &(other_handle, other) in &logs {
                 assert_eq!(forest.has_prefix(handle, other_handle), log.starts_with(other));
             }
             for grant_index in 0..100 {
                 let expected = log.iter().any(|(_, revoked)| *revoked == grant_index);
                 assert_eq!(forest.contains_grant(handle, &make_grant(grant_index)), expected);
             }
+        }
+    }
+
+    #[test]
+    fn queries_match_explicit_logs_in_random_trees() {
+        for fork_probability in [0.0, 0.05, 0.7] {
+            check_random_tree(fork_probability, 0.0);
+            check_random_tree(fork_probability, 0.03);
         }
     }
 }

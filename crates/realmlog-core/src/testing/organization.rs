@@ -162,7 +162,7 @@ impl TestOrganization {
         let signer_key = self.control.resolve_signer_keys([&event]).remove(0)?;
         let verified =
             verify_control_events(vec![(event, signer_key)], SignaturePolicy::Verify).remove(0)?;
-        let mut outcome = self.control.build_commit(self.time, [&verified]);
+        let mut outcome = self.control.build_commit(self.time, &[verified])?;
         self.publish_evidence(outcome.commit.map(|commit| commit.evidence).unwrap_or_default());
         outcome.verdicts.remove(0)
     }

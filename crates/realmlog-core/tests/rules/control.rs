@@ -158,7 +158,7 @@ fn the_signer_is_judged_at_the_position_of_the_event() {
     .unwrap();
     organization.rotate_root_key();
     assert_code(
-        organization.control.build_commit(START_TIME, [&verified]).verdicts.remove(0),
+        organization.control.build_commit(START_TIME, &[verified]).unwrap().verdicts.remove(0),
         InvalidSignature,
     );
 

@@ -70,8 +70,12 @@ impl Backend for Ifma {
         })
     }
 
-    fn decompress_key(self, public_key: &PublicKey) -> Option<KeyPoint> {
-        self.decompress_points(&[public_key.0])[0].map(KeyPoint::Ifma)
+    fn decompress_keys(self, public_keys: &[PublicKey]) -> Vec<Option<KeyPoint>> {
+        let encodings: Vec<_> = public_keys.iter().map(|key| key.0).collect();
+        self.decompress_points(&encodings)
+            .into_iter()
+            .map(|point| point.map(KeyPoint::Ifma))
+            .collect()
     }
 
     fn get_key_point(self, key: &VerifyingKey) -> AffinePoint {

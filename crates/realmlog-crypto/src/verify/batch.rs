@@ -27,7 +27,7 @@ pub(crate) trait Backend: Copy {
 
     fn get_base_point(self) -> Self::Point;
 
-    fn decompress_key(self, public_key: &PublicKey) -> Option<KeyPoint>;
+    fn decompress_keys(self, public_keys: &[PublicKey]) -> Vec<Option<KeyPoint>>;
 
     /// Returns the point of a `key` that this backend decompressed.
     fn get_key_point(self, key: &VerifyingKey) -> Self::Point;

@@ -60,10 +60,10 @@ pub fn get_verifier_backend_name() -> &'static str {
     "portable"
 }
 
-pub(crate) fn decompress_key(public_key: &PublicKey) -> Option<KeyPoint> {
+pub(crate) fn decompress_keys(public_keys: &[PublicKey]) -> Vec<Option<KeyPoint>> {
     #[cfg(target_arch = "x86_64")]
     if let Some(backend) = *IFMA_BACKEND {
-        return backend.decompress_key(public_key);
+        return backend.decompress_keys(public_keys);
     }
-    Portable.decompress_key(public_key)
+    Portable.decompress_keys(public_keys)
 }

@@ -19,8 +19,9 @@ impl Backend for Portable {
         ED25519_BASEPOINT_POINT
     }
 
-    fn decompress_key(self, public_key: &PublicKey) -> Option<KeyPoint> {
-        CompressedEdwardsY(public_key.0).decompress().map(Box::new).map(KeyPoint::Portable)
+    fn decompress_keys(self, public_keys: &[PublicKey]) -> Vec<Option<KeyPoint>> {
+        let points = public_keys.iter().map(|key| CompressedEdwardsY(key.0).decompress());
+        points.map(|point| Some(KeyPoint::Portable(Box::new(point?)))).collect()
     }
 
     fn get_key_point(self, key: &VerifyingKey) -> EdwardsPoint {

@@ -111,7 +111,10 @@ fn assert_verdicts(
     let keys: Vec<_> = cases
         .iter()
         .map(|case| {
-            VerifyingKey::parse_with(case.public_key, |key| backend.decompress_key(key)).unwrap()
+            VerifyingKey::parse_with(case.public_key, |key| {
+                backend.decompress_keys(&[*key]).remove(0)
+            })
+            .unwrap()
         })
         .collect();
     let items: Vec<_> = std::iter::zip(cases, &keys)

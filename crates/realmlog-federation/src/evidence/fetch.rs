@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use realmlog_core::HashedEvidence;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
 use realmlog_transport::Link;
 use tokio::sync::{Semaphore, SetOnce};
 
-use super::{SharedObject, is_large_request};
+use super::revocation_log::LogLocks;
+use super::{SharedObject, hash_objects, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
@@ -18,16 +20,15 @@ use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
 
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A source that hundreds of nodes ask at once answers late. Asking again would add to its load.
-const LARGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
-const SLOW_RESPONSE_TIME: Duration = Duration::from_secs(1);
-const LARGE_REQUESTS_PER_SOURCE: usize = 2;
+pub(super) const LARGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+const LARGE_REQUESTS_PER_SOURCE: usize = 8;
 /// How long a source that failed or was slow is tried last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(10);
 const STAGING_CAPACITY: usize = 1 << 15;
 /// Larger objects are not staged, which bounds the memory that unverified objects use.
 const MAX_STAGED_OBJECT_BYTES: usize = 2_048;
 
-pub(super) type ObjectMap = HashMap<EvidenceId, SharedObject>;
+pub(super) type ObjectMap = HashMap<EvidenceId, HashedEvidence>;
 
 /// One batch of requests to one source.
 struct Flight {
@@ -45,7 +46,7 @@ struct FlightResult {
 #[derive(Default)]
 struct FetchState {
     /// Objects that match their id but are unverified, incomplete or invalid.
-    staged: GenerationalCache<EvidenceId, SharedObject, STAGING_CAPACITY>,
+    staged: GenerationalCache<EvidenceId, HashedEvidence, STAGING_CAPACITY>,
     flights_by_id: HashMap<EvidenceId, Arc<Flight>>,
     /// Flights that still accept requests.
     open_flights: HashMap<Link, (Arc<Flight>, Vec<EvidenceRequest>)>,
@@ -57,7 +58,7 @@ struct FetchState {
 pub(crate) struct EvidenceFetcher {
     state: Mutex<FetchState>,
     request_counts: UseCounts,
-    pub(super) writer: Mutex<()>,
+    pub(super) log_locks: LogLocks,
     /// Pushed objects that are verified on the next intake tick.
     pub(super) pooled: Mutex<Vec<SharedObject>>,
     /// Held while `pooled` objects are on their way to the mirror.
@@ -69,18 +70,19 @@ pub(crate) struct EvidenceFetcher {
 }
 
 impl EvidenceFetcher {
-    pub fn get_staged_object(&self, id: &EvidenceId) -> Option<SharedObject> {
+    fn get_staged_object(&self, id: &EvidenceId) -> Option<HashedEvidence> {
         self.state.lock().staged.get(id).cloned()
     }
 
-    pub(super) fn stage_object(&self, id: EvidenceId, object: SharedObject) {
-        if borsh::object_length(&*object).is_ok_and(|length| length <= MAX_STAGED_OBJECT_BYTES) {
-            self.state.lock().staged.insert(id, object);
+    pub(super) fn stage_object(&self, object: &HashedEvidence) {
+        if borsh::object_length(&**object).is_ok_and(|length| length <= MAX_STAGED_OBJECT_BYTES) {
+            self.state.lock().staged.insert(object.get_id(), object.clone());
         }
     }
 
-    pub(super) fn unstage_object(&self, id: &EvidenceId) {
-        self.state.lock().staged.remove(id);
+    pub(super) fn unstage_objects(&self, ids: impl Iterator<Item = EvidenceId>) {
+        let mut state = self.state.lock();
+        ids.for_each(|id| drop(state.staged.remove(&id)));
     }
 
     pub fn has_large_request(&self) -> bool {
@@ -94,13 +96,23 @@ impl EvidenceFetcher {
         self.state.lock().request_windows.entry(source).or_insert_with(create_window).clone()
     }
 
-    fn penalize_source(&self, source: Link) {
+    pub(super) fn penalize_source(&self, source: Link) {
         self.state.lock().penalty_times.insert(source, Instant::now());
     }
 
-    fn is_penalized(&self, source: &Link) -> bool {
+    /// Returns the first of `sources` that has not failed recently. Bulk links lead to followers,
+    /// and keep a large fetch away from live traffic.
+    pub(super) fn select_source<'a>(
+        &self,
+        sources: impl Iterator<Item = &'a Link>,
+        is_large: bool,
+    ) -> Option<Link> {
         let state = self.state.lock();
-        state.penalty_times.get(source).is_some_and(|time| time.elapsed() < FAILURE_PENALTY)
+        sources.copied().min_by_key(|source| {
+            let penalty_time = state.penalty_times.get(source);
+            let is_penalized = penalty_time.is_some_and(|time| time.elapsed() < FAILURE_PENALTY);
+            (is_penalized, is_large && !matches!(source, Link::Bulk(_)))
+        })
     }
 }
 
@@ -123,14 +135,9 @@ impl Context {
             });
             let Some(first_request) = requests.first() else { return Ok(()) };
             let candidates = sources.iter().filter(|source| !failed_sources.contains(*source));
-            // Bulk links lead to followers, and keep a large fetch away from live traffic.
-            let delays_live_traffic =
-                |source: &Link| is_large_request(&requests) && !matches!(source, Link::Bulk(_));
-            let source = *candidates
-                .min_by_key(|source| {
-                    (self.evidence_fetcher.is_penalized(source), delays_live_traffic(source))
-                })
-                .ok_or(FederationError::EvidenceUnavailable(first_request.id))?;
+            let source =
+                self.evidence_fetcher.select_source(candidates, is_large_request(&requests));
+            let source = source.ok_or(FederationError::EvidenceUnavailable(first_request.id))?;
             for (flight, ids) in self.join_flights(&requests, source, &failed_sources) {
                 let FlightResult { objects: received, has_failed } = flight.result.wait().await;
                 for id in ids {
@@ -153,6 +160,10 @@ impl Context {
         let state = &mut *self.evidence_fetcher.state.lock();
         let mut joined = HashMap::<*const Flight, (Arc<Flight>, Vec<EvidenceId>)>::default();
         for request in requests {
+            // Its flight may have ended since the caller looked.
+            if state.staged.get(&request.id).is_some() {
+                continue;
+            }
             let existing = state.flights_by_id.get(&request.id);
             let existing = existing.filter(|flight| !failed_sources.contains(&flight.source));
             let flight = existing.cloned().unwrap_or_else(|| {
@@ -185,9 +196,6 @@ impl Context {
             result.has_failed |= response.has_failed;
         }
 
-        for (id, object) in &result.objects {
-            self.evidence_fetcher.stage_object(*id, object.clone());
-        }
         let mut state = self.evidence_fetcher.state.lock();
         state.flights_by_id.retain(|_, other| !Arc::ptr_eq(other, &flight));
         let _ = flight.result.set(result);
@@ -196,7 +204,7 @@ impl Context {
     /// Sends nothing if `source` has been penalized since `start_time`, so that the waiting tasks
     /// select a source again.
     async fn fetch_chunk(
-        &self,
+        self: &Arc<Self>,
         source: Link,
         requests: &[EvidenceRequest],
         start_time: Instant,
@@ -212,16 +220,15 @@ impl Context {
         let request_time = Instant::now();
         let objects = self.request_objects(source, requests).await.unwrap_or_default();
         let has_failed = requests.iter().any(|request| !objects.contains_key(&request.id));
-        if has_failed || request_time.elapsed() > SLOW_RESPONSE_TIME {
+        if has_failed || request_time.elapsed() > select_timeout(requests) * 2 / 3 {
             fetcher.penalize_source(source);
         }
         FlightResult { objects, has_failed }
     }
 
-    /// Calls `source` and returns the objects that were requested. If it sends others, every link
-    /// to its organization is penalized.
+    /// Calls `source` and returns the objects that were requested.
     async fn request_objects(
-        &self,
+        self: &Arc<Self>,
         source: Link,
         requests: &[EvidenceRequest],
     ) -> Result<ObjectMap> {
@@ -231,17 +238,29 @@ impl Context {
         let counts = requests.iter().map(|request| fetcher.request_counts.record_use(request.id));
         self.counters.evidence_max_requests_per_object.raise_to(counts.max().unwrap_or(0));
 
-        let timeout =
-            if is_large_request(requests) { LARGE_REQUEST_TIMEOUT } else { SMALL_REQUEST_TIMEOUT };
-        let response =
-            self.call_peer(source, &Request::Evidence(requests.to_vec()), timeout).await?;
+        let call = Request::Evidence(requests.to_vec());
+        let response = self.call_peer(source, &call, select_timeout(requests)).await?;
         let Response::Evidence(received) = response else { return Err(build_variant_error()) };
         self.counters.evidence_objects_received.add(received.len());
-        let received = received.into_iter().map(|object| (object.compute_id(), object)).collect();
+        let (context, ids) =
+            (self.clone(), Vec::from_iter(requests.iter().map(|request| request.id)));
+        let stage = move || context.stage_requested_objects(source, &ids, &received);
+        Ok(self.workers.run_job(is_large_request(requests), stage).await)
+    }
+
+    /// Returns those of `received` that `ids` lead to. If there are others, every link to the
+    /// organization of `source` is penalized.
+    fn stage_requested_objects(
+        &self,
+        source: Link,
+        ids: &[EvidenceId],
+        received: &[SharedObject],
+    ) -> ObjectMap {
+        let received = hash_objects(received).into_iter().map(|object| (object.get_id(), object));
+        let (fetcher, received) = (&self.evidence_fetcher, received.collect());
         let mut objects = ObjectMap::default();
-        requests
-            .iter()
-            .for_each(|request| copy_with_ancestors(request.id, &received, &mut objects));
+        ids.iter().for_each(|id| copy_with_ancestors(*id, &received, &mut objects));
+        objects.values().for_each(|object| fetcher.stage_object(object));
         if objects.len() < received.len() {
             let organization = self.get_link_organization(source);
             let links = self.list_bulk_links(organization).into_iter();
@@ -249,8 +268,12 @@ impl Context {
                 .chain([Link::Organization(organization)])
                 .for_each(|link| fetcher.penalize_source(link));
         }
-        Ok(objects)
+        objects
     }
+}
+
+fn select_timeout(requests: &[EvidenceRequest]) -> Duration {
+    if is_large_request(requests) { LARGE_REQUEST_TIMEOUT } else { SMALL_REQUEST_TIMEOUT }
 }
 
 /// Copies `id`, and the revocation entries that precede it, as far as `source` has them.

@@ -3,13 +3,16 @@
 mod fetch;
 mod push;
 mod resolve;
+mod revocation_log;
 mod serve;
 mod storage;
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 pub(crate) use fetch::EvidenceFetcher;
 pub(crate) use push::Urgency;
+use realmlog_core::HashedEvidence;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 pub(crate) use serve::EvidenceSource;
 
@@ -17,24 +20,24 @@ use crate::wire::EvidenceRequest;
 
 pub(crate) type SharedObject = Arc<EvidenceObject>;
 
-const MAX_SMALL_REQUEST_OBJECTS: u64 = 64;
+const MAX_SMALL_REQUEST_OBJECTS: usize = 64;
 
 /// A large request prefers bulk links, and is served at the priority of history.
 pub(crate) fn is_large_request(requests: &[EvidenceRequest]) -> bool {
     let object_counts = requests.iter().map(|request| 1 + u64::from(request.ancestor_count));
-    object_counts.sum::<u64>() > MAX_SMALL_REQUEST_OBJECTS
+    object_counts.sum::<u64>() > MAX_SMALL_REQUEST_OBJECTS as u64
 }
 
 /// Returns the objects that `visit` yields, starting at `roots`, with dependencies first.
 ///
 /// `visit` must yield each object at most once. The walk does not continue past a `None`.
-pub(crate) fn walk_dependencies(
+pub(crate) fn walk_dependencies<Object: Deref<Target = EvidenceObject>>(
     roots: impl IntoIterator<Item = EvidenceId>,
-    mut visit: impl FnMut(&EvidenceId) -> Option<SharedObject>,
-) -> Vec<SharedObject> {
-    enum Step {
+    mut visit: impl FnMut(&EvidenceId) -> Option<Object>,
+) -> Vec<Object> {
+    enum Step<Object> {
         Visit(EvidenceId),
-        Emit(SharedObject),
+        Emit(Object),
     }
     let mut steps: Vec<_> = roots.into_iter().map(Step::Visit).collect();
     let mut objects = Vec::new();
@@ -50,6 +53,10 @@ pub(crate) fn walk_dependencies(
         }
     }
     objects
+}
+
+fn hash_objects(objects: &[SharedObject]) -> Vec<HashedEvidence> {
+    objects.iter().cloned().map(HashedEvidence::new).collect()
 }
 
 pub(crate) fn is_revocation(object: &EvidenceObject) -> bool {

@@ -1,20 +1,35 @@
 //! Answers evidence requests with the objects to which the caller is entitled.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
+use realmlog_ledger::EvidenceReader;
+use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, RealmId, encode};
 
 use super::SharedObject;
 use crate::cache::{GenerationalCache, UseCounts};
 use crate::context::Context;
 use crate::topology::PeerSet;
-use crate::wire::{CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_REQUEST_ITEMS};
+use crate::wire::{
+    CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_REQUEST_ITEMS, MAX_SEGMENT_LENGTH,
+    Response,
+};
 
 const OBJECT_CACHE_CAPACITY: usize = 1 << 15;
 const OFFER_CAPACITY: usize = 1 << 16;
 const NAMED_GRANT_CAPACITY: usize = 1 << 16;
+/// How long a request waits for a follower to apply the commit that the caller already has.
+const NAMING_COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
+const NAMING_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The organization that sent a request, and the last commit that it may see of each realm.
+struct Caller<'a> {
+    organization: &'a OrganizationId,
+    peer_index: Option<usize>,
+    last_visible_numbers: HashMap<RealmId, Option<u64>>,
+}
 
 #[derive(Default)]
 pub(crate) struct EvidenceSource {
@@ -27,11 +42,33 @@ pub(crate) struct EvidenceSource {
 }
 
 impl Context {
-    pub fn serve_evidence(
+    /// A station's leader publishes a commit before its followers have applied it. Answering without
+    /// its evidence would make the caller ask a second source.
+    pub async fn wait_for_naming_commit(
         &self,
         caller: &OrganizationId,
         requests: &[EvidenceRequest],
-    ) -> Vec<SharedObject> {
+    ) {
+        let commits = requests.iter().filter_map(|request| request.named_by);
+        let Some(commit) = commits.max_by_key(|commit| commit.number) else { return };
+        let is_behind = || {
+            let head = self.ledgers.governed.get_head(&commit.realm);
+            head.is_some_and(|head| {
+                head.station == self.organization && head.number < commit.number
+            })
+        };
+        let deadline = Instant::now() + NAMING_COMMIT_TIMEOUT;
+        while is_behind()
+            && self.is_current_receiver(&commit.realm, caller)
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(NAMING_COMMIT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the encoded response.
+    pub fn serve_evidence(&self, caller: &OrganizationId, requests: &[EvidenceRequest]) -> Vec<u8> {
+        let caller = &mut self.describe_caller(caller);
         let mut objects = Vec::new();
         let mut served_ids = HashSet::default();
         let mut ancestor_budget = MAX_ANCESTOR_COUNT;
@@ -50,7 +87,32 @@ impl Context {
             }
         }
         self.counters.evidence_objects_served.add(objects.len());
-        objects
+        let payload = encode(&Response::Evidence(objects));
+        self.counters.evidence_bytes_served.add(payload.len());
+        payload
+    }
+
+    pub fn serve_revocations(
+        &self,
+        caller: &OrganizationId,
+        request: &EvidenceRequest,
+    ) -> Response {
+        let is_entitled = self.read_evidence(&request.id).is_some_and(|object| {
+            self.is_entitled_to_evidence(&mut self.describe_caller(caller), request, &object)
+        });
+        if !is_entitled {
+            return Response::NotFound;
+        }
+        let length = MAX_SEGMENT_LENGTH.min(request.ancestor_count.saturating_add(1));
+        match self.ledgers.read_revocation_segment(&request.id, length as usize) {
+            Ok(Some(segment)) => {
+                self.counters.evidence_objects_served.add(segment.grants.len());
+                self.counters.evidence_bytes_served.add(size_of_val(segment.grants.as_slice()));
+                Response::Revocations(segment)
+            }
+            Ok(None) => Response::NotFound,
+            Err(_) => Response::Unavailable,
+        }
     }
 
     /// Returns a stored object. Concurrent and repeated requests share one disk read.
@@ -68,18 +130,25 @@ impl Context {
         Some(object)
     }
 
+    fn describe_caller<'a>(&self, organization: &'a OrganizationId) -> Caller<'a> {
+        let peer_index = self.topology.find_peer_index(organization);
+        Caller { organization, peer_index, last_visible_numbers: HashMap::default() }
+    }
+
     fn is_entitled_to_evidence(
         &self,
-        caller: &OrganizationId,
+        caller: &mut Caller<'_>,
         request: &EvidenceRequest,
         object: &EvidenceObject,
     ) -> bool {
+        let Caller { organization: caller, peer_index, ref mut last_visible_numbers } = *caller;
         if *caller == self.organization {
             return true;
         }
-        let peer_index = self.topology.find_peer_index(caller);
-        let find_last_visible =
-            |commit: &CommitReference| self.get_last_visible_commit(&commit.realm, caller);
+        let mut find_last_visible = |commit: &CommitReference| {
+            let find_number = || self.get_last_visible_commit(&commit.realm, caller);
+            *last_visible_numbers.entry(commit.realm).or_insert_with(find_number)
+        };
         match object {
             // The directory publishes these to the whole consortium.
             EvidenceObject::Genesis(_)

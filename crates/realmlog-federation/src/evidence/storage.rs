@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use realmlog_core::SignaturePolicy;
+use foldhash::HashSet;
+use realmlog_core::{HashedEvidence, SignaturePolicy};
+use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
 
-use super::SharedObject;
+use super::{SharedObject, hash_objects};
 use crate::context::Context;
 use crate::error::Result;
 
@@ -57,7 +59,7 @@ impl Context {
         if objects.is_empty() {
             return Vec::new();
         }
-        let result = self.store_evidence(objects, policy);
+        let result = self.store_evidence(&hash_objects(objects), policy);
         result
             .inspect_err(|error| tracing::warn!(%error, "cannot store pushed evidence"))
             .unwrap_or_default()
@@ -65,47 +67,64 @@ impl Context {
 
     /// Checks `objects`, dependencies first, and stores the valid ones. Those that are invalid or
     /// lack a dependency are staged in memory and returned.
-    pub fn store_evidence(
+    pub(super) fn store_evidence(
         &self,
-        objects: &[SharedObject],
+        objects: &[HashedEvidence],
         policy: SignaturePolicy,
     ) -> Result<Vec<SharedObject>> {
-        // Serializes writers, so that an object in the cache has also reached the mirror.
-        let _writer = self.evidence_fetcher.writer.lock();
-        for dependency in objects.iter().flat_map(|object| object.list_dependencies()) {
+        let dependencies = objects.iter().flat_map(|object| object.list_dependencies());
+        for dependency in HashSet::from_iter(dependencies) {
             self.load_local_evidence(&dependency)?;
         }
-        let verdicts =
-            self.evidence_cache.insert_objects(objects.iter().map(|object| &**object), policy);
+        let verdicts = self.evidence_cache.insert_hashed(objects, policy);
         let (mut new_objects, mut rejected_objects) = (Vec::new(), Vec::new());
-        let mut batch = self.ledgers.mirror.begin_batch();
+        let mut stored_ids = HashSet::default();
         for (object, (id, verdict)) in objects.iter().zip(verdicts) {
-            if self.ledgers.mirror.has_evidence(&id)? {
+            if stored_ids.contains(&id) || self.ledgers.mirror.has_evidence(&id)? {
                 continue;
             }
-            let is_stored = |id| self.ledgers.mirror.has_evidence(&id).unwrap_or(false);
+            let is_stored = |id| {
+                stored_ids.contains(&id)
+                    || (self.ledgers.mirror.has_evidence(&id).unwrap_or(false)
+                        && stored_ids.insert(id))
+            };
             if verdict.is_ok() && object.list_dependencies().all(is_stored) {
-                batch.put_evidence(std::slice::from_ref(&**object))?;
-                new_objects.push((id, object.clone()));
+                stored_ids.insert(id);
+                new_objects.push(object);
             } else {
-                self.evidence_fetcher.stage_object(id, object.clone());
-                rejected_objects.push(object.clone());
+                self.evidence_fetcher.stage_object(object);
+                rejected_objects.push(object.get_object().clone());
             }
         }
-        batch.finish()?;
-        self.counters.evidence_objects_new.add(new_objects.len());
-        for (id, object) in &new_objects {
-            self.evidence_fetcher.unstage_object(id);
-            if let EvidenceObject::StationCertificate(_) = **object
-                && let Ok(station) = self.evidence_cache.get_station(id)
+        self.write_evidence(new_objects.iter().map(|object| (object.get_id(), &***object)))?;
+        self.handle_new_evidence(&new_objects, policy);
+        Ok(rejected_objects)
+    }
+
+    pub(super) fn write_evidence<'a>(
+        &self,
+        objects: impl Iterator<Item = (EvidenceId, &'a EvidenceObject)>,
+    ) -> Result<()> {
+        let mut batch = self.ledgers.mirror.begin_batch();
+        batch.put_identified_evidence(objects)?;
+        Ok(batch.finish().map(drop)?)
+    }
+
+    fn handle_new_evidence(&self, objects: &[&HashedEvidence], policy: SignaturePolicy) {
+        self.counters.evidence_objects_new.add(objects.len());
+        self.evidence_fetcher.unstage_objects(objects.iter().map(|object| object.get_id()));
+        for object in objects {
+            if let EvidenceObject::StationCertificate(_) = ***object
+                && let Ok(station) = self.evidence_cache.get_station(&object.get_id())
             {
                 self.observe_key_epoch(station.organization, station.key_epoch);
             }
         }
         if policy == SignaturePolicy::Verify && self.is_gateway() {
-            self.copy_evidence_to_siblings(new_objects.into_iter().map(|(_, object)| object));
+            self.copy_evidence_to_siblings(
+                objects.iter().map(|object| object.get_object().clone()),
+            );
         }
-        Ok(rejected_objects)
     }
 
     /// Returns whether the mirror holds `id`, after copying it from the governed ledger if needed.
@@ -123,11 +142,9 @@ impl Context {
                 return Ok(false);
             }
             let is_stored = |id: &EvidenceId| mirror.has_evidence(id).unwrap_or(false);
-            let closure = governed.collect_evidence_closure(&[*id], is_stored)?;
-            let objects: Vec<_> = closure.into_iter().map(|(_, object)| object).collect();
-            let mut batch = mirror.begin_batch();
-            batch.put_evidence(&objects)?;
-            batch.finish()?;
+            for objects in EvidenceClosure::find(&**governed, &[*id], is_stored)? {
+                self.write_evidence(objects?.iter().map(|(id, object)| (*id, object)))?;
+            }
         }
         Ok(self.evidence_cache.contains(id) || mirror.load_evidence(id)?)
     }

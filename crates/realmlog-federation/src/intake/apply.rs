@@ -163,6 +163,10 @@ impl Context {
             CommitError::Pending(Pending::UnsupportedRulesVersion(rules_version)) => {
                 self.policy.pause_realm(realm, RealmCondition::UpgradeRequired { rules_version });
             }
+            // A frontier's revocation log, which a restart has dropped from the cache.
+            CommitError::Pending(Pending::MissingEvidence(id)) => {
+                _ = self.load_local_evidence(&id)?
+            }
             CommitError::Uncertified(_) | CommitError::Fork(_) | CommitError::Pending(_) => {
                 tracing::debug!(%realm, link = ?delivery.origin.link, %failure, "discarded a run");
             }

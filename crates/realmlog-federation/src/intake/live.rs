@@ -134,7 +134,14 @@ impl Context {
             let context = self.clone();
             self.spawn_task(async move {
                 match context.verify_with_evidence(delivery, &[]).await {
-                    Ok(verified) => context.submit_deliveries(vec![verified]),
+                    Ok(verified) => {
+                        let (is_large, writer) =
+                            (verified.bodies.len() > super::MAX_INLINE_ENTRIES, context.clone());
+                        crate::workers::run_by_size(is_large, move || {
+                            writer.submit_deliveries(vec![verified])
+                        })
+                        .await;
+                    }
                     Err(error) => tracing::debug!(%realm, %error, "cannot verify a pushed run"),
                 }
                 context.request_forwarding();

@@ -13,8 +13,8 @@ pub(crate) use byte_message::{ByteMessage, MessageBuffer};
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
 pub(crate) use copies::{decode_copied_run, encode_copied_run, split_copied_run};
-pub use realmlog_ledger::ChangeCursor;
 use realmlog_ledger::RealmHead;
+pub use realmlog_ledger::{ChangeCursor, RevocationSegment};
 use realmlog_protocol::{
     Body, CertifiedRun, CommitCertificate, CommitHeader, Cursor, EvidenceId, EvidenceObject, Hash,
     OrganizationId, RealmId, Resume, Signed,
@@ -32,6 +32,8 @@ pub const REQUEST_CHANNEL: Channel = Channel::new(33, Priority::Normal);
 pub const MAX_REQUEST_ITEMS: usize = 512;
 /// The most revocation entries that one [`Response::Evidence`] adds to the requested objects.
 pub const MAX_ANCESTOR_COUNT: u32 = 16_384;
+/// The most entries in one [`Response::Revocations`], which then has 2 MiB.
+pub const MAX_SEGMENT_LENGTH: u32 = 65_536;
 /// The size at which a history page or a list of bodies ends.
 pub const MAX_PAGE_BYTES: u32 = 2 << 20;
 
@@ -152,6 +154,8 @@ pub enum Request {
     },
     /// A restored station asks for the receiver's heads of the realms that the caller governs.
     MirroredHeads,
+    /// Asks for a revocation entry and its ancestors, [`MAX_SEGMENT_LENGTH`] at most.
+    Revocations(EvidenceRequest),
 }
 
 /// Asks for commits from `first_number`. The page may end before or after `last_number`.
@@ -195,6 +199,8 @@ pub enum Response {
     NotFound,
     /// The node is overloaded or cannot sign now. The caller may retry.
     Unavailable,
+    /// Ends with the requested entry.
+    Revocations(RevocationSegment),
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

@@ -137,12 +137,12 @@ async fn a_revocation_log_beyond_the_memory_bound_is_fetched_in_parts() {
         previous = entry.compute_id();
         entry
     };
-    consortium.get_gateway(0).store_evidence(&(1..=160_000).map(append_entry).collect::<Vec<_>>());
+    consortium.get_gateway(0).store_evidence(&(1..=400_000).map(append_entry).collect::<Vec<_>>());
     consortium.create_realm(0, &[1]);
     consortium.connect_all(&[0, 1]).await;
 
     let receiver = consortium.get_gateway(1);
     receiver.federation.fetch_evidence(organization, vec![previous]).await.unwrap();
     assert!(receiver.ledgers.mirror.has_evidence(&previous).unwrap());
-    assert!(receiver.get_counters().evidence_objects_received <= 2 * 160_000);
+    assert!(receiver.get_counters().evidence_objects_received <= 2 * 400_000);
 }

@@ -6,3 +6,4 @@ mod corruption;
 mod fixture;
 mod missing_bodies;
 mod reads;
+mod revocations;

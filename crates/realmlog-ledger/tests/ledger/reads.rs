@@ -179,7 +179,8 @@ fn evidence_is_stored_with_its_dependencies_and_loads_into_an_empty_cache() {
 
     assert!(ledger.load_evidence(&agent.evidence_id).unwrap());
     assert!(ledger.get_evidence_cache().get_bundle(&agent.evidence_id).is_ok());
-    let closure = ledger.collect_evidence_closure(&[agent.evidence_id], |_| false).unwrap();
+    let closure = EvidenceClosure::find(&**ledger, &[agent.evidence_id], |_| false).unwrap();
+    let closure = closure.collect_objects().unwrap();
     assert_eq!(closure.len(), objects.len());
     for (index, (_, object)) in closure.iter().enumerate() {
         let is_earlier = |dependency| closure[..index].iter().any(|(id, _)| *id == dependency);

@@ -94,9 +94,11 @@ impl Node {
             let control = &self.read_state().control;
             for (event, key) in events.iter().zip(control.resolve_signer_keys(events)) {
                 match (control.find_original(&event.action), key) {
-                    (Some(commit_number), _) => verdicts.push(Some(Ok(commit_number))),
-                    (None, Err(rejection)) => verdicts.push(Some(Err(rejection))),
-                    (None, Ok(key)) => {
+                    (Ok(Some(commit_number)), _) => verdicts.push(Some(Ok(commit_number))),
+                    (Err(rejection), _) | (_, Err(rejection)) => {
+                        verdicts.push(Some(Err(rejection)))
+                    }
+                    (Ok(None), Ok(key)) => {
                         verdicts.push(None);
                         unverified_events.push((event.clone(), key));
                     }

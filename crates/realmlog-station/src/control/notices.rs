@@ -200,8 +200,7 @@ impl Node {
                 true => realmlog_consensus::Priority::Normal,
                 false => realmlog_consensus::Priority::High,
             };
-            let proposal =
-                Proposal { evidence: evidence.objects, checkpoints: vec![notice], command: None };
+            let proposal = Proposal { checkpoints: vec![notice], ..evidence.into_proposal() };
             self.replicate(proposal, Vec::new(), priority).await?;
         }
         match responder {
@@ -222,7 +221,7 @@ impl Node {
             if checkpoints.is_empty() {
                 return Ok(());
             }
-            let proposal = Proposal { evidence: evidence.objects, checkpoints, command: None };
+            let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
             // Under load this shares a cycle's round, and on a full disk it uses the reserve.
             let result = match self.consensus.get_status().is_disk_full {
                 true => {

@@ -1,6 +1,7 @@
 //! Applies changes of the control realm: grants, revocations and key epochs.
 
 use borsh::BorshSerialize;
+use realmlog_consensus::StateMachineError;
 use realmlog_core::{ControlCommit, SignaturePolicy, verify_control_events};
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{
@@ -8,7 +9,11 @@ use realmlog_protocol::{
     RevocationEntry, SignedControlEvent, StationIdentity, Timestamp, encode,
 };
 
+use super::records::write_revocation_history;
 use super::{Failure, Machine, RecordKey, Recovery, StationState};
+
+/// The control state moves its revoked grants to the ledger when it holds this many.
+const MAX_REVOCATIONS_IN_STATE: usize = 1_024;
 
 /// What a control commit holds, as the control log keeps it after the commit's header.
 #[derive(BorshSerialize)]
@@ -30,7 +35,7 @@ impl Machine {
             .collect::<Result<Vec<_>, _>>()?;
         let mut state = self.shared.state.write();
         state.check_operational()?;
-        let outcome = state.control.build_commit(time, &events);
+        let outcome = state.control.build_commit(time, &events).map_err(convert_history_error)?;
         if let Some(commit) = &outcome.commit {
             let committed = events
                 .iter()
@@ -38,7 +43,7 @@ impl Machine {
                 .filter(|(_, verdict)| **verdict == Ok(commit.header.number));
             let content =
                 ControlContent::Events(committed.map(|(event, _)| event.get_event()).collect());
-            self.store_control_commit(batch, &state, commit, content)?;
+            self.store_control_commit(batch, &mut state, commit, content)?;
         }
         Ok(outcome.verdicts)
     }
@@ -60,7 +65,12 @@ impl Machine {
                 is_authority_restored: false,
             });
         }
-        Ok(self.store_control_commit(batch, &state, &commit, ControlContent::Identity(identity))?)
+        Ok(self.store_control_commit(
+            batch,
+            &mut state,
+            &commit,
+            ControlContent::Identity(identity),
+        )?)
     }
 
     pub(super) fn recover_revocations(
@@ -68,7 +78,7 @@ impl Machine {
         batch: &mut LedgerBatch<'_>,
         time: Timestamp,
         grants: &[GrantId],
-    ) -> Result<(), LedgerError> {
+    ) -> Result<(), Failure> {
         let mut state = self.shared.state.write();
         let AuthorityCheckpoint {
             organization,
@@ -78,7 +88,8 @@ impl Machine {
         } = state.control.get_checkpoint();
         let mut entries = Vec::new();
         for &grant in grants {
-            if state.control.find_original(&ControlAction::Revoke(grant)).is_none() {
+            let original = state.control.find_original(&ControlAction::Revoke(grant));
+            if original.map_err(convert_history_error)?.is_none() {
                 count += 1;
                 let entry = RevocationEntry { organization, count, previous, grant };
                 previous = EvidenceObject::Revocation(entry).compute_id();
@@ -86,12 +97,12 @@ impl Machine {
             }
         }
         match state.control.commit_recovered_revocations(time, &entries) {
-            Some(commit) => self.store_control_commit(
+            Some(commit) => Ok(self.store_control_commit(
                 batch,
-                &state,
+                &mut state,
                 &commit,
                 ControlContent::RecoveredRevocations(&entries),
-            ),
+            )?),
             None => Ok(()),
         }
     }
@@ -100,13 +111,20 @@ impl Machine {
     fn store_control_commit(
         &self,
         batch: &mut LedgerBatch<'_>,
-        state: &StationState,
+        state: &mut StationState,
         commit: &ControlCommit,
         content: ControlContent<'_>,
     ) -> Result<(), LedgerError> {
         RecordKey::ControlCommit(commit.header.number)
             .write_value(batch, &encode(&(commit.header, content)))?;
         batch.put_evidence(&commit.evidence)?;
+        let revocations = state.control.take_recent_revocations(MAX_REVOCATIONS_IN_STATE);
+        write_revocation_history(batch, &revocations)?;
         self.load_checkpoint_evidence(&state.control.get_checkpoint())
     }
+}
+
+/// A failed read is this replica's own, so it must not become a verdict.
+fn convert_history_error(rejection: Rejection) -> Failure {
+    Failure::Fatal(StateMachineError::Corrupt(rejection.message))
 }

@@ -107,7 +107,7 @@ impl Machine {
     }
 
     fn load_state(&self) -> Result<(), StateMachineError> {
-        let state = match self.ledger.get_checkpoint_blob().map_err(convert_storage_error)? {
+        let mut state = match self.ledger.get_checkpoint_blob().map_err(convert_storage_error)? {
             Some(blob) => {
                 decode::<(Bytes, StationState)>(&blob)
                     .map_err(|rejection| StateMachineError::Corrupt(rejection.message))?
@@ -117,6 +117,8 @@ impl Machine {
         };
         self.load_checkpoint_evidence(&state.control.get_checkpoint())
             .map_err(convert_storage_error)?;
+        let history = records::StoredRevocations(Arc::downgrade(&self.ledger));
+        state.control.set_revocation_history(Arc::new(history));
         *self.shared.state.write() = state;
         self.shared.publish_changes();
         Ok(())

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use realmlog_core::VerifiedEntry;
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
-    Body, CertifiedRun, EvidenceObject, GrantId, KeyEpoch, PublicKey, RealmId, Rejection,
-    SignedControlEvent, StationIdentity, Timestamp,
+    Body, CertifiedRun, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey, RealmId,
+    Rejection, SignedControlEvent, StationIdentity, Timestamp,
 };
 
 use super::state::RecoveryProgress;
@@ -28,6 +28,9 @@ pub(crate) type EntryWithBody = (VerifiedEntry, Option<Body>);
 pub(crate) struct Proposal {
     /// Valid objects to store first, dependencies first.
     pub evidence: Vec<EvidenceObject>,
+    /// Objects that depend on long revocation logs. The proposer replicates their closures first.
+    #[borsh(skip)]
+    pub large_closure_roots: Vec<EvidenceId>,
     /// What other organizations have pushed. It takes effect before the entries.
     pub checkpoints: Vec<SignedCheckpoint>,
     /// `None` in a proposal of realm entries.

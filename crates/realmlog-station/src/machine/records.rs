@@ -1,9 +1,12 @@
 //! Write-once records in the governed ledger's control log. They use no memory.
 
+use std::sync::Weak;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{Domain, GrantId, Hash};
+use realmlog_protocol::{Domain, GrantId, Hash, Rejection, decode, encode, reject};
 
 use super::Machine;
 
@@ -15,6 +18,8 @@ pub(crate) enum RecordKey {
     Credential(GrantId),
     /// A value that the station does not interpret.
     Annotation(Hash),
+    /// The number of the commit that revoked this grant, once the control state has given it up.
+    Revocation(GrantId),
 }
 
 impl RecordKey {
@@ -48,4 +53,30 @@ impl Machine {
         }
         Ok(())
     }
+}
+
+/// The revocations that [`write_revocation_history`] has stored in a governed ledger.
+#[derive(Debug)]
+pub(super) struct StoredRevocations(pub Weak<Ledger>);
+
+impl RevocationHistory for StoredRevocations {
+    fn find_revocation_commit(&self, grant: &GrantId) -> Result<Option<u64>, Rejection> {
+        let reject_read = |reason: &dyn std::fmt::Display| {
+            reject!(StorageUnavailable, "cannot read the revocation of grant {grant}: {reason}")
+        };
+        let ledger = self.0.upgrade().ok_or_else(|| reject_read(&"the ledger is closed"))?;
+        let value = RecordKey::Revocation(*grant).read_value(&ledger);
+        let value = value.map_err(|error| reject_read(&error))?;
+        value.map(|value| decode(&value).map_err(|error| reject_read(&error))).transpose()
+    }
+}
+
+/// Stores the commit number of each revoked grant.
+pub(super) fn write_revocation_history(
+    batch: &mut LedgerBatch<'_>,
+    revocations: &[(GrantId, u64)],
+) -> Result<(), LedgerError> {
+    revocations.iter().try_for_each(|(grant, commit_number)| {
+        RecordKey::Revocation(*grant).write_value(batch, &encode(commit_number))
+    })
 }

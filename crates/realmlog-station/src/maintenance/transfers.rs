@@ -128,7 +128,7 @@ impl Node {
             let command =
                 Command::ImportRun { run, bodies, is_last: last_header.number == last_number };
             self.replicate(
-                Proposal { evidence: evidence.objects, ..command.into() },
+                Proposal { command: Some(command), ..evidence.into_proposal() },
                 Vec::new(),
                 Priority::Normal,
             )

@@ -42,7 +42,7 @@ pub(super) async fn order_entries(
             Err(rejection) => slot.send_rejection(rejection),
         }
     }
-    let proposal = Proposal { evidence: evidence.objects, checkpoints, command: None };
+    let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
     let result = node.replicate(proposal, entries, Priority::Normal).await;
     drop(permit);
     match result {

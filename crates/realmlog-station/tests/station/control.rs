@@ -121,3 +121,31 @@ async fn a_rules_version_is_enabled_only_when_every_replica_supports_it() {
     let is_enabled = |node: &TestNode| node.station.get_status().rules_version == RULES_VERSION + 1;
     wait_for("the new version", async || cluster.nodes.iter().all(is_enabled).then_some(())).await;
 }
+
+#[tokio::test]
+async fn revocations_that_have_left_the_control_state_stay_in_force_after_a_restart() {
+    let mut cluster = Cluster::start(1).await;
+    let (signers, grants): (Vec<_>, Vec<_>) = (0..1_100).map(|_| cluster.build_grant(None)).unzip();
+    let revocations: Vec<_> =
+        signers.iter().map(|signer| cluster.build_revocation(signer)).collect();
+    let station = &cluster.wait_for_leader().await.station;
+    let granted = station.submit_control(grants.clone()).await;
+    let evidence_id = granted[0].as_ref().unwrap().evidence_id.unwrap();
+    let receipts = station.submit_control(revocations.clone()).await;
+    assert!(receipts.iter().all(Result::is_ok));
+    let state_bytes = station.read_control_state(|control| encode(control).len());
+    assert!(state_bytes < 10 * signers.len(), "the control state has {state_bytes} bytes");
+
+    cluster.restart_node(0, StationConfig::default(), false).await;
+    let station = &cluster.wait_for_leader().await.station;
+    let authority = station.read_authority().await.unwrap();
+    let verdict = authority.check_reader(&station.resolve_bundle(&evidence_id).unwrap());
+    assert_eq!(verdict.unwrap_err().code, ErrorCode::GrantRevoked);
+    for (repeated, original) in station.submit_control(revocations).await.into_iter().zip(receipts)
+    {
+        assert_eq!(repeated.unwrap().commit_number, original.unwrap().commit_number);
+    }
+    for result in station.submit_control(grants).await {
+        assert_eq!(result.unwrap_err().code, ErrorCode::GrantRevoked);
+    }
+}
