@@ -28,20 +28,27 @@ impl From<&Submission> for Attempt {
     }
 }
 
+/// Returns the refusals under rules V5 to V9, by index. Earlier failures do not identify the signer.
+pub(crate) fn select_denials(outcomes: &[Outcome]) -> Vec<(usize, Rejection)> {
+    let select_denial = |(index, outcome): (usize, &Outcome)| match outcome {
+        Outcome::Refused(rejection) if rejection.code.get_rule() >= Some(5) => {
+            Some((index, rejection.clone()))
+        }
+        _ => None,
+    };
+    outcomes.iter().enumerate().filter_map(select_denial).collect()
+}
+
 #[derive(Default)]
 pub(crate) struct DenialLog(Mutex<VecDeque<(Timestamp, Attempt, Rejection)>>);
 
 impl DenialLog {
-    /// Records refusals under rules V5 to V9. Earlier failures do not identify the signer.
-    pub fn record_outcomes(&self, attempts: &[Attempt], outcomes: &[Outcome]) {
-        for (attempt, outcome) in attempts.iter().zip(outcomes) {
-            if let Outcome::Refused(rejection) = outcome
-                && rejection.code.get_rule() >= Some(5)
-            {
-                let mut denials = self.0.lock();
-                denials.truncate(MAX_DENIALS - 1);
-                denials.push_front((get_current_time(), *attempt, rejection.clone()));
-            }
+    /// Records the result of [`select_denials`] for the request of `attempts`.
+    pub fn record_denials(&self, attempts: &[Attempt], new_denials: Vec<(usize, Rejection)>) {
+        for (index, rejection) in new_denials {
+            let mut denials = self.0.lock();
+            denials.truncate(MAX_DENIALS - 1);
+            denials.push_front((get_current_time(), attempts[index], rejection));
         }
     }
 

@@ -9,6 +9,7 @@ mod annotations;
 mod denials;
 mod error;
 mod extract;
+mod outbox;
 mod pipeline;
 mod reader;
 mod routes;

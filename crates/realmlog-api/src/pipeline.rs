@@ -1,28 +1,32 @@
-//! Serves HTTP/1.1 `POST /v1/batch` requests with no task, header map or timer per request.
+//! Serves HTTP/1.1 `POST /v1/batch` requests with no future, header map or timer per request.
 //!
 //! Every connection starts here. At the first request of any other form, invalid ones included,
 //! the connection passes to hyper with that request unread. See `journal/client-api.md`.
 
+use std::borrow::Cow;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use axum::http::StatusCode;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use realmlog_client::pipelining::{
     MAX_HEAD_BYTES, MAX_HEADERS, MAX_PIPELINED_BODY_BYTES, PipelineSocket, REQUEST_ID_HEADER,
     parse_decimal,
 };
 use realmlog_client::{BATCH_PATH, LEADER_HEADER, Problem};
+use realmlog_protocol::Rejection;
+use realmlog_station::{ClientId, Submitter};
+use slab::Slab;
+use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::ApiState;
-use crate::error::Result;
-use crate::routes::{answer_batch, decode_batch};
+use crate::denials::Attempt;
+use crate::outbox::{Answer, Answers, Outbox};
+use crate::routes::decode_batch;
 use crate::server::IDLE_TIMEOUT;
 
 /// The connection is not read while unanswered requests add up to this size.
@@ -53,10 +57,22 @@ enum Ending {
     PassToHyper,
 }
 
-struct Connection<'a, S, F> {
+/// A request that the station has not answered.
+struct PendingRequest {
+    id: Option<u64>,
+    body_length: usize,
+    attempts: SmallVec<[Attempt; 1]>,
+}
+
+struct Connection<'a, S> {
     state: &'a ApiState,
     socket: PipelineSocket<S>,
-    in_flight: FuturesUnordered<F>,
+    submitter: Submitter,
+    outbox: Arc<Outbox>,
+    /// Taken from `outbox`, and waiting for space in the socket's output.
+    answers: Answers,
+    /// The keys are the tokens of the requests.
+    in_flight: Slab<PendingRequest>,
     in_flight_bytes: usize,
     /// The last request had no id, so it runs alone and its response is in order.
     is_ordered: bool,
@@ -67,40 +83,38 @@ struct Connection<'a, S, F> {
 /// Returns the socket and its unconsumed input if hyper is to continue the connection.
 pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     state: &ApiState,
+    client: ClientId,
     socket: S,
 ) -> io::Result<Option<(S, Vec<u8>)>> {
+    let outbox = Arc::<Outbox>::default();
+    let station_outbox = outbox.clone();
+    let submitter = state.station.create_submitter(client, move |token, outcomes| {
+        station_outbox.push_outcomes(token, outcomes)
+    });
     let mut connection = Connection {
         state,
         socket: PipelineSocket::new(socket),
-        in_flight: FuturesUnordered::new(),
+        submitter,
+        outbox,
+        answers: Answers::default(),
+        in_flight: Slab::new(),
         in_flight_bytes: 0,
         is_ordered: false,
         ending: None,
         has_recent_request: false,
     };
-    let start_request = |head: RequestHead, body: &[u8]| {
-        answer_batch(state, decode_batch(body)).map(move |result| (head, result))
-    };
     let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
-    let ending = poll_fn(|context| match connection.poll_requests(context, &start_request) {
+    let ending = poll_fn(|context| match connection.poll_requests(context) {
         Poll::Pending => connection.poll_idle_timeout(context, idle_timer.as_mut()).map(Ok),
         ending => ending,
     });
     Ok((ending.await? == Ending::PassToHyper).then(|| connection.socket.into_parts()))
 }
 
-impl<S, F> Connection<'_, S, F>
-where
-    S: AsyncRead + AsyncWrite + Unpin,
-    F: Future<Output = (RequestHead, Result<Vec<u8>>)>,
-{
-    fn poll_requests(
-        &mut self,
-        context: &mut Context<'_>,
-        start_request: &impl Fn(RequestHead, &[u8]) -> F,
-    ) -> Poll<io::Result<Ending>> {
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Ending>> {
         for _ in 0..MAX_READS_PER_POLL {
-            let needs_input = self.accept_requests(start_request);
+            let needs_input = self.accept_requests();
             let has_answered = self.queue_responses(context);
             let was_full = !self.socket.has_output_space();
             let is_flushed = self.socket.poll_flush(context, self.in_flight.len())?.is_ready();
@@ -123,7 +137,7 @@ where
     }
 
     /// Starts the complete requests in the input. Returns whether it stopped for lack of input.
-    fn accept_requests(&mut self, start_request: &impl Fn(RequestHead, &[u8]) -> F) -> bool {
+    fn accept_requests(&mut self) -> bool {
         while self.ending.is_none()
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && self.socket.has_output_space()
@@ -136,56 +150,51 @@ where
                 {
                     break;
                 }
-                Parsed::Submission(head) => {
-                    let end = head.head_length + head.body_length;
-                    self.in_flight
-                        .push(start_request(head, &self.socket.get_input()[head.head_length..end]));
-                    self.socket.consume_input(end);
-                    self.in_flight_bytes += head.body_length + REQUEST_OVERHEAD_BYTES;
-                    (self.is_ordered, self.has_recent_request) = (head.id.is_none(), true);
-                }
+                Parsed::Submission(head) => self.start_request(head),
             }
         }
         false
     }
 
-    /// Moves finished requests to the output. Returns whether there was any.
-    fn queue_responses(&mut self, context: &mut Context<'_>) -> bool {
-        let count_before = self.in_flight.len();
-        // Tokio's budget would stop after 128 outcomes, and then poll all the others in vain.
-        while self.socket.has_output_space()
-            && let Poll::Ready(Some((head, result))) =
-                unconstrained(self.in_flight.next()).poll_unpin(context)
-        {
-            self.in_flight_bytes -= head.body_length + REQUEST_OVERHEAD_BYTES;
-            self.queue_response(head.id, result);
+    fn start_request(&mut self, RequestHead { id, head_length, body_length }: RequestHead) {
+        let batch = decode_batch(&self.socket.get_input()[head_length..][..body_length]);
+        self.socket.consume_input(head_length + body_length);
+        (self.is_ordered, self.has_recent_request) = (id.is_none(), true);
+        match batch {
+            Ok(submissions) => {
+                let attempts = submissions.iter().map(Attempt::from).collect();
+                let token = self.in_flight.insert(PendingRequest { id, body_length, attempts });
+                self.in_flight_bytes += body_length + REQUEST_OVERHEAD_BYTES;
+                self.submitter.start_request(token, submissions);
+            }
+            Err(error) => self.queue_problem(id, error.0),
         }
-        self.in_flight.len() < count_before
     }
 
-    fn queue_response(&mut self, id: Option<u64>, result: Result<Vec<u8>>) {
-        const SUCCESS_LINE: &str = "HTTP/1.1 200 OK\r\n";
-        let hint = self.state.get_leader_hint();
-        match (result, hint.as_ref().and_then(|url| url.to_str().ok())) {
-            (Ok(body), None) => self.socket.queue_message(SUCCESS_LINE, id, &body),
-            (Ok(body), Some(url)) => self.socket.queue_message(
-                &format!("{SUCCESS_LINE}{LEADER_HEADER}: {url}\r\n"),
-                id,
-                &body,
-            ),
-            (Err(error), _) => {
-                let problem = Problem::from(error.0);
-                let status =
-                    StatusCode::from_u16(problem.status).unwrap_or(StatusCode::BAD_REQUEST);
-                let head =
-                    format!("HTTP/1.1 {status}\r\ncontent-type: application/problem+json\r\n");
-                self.socket.queue_message(
-                    &head,
-                    id,
-                    serde_json::json!(problem).to_string().as_bytes(),
-                );
+    /// Moves answered requests to the output. Returns whether there was any.
+    fn queue_responses(&mut self, context: &mut Context<'_>) -> bool {
+        let mut head = None;
+        while self.socket.has_output_space() {
+            if self.answers.queue.is_empty() {
+                self.outbox.refill_answers(&mut self.answers, context);
             }
+            let Some(Answer { token, body, denials }) = self.answers.queue.pop_front() else {
+                break;
+            };
+            let request = self.in_flight.remove(token);
+            self.in_flight_bytes -= request.body_length + REQUEST_OVERHEAD_BYTES;
+            self.state.denials.record_denials(&request.attempts, denials);
+            let head = head.get_or_insert_with(|| build_success_head(self.state));
+            self.socket.queue_message(head, request.id, &self.answers.bodies[body]);
         }
+        head.is_some()
+    }
+
+    fn queue_problem(&mut self, id: Option<u64>, rejection: Rejection) {
+        let problem = Problem::from(rejection);
+        let status = StatusCode::from_u16(problem.status).unwrap_or(StatusCode::BAD_REQUEST);
+        let head = format!("HTTP/1.1 {status}\r\ncontent-type: application/problem+json\r\n");
+        self.socket.queue_message(&head, id, serde_json::json!(problem).to_string().as_bytes());
     }
 
     fn poll_idle_timeout(
@@ -200,6 +209,14 @@ where
             }
             timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
         }
+    }
+}
+
+fn build_success_head(state: &ApiState) -> Cow<'static, str> {
+    const STATUS_LINE: &str = "HTTP/1.1 200 OK\r\n";
+    match state.get_leader_hint().as_ref().and_then(|url| url.to_str().ok()) {
+        Some(url) => format!("{STATUS_LINE}{LEADER_HEADER}: {url}\r\n").into(),
+        None => STATUS_LINE.into(),
     }
 }
 

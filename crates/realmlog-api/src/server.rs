@@ -10,6 +10,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use realmlog_client::{BATCH_PATH, LEADER_HEADER, coalescing};
+use realmlog_station::ClientId;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_service::Service;
 
@@ -29,12 +30,14 @@ impl Api {
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) {
+        let client = ClientId::generate();
         let result = async {
-            let Some((socket, input)) = pipeline::serve_submissions(&self.state, socket).await?
+            let Some((socket, input)) =
+                pipeline::serve_submissions(&self.state, client, socket).await?
             else {
                 return Ok(());
             };
-            let service = service_fn(|request| self.clone().handle_request(request));
+            let service = service_fn(|request| self.clone().handle_request(client, request));
             let (socket, flusher) = coalescing::wrap_socket(socket, input.into());
             let connection =
                 create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
@@ -45,11 +48,16 @@ impl Api {
         }
     }
 
-    async fn handle_request(mut self, request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn handle_request(
+        mut self,
+        client: ClientId,
+        mut request: Request<Incoming>,
+    ) -> Result<Response, Infallible> {
         let mut response = if request.method() == Method::POST && request.uri().path() == BATCH_PATH
         {
-            routes::submit_batch(&self.state, request.into_body()).await.into_response()
+            routes::submit_batch(&self.state, client, request.into_body()).await.into_response()
         } else {
+            request.extensions_mut().insert(client);
             Box::pin(self.router.call(request)).await?
         };
         if let Some(url) = self.state.get_leader_hint() {

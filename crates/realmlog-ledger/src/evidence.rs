@@ -103,6 +103,22 @@ impl Ledger {
         self.shared.read(|content| content.has_evidence(id))
     }
 
+    /// Returns those of `ids` that this ledger does not store. The lookups' cache misses overlap.
+    pub fn list_missing_evidence(&self, ids: &[EvidenceId]) -> Result<Vec<EvidenceId>> {
+        self.shared.read(|content| {
+            let mut recent_ids = content.stored_evidence.lock();
+            let candidates: Vec<_> = ids.iter().filter(|id| !recent_ids.refresh(id)).collect();
+            drop(recent_ids);
+            let mut missing_ids = Vec::new();
+            for id in candidates {
+                if !content.has_evidence(id)? {
+                    missing_ids.push(*id);
+                }
+            }
+            Ok::<_, StoreError>(missing_ids)
+        })
+    }
+
     /// Reads the object `id`.
     pub fn get_evidence(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>> {
         self.shared.read(|content| content.read_evidence(id))

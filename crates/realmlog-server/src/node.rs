@@ -261,6 +261,9 @@ fn build_station_config(config: &NodeConfig) -> StationConfig {
     if let Some(interval) = config.max_cycle_interval_ms {
         station.max_cycle_interval = Duration::from_millis(interval.0);
     }
+    if let Some(thread_count) = config.worker_threads {
+        station.core_count = thread_count.0 as usize;
+    }
     if let Some(realm_count) = config.max_hosted_realms_per_organization {
         station.max_hosted_realms_per_organization = realm_count;
     }

@@ -15,6 +15,8 @@ pub struct StationConfig {
     /// The memory for submissions that are not yet answered. Each event counts as its body plus
     /// 1 KiB, and one signer or organization can hold at most half.
     pub max_queued_bytes: usize,
+    /// The number of cores that the node may use.
+    pub core_count: usize,
     /// The number of realms that the signers of one other organization may create at this station.
     pub max_hosted_realms_per_organization: u64,
     /// Exceptions to that number. Zero denies an organization.
@@ -29,6 +31,7 @@ impl Default for StationConfig {
             request_timeout: Duration::from_secs(4),
             max_cycle_interval: Duration::from_millis(25),
             max_queued_bytes: 64 << 20,
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
             max_hosted_realms_per_organization: 10_000,
             hosted_realm_limits: BTreeMap::new(),
             max_rules_version: RULES_VERSION,
@@ -37,6 +40,11 @@ impl Default for StationConfig {
 }
 
 impl StationConfig {
+    /// Returns the number of threads that verify, sign and encode. Apply has a thread of its own.
+    pub(crate) fn get_worker_count(&self) -> usize {
+        self.core_count.saturating_sub(1).clamp(2, 6)
+    }
+
     pub(crate) fn get_hosted_realm_limit(&self, creator: &OrganizationId) -> u64 {
         *self.hosted_realm_limits.get(creator).unwrap_or(&self.max_hosted_realms_per_organization)
     }

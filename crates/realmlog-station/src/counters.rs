@@ -1,7 +1,9 @@
 //! Monotonic counters for metrics and benchmarks.
 
+use std::mem::discriminant;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use realmlog_protocol::Outcome;
 use serde::{Deserialize, Serialize};
 
 #[derive(Default)]
@@ -75,4 +77,19 @@ define_counters! {
     notices_sent,
     /// Revocation and key notices accepted from other organizations.
     notices_received,
+}
+
+impl Counters {
+    /// Counts the answers to one client request.
+    pub fn record_outcomes(&self, outcomes: &[Outcome]) {
+        for run in outcomes.chunk_by(|left, right| discriminant(left) == discriminant(right)) {
+            let counter = match run[0] {
+                Outcome::Committed(_) => &self.submissions_committed,
+                Outcome::Refused(_) => &self.submissions_refused,
+                Outcome::Expired(_) => &self.submissions_expired,
+                Outcome::Unknown(_) => &self.submissions_unknown,
+            };
+            counter.add(run.len());
+        }
+    }
 }

@@ -77,8 +77,17 @@ impl Node {
 
     /// Signs `leaves`, such as the hashes of applied commits, and returns one signature for each.
     pub fn sign_leaves(&self, leaves: &[Hash]) -> Result<Vec<CommitCertificate>, Rejection> {
+        self.sign_in_batches(leaves, MAX_SIGNATURE_LEAVES)
+    }
+
+    /// Like [`Self::sign_leaves`], with `batch_length` leaves under each signature.
+    pub fn sign_in_batches(
+        &self,
+        leaves: &[Hash],
+        batch_length: usize,
+    ) -> Result<Vec<CommitCertificate>, Rejection> {
         let Signer { key, certificate_id } = self.get_signer(&self.read_state())?;
-        let batches = leaves.chunks(MAX_SIGNATURE_LEAVES);
+        let batches = leaves.chunks(batch_length);
         self.counters.signatures_made.add(batches.len());
         Ok(batches
             .flat_map(|batch| CommitCertificate::sign_leaves(&key, certificate_id, batch))

@@ -13,6 +13,7 @@ use realmlog_protocol::{
 use realmlog_transport::{Channel, Frame, Link, NodeIndex, Priority, Session, TransportError};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::ClientId;
 use crate::machine::RecoveryProgress;
 use crate::node::Node;
 
@@ -25,7 +26,7 @@ const RESPONSE_MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum LeaderRequest {
-    SubmitControl(Vec<SignedControlEvent>),
+    SubmitControl(ClientId, Vec<SignedControlEvent>),
     WriteAnnotations(Vec<(Hash, Bytes)>),
     PushRevocations { timeout_ms: u32 },
     Halt { max_key_epoch: Option<KeyEpoch> },
@@ -95,8 +96,8 @@ impl Node {
     async fn execute_request(&self, request: LeaderRequest) -> Result<Vec<u8>, Rejection> {
         self.require_leadership()?;
         Ok(match request {
-            LeaderRequest::SubmitControl(events) => {
-                encode(&self.commit_control_events(events).await?)
+            LeaderRequest::SubmitControl(client, events) => {
+                encode(&self.commit_control_events(client, events).await?)
             }
             LeaderRequest::WriteAnnotations(annotations) => {
                 encode(&self.commit_annotations(annotations).await?)

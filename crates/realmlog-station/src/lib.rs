@@ -28,11 +28,14 @@ mod scheduling;
 mod station;
 mod status;
 mod submission;
+mod workers;
 
 pub use config::StationConfig;
 pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationReport};
 pub use counters::StationCounters;
 pub use keys::StationKeys;
 pub use peers::PeerServices;
+pub use scheduling::ClientId;
 pub use station::{Station, StationParts};
 pub use status::{Leadership, RecoveryStatus, StationStatus};
+pub use submission::Submitter;

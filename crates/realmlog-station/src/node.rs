@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashSet;
 use parking_lot::RwLockReadGuard;
 use realmlog_consensus::{Consensus, Proposer};
 use realmlog_core::EvidenceCache;
@@ -16,6 +17,7 @@ use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue};
+use crate::workers::Workers;
 use crate::{PeerServices, StationConfig};
 
 pub(crate) struct Node {
@@ -30,6 +32,9 @@ pub(crate) struct Node {
     pub keys: KeyRing,
     pub peers: OnceLock<Arc<dyn PeerServices>>,
     pub queue: WorkQueue,
+    pub workers: Workers,
+    /// Runs what must neither wait for `workers` nor occupy them: control events and suspects.
+    pub auxiliary_workers: Workers,
     pub pacing: Pacing,
     pub deferred_proposals: DeferredProposals,
     pub send_windows: SendWindows,
@@ -85,27 +90,20 @@ impl Node {
             && (self.ledgers.has_evidence(id).unwrap_or(false) || !self.evidence.contains_valid(id))
     }
 
+    /// Returns those of `ids` for which [`Self::is_evidence_available`] is false.
+    pub fn list_unavailable_evidence(&self, ids: &[EvidenceId]) -> HashSet<EvidenceId> {
+        let unreplicated_ids = self.ledgers.governed.list_missing_evidence(ids);
+        let mut candidates = HashSet::from_iter(unreplicated_ids.unwrap_or_else(|_| ids.to_vec()));
+        candidates.extend(self.evidence.list_missing(ids));
+        candidates.retain(|id| !self.is_evidence_available(id));
+        candidates
+    }
+
     /// Returns whether `ids` could be obtained from `peer`.
     pub async fn fetch_evidence(&self, peer: OrganizationId, ids: Vec<EvidenceId>) -> bool {
         match self.peers.get() {
             Some(peers) => peers.fetch_evidence(peer, ids).await,
             None => false,
         }
-    }
-}
-
-/// Runs `work` on a blocking thread if `is_long`, so that it delays no other task, or else inline.
-pub(crate) async fn run_computation<T: Send + 'static>(
-    is_long: bool,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    if !is_long {
-        return work();
-    }
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(output) => output,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down and is about to drop this task.
-        Err(Err(_)) => std::future::pending().await,
     }
 }

@@ -79,29 +79,61 @@ impl EvidenceCollector {
     }
 }
 
-impl Node {
-    /// Commits `proposal` and `entries` on a majority and returns the result of applying them.
-    pub async fn replicate(
-        &self,
-        mut proposal: Proposal,
-        entries: Vec<EntryWithBody>,
-        priority: Priority,
-    ) -> Result<Applied, Rejection> {
-        for root in std::mem::take(&mut proposal.large_closure_roots) {
-            Box::pin(self.replicate_large_closure(root)).await?;
-        }
-        let mut evidence_bytes = 0;
+/// A proposal as Raft payloads.
+pub(crate) struct EncodedProposal {
+    large_closure_roots: Vec<EvidenceId>,
+    /// The evidence that does not fit in `payload`, which commits before it.
+    evidence_payloads: Vec<Bytes>,
+    payload: Bytes,
+    entries: Vec<EntryWithBody>,
+}
+
+impl EncodedProposal {
+    pub fn new(mut proposal: Proposal, entries: Vec<EntryWithBody>) -> Self {
+        let (mut evidence_payloads, mut evidence_bytes) = (Vec::new(), 0);
         for object in std::mem::take(&mut proposal.evidence) {
             if evidence_bytes > MAX_EVIDENCE_BYTES_PER_PROPOSAL {
                 let evidence = std::mem::take(&mut proposal.evidence);
-                self.propose(&Proposal { evidence, ..Proposal::default() }, Vec::new(), priority)
-                    .await?;
+                let part = Proposal { evidence, ..Proposal::default() };
+                evidence_payloads.push(part.encode_with_entries(&[]));
                 evidence_bytes = 0;
             }
             evidence_bytes += borsh::object_length(&object).unwrap_or(0);
             proposal.evidence.push(object);
         }
-        self.propose(&proposal, entries, priority).await
+        let payload = proposal.encode_with_entries(&entries);
+        Self {
+            large_closure_roots: proposal.large_closure_roots,
+            evidence_payloads,
+            payload,
+            entries,
+        }
+    }
+}
+
+impl Node {
+    /// Commits `proposal` and `entries` on a majority and returns the result of applying them.
+    pub async fn replicate(
+        &self,
+        proposal: Proposal,
+        entries: Vec<EntryWithBody>,
+        priority: Priority,
+    ) -> Result<Applied, Rejection> {
+        self.replicate_encoded(EncodedProposal::new(proposal, entries), priority).await
+    }
+
+    pub async fn replicate_encoded(
+        &self,
+        proposal: EncodedProposal,
+        priority: Priority,
+    ) -> Result<Applied, Rejection> {
+        for root in proposal.large_closure_roots {
+            Box::pin(self.replicate_large_closure(root)).await?;
+        }
+        for payload in proposal.evidence_payloads {
+            self.propose(payload, Vec::new(), priority).await?;
+        }
+        self.propose(proposal.payload, proposal.entries, priority).await
     }
 
     /// Replicates what the governed ledger lacks of the closure of `root`, one batch at a time.
@@ -119,7 +151,7 @@ impl Node {
             let objects = batch.map_err(convert_ledger_error)?.into_iter();
             let evidence = objects.map(|(_, object)| object).collect();
             let proposal = Proposal { evidence, ..Proposal::default() };
-            self.propose(&proposal, Vec::new(), Priority::Normal).await?;
+            self.propose(proposal.encode_with_entries(&[]), Vec::new(), Priority::Normal).await?;
         }
         Ok(())
     }
@@ -130,16 +162,15 @@ impl Node {
         command: Command,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
-        self.propose(&Proposal::from(command), Vec::new(), priority).await
+        self.replicate(Proposal::from(command), Vec::new(), priority).await
     }
 
     async fn propose(
         &self,
-        proposal: &Proposal,
+        payload: Bytes,
         entries: Vec<EntryWithBody>,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
-        let payload = proposal.encode_with_entries(&entries);
         self.submit_deferred_proposals();
         self.proposer.propose(payload, priority, entries).await.map_err(convert_consensus_error)?
     }

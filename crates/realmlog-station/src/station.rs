@@ -31,10 +31,12 @@ use crate::scheduling::{
     Budget, Pacing, SendWindows, WorkQueue, register_probe_handler, run_dispatcher,
 };
 use crate::submission::register_submission_handler;
+use crate::workers::Workers;
 use crate::{
     AuthorityView, ControlReceipt, Leadership, PeerServices, RevocationReport, StationConfig,
     StationCounters, StationKeys, StationStatus,
 };
+use crate::{ClientId, Submitter};
 
 /// What a station node is built from.
 pub struct StationParts {
@@ -88,6 +90,8 @@ impl Station {
             keys: KeyRing::new(keys),
             peers: OnceLock::new(),
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
+            workers: Workers::new(config.get_worker_count()),
+            auxiliary_workers: Workers::new(2),
             pacing: Pacing::new(config.max_cycle_interval),
             deferred_proposals: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
@@ -158,20 +162,33 @@ impl Station {
 impl Station {
     /// Returns one outcome per submission, in order. Those of one realm commit in that order.
     /// Every transient failure is [`Outcome::Unknown`].
-    pub async fn submit(&self, submissions: Vec<Submission>) -> Vec<Outcome> {
-        self.node.submit(submissions).await
+    pub async fn submit(&self, client: ClientId, submissions: Vec<Submission>) -> Vec<Outcome> {
+        let outcomes = self.node.submit(client, submissions).await;
+        self.node.counters.record_outcomes(&outcomes);
+        outcomes
+    }
+
+    /// Creates the handle through which one connection submits without a task per request.
+    /// `handle_outcomes` gets each request's token and outcomes on any thread, and must not block.
+    pub fn create_submitter(
+        &self,
+        client: ClientId,
+        handle_outcomes: impl Fn(usize, &[Outcome]) + Send + Sync + 'static,
+    ) -> Submitter {
+        Submitter::new(self.node.clone(), client, handle_outcomes)
     }
 
     /// Commits grants and revocations, and returns one result per event. A repeated action returns
     /// its first commit. On return this node has applied them.
     pub async fn submit_control(
         &self,
+        client: ClientId,
         events: Vec<SignedControlEvent>,
     ) -> Vec<Result<ControlReceipt, Rejection>> {
         let event_count = events.len();
         let results = async {
             measure_control_request(&events)?;
-            self.node.call_leader_and_apply(LeaderRequest::SubmitControl(events)).await
+            self.node.call_leader_and_apply(LeaderRequest::SubmitControl(client, events)).await
         };
         results.await.unwrap_or_else(|rejection| vec![Err(rejection); event_count])
     }

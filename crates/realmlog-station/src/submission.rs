@@ -2,19 +2,21 @@
 
 use foldhash::HashSet;
 use realmlog_protocol::{
-    EvidenceId, Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES,
-    reject,
+    Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject,
 };
 use realmlog_transport::{Channel, Frame, Priority, Session, TransportError};
 use std::sync::Arc;
 use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::errors::weaken_refusal;
 use crate::node::Node;
-use crate::scheduling::{MAX_REQUEST_BYTES, Reply, Sender, Work, estimate_event_bytes};
+use crate::scheduling::{
+    ClientId, MAX_REQUEST_BYTES, OutcomeHandler, Reply, Sender, estimate_event_bytes,
+};
 
-/// Carries `Vec<Submission>` from a follower to the leader, and `Vec<Outcome>` back.
+/// Carries `(ClientId, Vec<Submission>)` from a follower to the leader, and `Vec<Outcome>` back.
 const SUBMISSION_CHANNEL: Channel = Channel::new(17, Priority::Normal);
 
 pub(crate) fn register_submission_handler(node: &Arc<Node>) {
@@ -22,40 +24,72 @@ pub(crate) fn register_submission_handler(node: &Arc<Node>) {
     let handle_frames = move |_: &Session, frames: Vec<Frame>| {
         let Some(node) = weak_node.upgrade().filter(|node| node.is_leader()) else { return };
         for Frame { payload, responder } in frames {
-            if let (Ok(submissions), Some(responder)) = (decode(&payload), responder) {
-                node.queue_submissions(submissions, Reply::Remote(responder));
+            if let (Ok((client, submissions)), Some(responder)) = (decode(&payload), responder) {
+                node.queue_submissions(client, submissions, Reply::Remote(responder));
             }
         }
     };
     node.transport.register_internal(SUBMISSION_CHANNEL, Arc::new(handle_frames));
 }
 
+/// Submits the requests of one client connection. See [`crate::Station::create_submitter`].
+pub struct Submitter {
+    node: Arc<Node>,
+    client: ClientId,
+    handler: Arc<OutcomeHandler>,
+    /// The requests that this node cannot queue at once. They end with the connection.
+    tasks: JoinSet<()>,
+}
+
+impl Submitter {
+    pub(crate) fn new(
+        node: Arc<Node>,
+        client: ClientId,
+        handle_outcomes: impl Fn(usize, &[Outcome]) + Send + Sync + 'static,
+    ) -> Self {
+        let counters = node.counters.clone();
+        let handler = Arc::new(move |token, outcomes: &[Outcome]| {
+            counters.record_outcomes(outcomes);
+            handle_outcomes(token, outcomes);
+        });
+        Self { node, client, handler, tasks: JoinSet::new() }
+    }
+
+    /// Like [`crate::Station::submit`], but passes the outcomes to the handler with `token`,
+    /// possibly before it returns.
+    pub fn start_request(&mut self, token: usize, submissions: Vec<Submission>) {
+        let (client, handler) = (self.client, self.handler.clone());
+        if self.node.is_leader() && count_request_events(&submissions) == submissions.len() {
+            let reply = Reply::Handler(handler, token);
+            return self.node.queue_submissions(client, submissions, reply);
+        }
+        while self.tasks.try_join_next().is_some() {}
+        let node = self.node.clone();
+        self.tasks.spawn(async move { handler(token, &node.submit(client, submissions).await) });
+    }
+}
+
 impl Node {
-    pub async fn submit(&self, mut submissions: Vec<Submission>) -> Vec<Outcome> {
+    pub async fn submit(&self, client: ClientId, mut submissions: Vec<Submission>) -> Vec<Outcome> {
         // One byte over the limit gets the same refusal, and lets every event fit in a request.
         for body in submissions.iter_mut().flat_map(|submission| &mut submission.body) {
             if body.content.len() > MAX_REQUEST_BYTES / 2 {
                 body.content.truncate(MAX_BODY_BYTES + 1);
             }
         }
-        let outcomes = match count_request_events(&submissions) == submissions.len() {
-            true => self.submit_request(submissions).await,
-            false => Box::pin(self.submit_in_sequence(submissions)).await,
-        };
-        for outcome in &outcomes {
-            match outcome {
-                Outcome::Committed(_) => self.counters.submissions_committed.add(1),
-                Outcome::Refused(_) => self.counters.submissions_refused.add(1),
-                Outcome::Expired(_) => self.counters.submissions_expired.add(1),
-                Outcome::Unknown(_) => self.counters.submissions_unknown.add(1),
-            }
+        match count_request_events(&submissions) == submissions.len() {
+            true => self.submit_request(client, submissions).await,
+            false => Box::pin(self.submit_in_sequence(client, submissions)).await,
         }
-        outcomes
     }
 
     /// Submits a batch that exceeds one request. To keep each realm's order, its requests run one
     /// after the other, and stop before an event could overtake one whose outcome is unknown.
-    async fn submit_in_sequence(&self, mut submissions: Vec<Submission>) -> Vec<Outcome> {
+    async fn submit_in_sequence(
+        &self,
+        client: ClientId,
+        mut submissions: Vec<Submission>,
+    ) -> Vec<Outcome> {
         let (mut outcomes, event_count) = (Vec::new(), submissions.len());
         let mut uncertain_realms = HashSet::default();
         while !submissions.is_empty() {
@@ -65,7 +99,9 @@ impl Node {
             if realms.iter().any(|realm| uncertain_realms.contains(realm)) {
                 break;
             }
-            for (realm, outcome) in realms.into_iter().zip(self.submit_request(request).await) {
+            for (realm, outcome) in
+                realms.into_iter().zip(self.submit_request(client, request).await)
+            {
                 if matches!(outcome, Outcome::Unknown(_)) {
                     uncertain_realms.insert(realm);
                 }
@@ -80,28 +116,29 @@ impl Node {
         outcomes
     }
 
-    async fn submit_request(&self, submissions: Vec<Submission>) -> Vec<Outcome> {
+    async fn submit_request(&self, client: ClientId, submissions: Vec<Submission>) -> Vec<Outcome> {
         if self.is_leader() {
-            return self.submit_locally(submissions).await;
+            return self.submit_locally(client, submissions).await;
         }
         let event_count = submissions.len();
-        let result = Box::pin(self.submit_to_leader(submissions)).await;
+        let result = Box::pin(self.submit_to_leader(client, submissions)).await;
         result.unwrap_or_else(|rejection| vec![Outcome::Unknown(rejection); event_count])
     }
 
-    async fn submit_locally(&self, submissions: Vec<Submission>) -> Vec<Outcome> {
+    async fn submit_locally(&self, client: ClientId, submissions: Vec<Submission>) -> Vec<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        self.queue_submissions(submissions, Reply::Local(sender));
+        self.queue_submissions(client, submissions, Reply::Task(sender));
         receiver.await.expect("a request sends its reply when it is dropped")
     }
 
     /// Sends the request again whenever the leader changes before it has answered.
     async fn submit_to_leader(
         &self,
+        client: ClientId,
         submissions: Vec<Submission>,
     ) -> Result<Vec<Outcome>, Rejection> {
         let deadline = Instant::now() + self.config.request_timeout;
-        let payload = encode(&submissions);
+        let payload = encode(&(client, &submissions));
         let has_content = submissions.iter().any(|submission| submission.event.action.is_content());
         let channel = SUBMISSION_CHANNEL.with_priority(if has_content {
             Priority::Normal
@@ -111,7 +148,7 @@ impl Node {
         let mut is_in_doubt = false;
         let outcomes = loop {
             let Some(leader) = self.wait_for_leader(deadline).await? else {
-                break self.submit_locally(submissions).await;
+                break self.submit_locally(client, submissions).await;
             };
             match self.call_leader_node(leader, channel, &payload, deadline).await {
                 Ok(response) => {
@@ -124,12 +161,9 @@ impl Node {
         Ok(if is_in_doubt { outcomes.into_iter().map(weaken_refusal).collect() } else { outcomes })
     }
 
-    fn queue_submissions(&self, submissions: Vec<Submission>, reply: Reply) {
-        let signer =
-            submissions.first().map_or(EvidenceId::ZERO, |submission| submission.event.evidence_id);
-        let items =
-            submissions.into_iter().map(|Submission { event, body }| (Work::Bare(event), body));
-        self.queue.accept_request(Sender::Signer(signer), items.collect(), reply);
+    fn queue_submissions(&self, client: ClientId, submissions: Vec<Submission>, reply: Reply) {
+        let signer = submissions.first().map(|submission| submission.event.evidence_id);
+        self.queue.accept_submissions(Sender::Client(client, signer), submissions, reply);
     }
 }
 

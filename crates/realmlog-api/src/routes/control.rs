@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::Json;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use realmlog_client::{
     ControlCommit, ControlOutcome, ControlSubmission, GrantPage, GrantQuery, GrantView,
@@ -12,6 +12,7 @@ use realmlog_core::ControlState;
 use realmlog_protocol::{
     Basis, ControlAction, Grant, GrantId, GrantKind, Hash, Rejection, Timestamp, require,
 };
+use realmlog_station::ClientId;
 use realmlog_station::ControlReceipt;
 use utoipa_axum::routes;
 
@@ -51,12 +52,13 @@ fn get_basis(control: &ControlState) -> Basis {
     responses((status = OK, body = Vec<ControlOutcome>)))]
 async fn submit_control_events(
     state: State,
+    Extension(client): Extension<ClientId>,
     JsonBody(submissions): JsonBody<Vec<ControlSubmission>>,
 ) -> Result<Json<Vec<ControlOutcome>>> {
     check_batch_length(submissions.len())?;
     submissions.iter().try_for_each(check_name)?;
     let events = submissions.iter().map(|submission| submission.event.clone()).collect();
-    let results = state.station.submit_control(events).await;
+    let results = state.station.submit_control(client, events).await;
     // Names are stored only for committed grants, because this route has no other authentication.
     let committed = submissions.iter().zip(&results).filter(|(_, result)| result.is_ok());
     let names = committed.flat_map(|(submission, _)| list_name_annotations(submission)).collect();

@@ -26,7 +26,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
-pub(crate) use self::submissions::{answer_batch, decode_batch, submit_batch};
+pub(crate) use self::submissions::{decode_batch, submit_batch};
 use crate::ApiState;
 use crate::error::{ApiError, build_problem_response};
 

@@ -1,16 +1,17 @@
 //! Submits signed events to the station. They carry their own authority, so no token is needed.
 
-use axum::Json;
 use axum::body::Body;
 use axum::response::Response;
+use axum::{Extension, Json};
 use hyper::body::Incoming;
 use realmlog_client::{Denial, SubmitRequest, SubmitResponse};
 use realmlog_protocol::{Outcome, Submission, decode, encode};
+use realmlog_station::ClientId;
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::ApiState;
-use crate::denials::Attempt;
+use crate::denials::{Attempt, select_denials};
 use crate::error::Result;
 use crate::extract::{JsonBody, State, check_batch_length};
 use crate::reader::LiveReader;
@@ -25,9 +26,13 @@ pub(super) fn list_routes() -> Routes {
     request_body(description = "Borsh `Vec<Submission>`", content_type = "application/octet-stream"),
     responses((status = OK, description = "Borsh `Vec<Outcome>`", content_type = "application/octet-stream"))
 )]
-pub(crate) async fn submit_batch(state: &ApiState, body: Incoming) -> Result<Response> {
-    let batch = decode_batch(&state.body_budget.read_body(body).await?);
-    Ok(Response::new(Body::from(answer_batch(state, batch).await?)))
+pub(crate) async fn submit_batch(
+    state: &ApiState,
+    client: ClientId,
+    body: Incoming,
+) -> Result<Response> {
+    let submissions = decode_batch(&state.body_budget.read_body(body).await?)?;
+    Ok(Response::new(Body::from(encode(&submit_all(state, client, submissions).await))))
 }
 
 pub(crate) fn decode_batch(body: &[u8]) -> Result<Vec<Submission>> {
@@ -36,28 +41,25 @@ pub(crate) fn decode_batch(body: &[u8]) -> Result<Vec<Submission>> {
     Ok(submissions)
 }
 
-/// Submits the result of [`decode_batch`] and returns the encoded outcomes.
-pub(crate) async fn answer_batch(
-    state: &ApiState,
-    batch: Result<Vec<Submission>>,
-) -> Result<Vec<u8>> {
-    Ok(encode(&submit_all(state, batch?).await))
-}
-
 /// Submits one event in JSON.
 #[utoipa::path(post, path = "/v1/events", security(()), request_body = SubmitRequest,
     responses((status = OK, body = SubmitResponse)))]
 async fn submit_event(
     state: State,
+    Extension(client): Extension<ClientId>,
     JsonBody(request): JsonBody<SubmitRequest>,
 ) -> Json<SubmitResponse> {
-    Json(submit_all(&state, vec![request.into()]).await.swap_remove(0).into())
+    Json(submit_all(&state, client, vec![request.into()]).await.swap_remove(0).into())
 }
 
-async fn submit_all(state: &ApiState, submissions: Vec<Submission>) -> Vec<Outcome> {
+async fn submit_all(
+    state: &ApiState,
+    client: ClientId,
+    submissions: Vec<Submission>,
+) -> Vec<Outcome> {
     let attempts: Vec<_> = submissions.iter().map(Attempt::from).collect();
-    let outcomes = state.station.submit(submissions).await;
-    state.denials.record_outcomes(&attempts, &outcomes);
+    let outcomes = state.station.submit(client, submissions).await;
+    state.denials.record_denials(&attempts, select_denials(&outcomes));
     outcomes
 }
 

@@ -77,6 +77,16 @@ impl EvidenceCache {
         self.contains_object(id) || self.forest.read().get_handle(id).is_some()
     }
 
+    /// Returns those of `ids` on which the cache has no verdict. The lookups' cache misses overlap.
+    pub fn list_missing(&self, ids: &[EvidenceId]) -> Vec<EvidenceId> {
+        let objects = self.objects.read();
+        let mut missing_ids: Vec<_> =
+            ids.iter().filter(|id| !objects.by_id.contains_key(*id)).copied().collect();
+        drop(objects);
+        missing_ids.retain(|id| !self.contains(id));
+        missing_ids
+    }
+
     /// Returns whether the cache holds `id` as a valid object.
     pub fn contains_valid(&self, id: &EvidenceId) -> bool {
         match self.get_object(id) {

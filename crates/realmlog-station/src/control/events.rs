@@ -11,8 +11,9 @@ use realmlog_protocol::{
     require,
 };
 
+use crate::ClientId;
 use crate::machine::{Applied, Command, RecordKey};
-use crate::node::{Node, run_computation};
+use crate::node::Node;
 use crate::scheduling::{Budget, MAX_REQUEST_BYTES};
 
 /// The most control events, or annotations, in one call.
@@ -37,10 +38,10 @@ pub struct ControlReceipt {
     pub evidence_id: Option<EvidenceId>,
 }
 
-/// Bounds the control requests in progress, fairly per signer. `None` is the root.
+/// Bounds the control requests in progress, fairly per connection.
 pub(crate) struct ControlLimits {
-    grants: Arc<Budget<Option<GrantId>>>,
-    revocations: Arc<Budget<Option<GrantId>>>,
+    grants: Arc<Budget<ClientId>>,
+    revocations: Arc<Budget<ClientId>>,
     annotations: Arc<Budget<()>>,
 }
 
@@ -58,6 +59,7 @@ impl Node {
     /// Returns one result per event. After an error, the same call can be repeated.
     pub async fn commit_control_events(
         &self,
+        client: ClientId,
         events: Vec<SignedControlEvent>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
         let (budget, priority) =
@@ -65,10 +67,9 @@ impl Node {
                 true => (&self.control_limits.revocations, Priority::High),
                 false => (&self.control_limits.grants, Priority::Normal),
             };
-        let signer = events.first().and_then(|event| event.signer);
         let _reservation =
-            budget.try_reserve(signer, measure_control_request(&events)?).ok_or_else(|| {
-                reject!(Overloaded, "too many control events of this signer are in progress")
+            budget.try_reserve(client, measure_control_request(&events)?).ok_or_else(|| {
+                reject!(Overloaded, "too many control events of this connection are in progress")
             })?;
         if self.read_state().control.resolve_signer_keys(&events).iter().any(Result::is_err) {
             // Such an event is refused without a proposal, so the state must be current.
@@ -106,10 +107,10 @@ impl Node {
             }
         }
         let is_long = unverified_events.len() > MAX_INLINE_EVENTS;
-        let results = run_computation(is_long, || {
-            verify_control_events(unverified_events, SignaturePolicy::Verify)
-        })
-        .await;
+        let results = self
+            .auxiliary_workers
+            .run_job(is_long, || verify_control_events(unverified_events, SignaturePolicy::Verify))
+            .await;
         let mut verified_events = Vec::with_capacity(results.len());
         for (verdict, result) in
             verdicts.iter_mut().filter(|verdict| verdict.is_none()).zip(results)

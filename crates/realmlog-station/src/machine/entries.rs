@@ -5,14 +5,17 @@ use realmlog_core::{
 };
 use realmlog_protocol::{Action, AuthorityCheckpoint, Body, Entry, Rejection, reject, require};
 
-use super::{EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState};
+use super::{
+    EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
+    list_entry_evidence,
+};
 
 impl Machine {
     pub(super) fn observe_pushed_checkpoint(
         &self,
         signed: &SignedCheckpoint,
     ) -> Result<(), Failure> {
-        self.require_evidence(signed.list_evidence_ids().into_iter())?;
+        self.load_required_evidence(&signed.list_evidence_ids())?;
         let checkpoint = self.resolve_checkpoint(signed.get_checkpoint())?;
         self.shared.state.write().observe_checkpoint(&checkpoint, || signed.clone());
         Ok(())
@@ -33,15 +36,14 @@ impl Machine {
         encoded_entries: &[u8],
     ) -> Result<Vec<EntryWithBody>, Failure> {
         if let Some(entries) = context {
-            self.require_evidence(
-                entries.iter().flat_map(|(entry, _)| entry.get_entry().list_evidence_ids()),
-            )?;
+            let ids = list_entry_evidence(entries.iter().map(|(entry, _)| entry.get_entry()));
+            self.require_evidence(&ids)?;
             return Ok(entries);
         }
         let decoded: Vec<(Entry, Option<Body>)> =
             borsh::from_slice(encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
         let (entries, bodies): (Vec<_>, Vec<_>) = decoded.into_iter().unzip();
-        self.require_evidence(entries.iter().flat_map(Entry::list_evidence_ids))?;
+        self.load_required_evidence(&list_entry_evidence(entries.iter()))?;
         let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
         let conclude_entry = |(mut result, body): (Result<_, Box<Unverified<Entry>>>, _)| loop {
             match result.map_err(|unverified| *unverified) {

@@ -16,7 +16,9 @@ impl Machine {
     ) -> Result<(), Failure> {
         let realm = run.run.realm;
         let ids = run.run.commits.iter().flat_map(Commit::list_evidence_ids);
-        self.require_evidence(ids.chain([run.certificate.station_certificate]))?;
+        self.load_required_evidence(&Vec::from_iter(
+            ids.chain([run.certificate.station_certificate]),
+        ))?;
         let VerifiedRun { commits, certificate, .. } = self.restore_run(run)?;
         let entries = commits.iter().flat_map(|commit| commit.get_entries());
         self.load_frontier_logs(

@@ -1,5 +1,5 @@
-//! The replicated state machine. Its state is a pure function of the Raft log: it reads no clock,
-//! mirror or configuration, and never waits.
+//! The replicated state machine. Its state is a pure function of the Raft log: it depends on no
+//! clock, mirror or configuration, and never waits.
 
 mod commits;
 mod control;
@@ -13,9 +13,12 @@ mod state;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
-pub(crate) use proposal::{Applied, Command, EntryPosition, EntryWithBody, Proposal};
+pub(crate) use proposal::{
+    Applied, Command, EntryPosition, EntryWithBody, Proposal, list_entry_evidence,
+};
 use realmlog_consensus::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
@@ -31,10 +34,10 @@ pub(crate) use state::{
 };
 
 use crate::counters::Counters;
-use crate::node::run_computation;
+use crate::workers::Workers;
 
-/// Larger proposals take over 2 ms to apply, and leave the async threads.
-const MAX_INLINE_BYTES: usize = 192 << 10;
+/// Larger proposals take over 1 ms to apply, and leave the async threads.
+const MAX_INLINE_BYTES: usize = 80 << 10;
 
 /// Why a proposal did not take its full effect.
 enum Failure {
@@ -84,6 +87,7 @@ pub(crate) struct Machine {
     ledger: Arc<Ledger>,
     shared: Arc<SharedState>,
     counters: Arc<Counters>,
+    worker: Workers,
     /// Set while the ledger is an empty replacement for a corrupt one.
     corruption: Option<String>,
 }
@@ -97,7 +101,8 @@ impl Machine {
         corruption: Option<String>,
     ) -> io::Result<Self> {
         let organization = shared.state.read().control.get_organization();
-        let mut machine = Self { organization, ledger, shared, counters, corruption };
+        let mut machine =
+            Self { organization, ledger, shared, counters, worker: Workers::new(1), corruption };
         match machine.load_state() {
             Ok(()) => {}
             Err(StateMachineError::Corrupt(description)) => machine.corruption = Some(description),
@@ -140,16 +145,19 @@ impl Machine {
         }
     }
 
-    /// Rejects the proposal unless the replicated state holds all `ids`, and caches them.
-    fn require_evidence(&self, ids: impl Iterator<Item = EvidenceId>) -> Result<(), Failure> {
-        let mut seen_ids = foldhash::HashSet::default();
-        for id in ids.filter(|id| *id != EvidenceId::ZERO && seen_ids.insert(*id)) {
-            if !self.ledger.has_evidence(&id)? {
-                return Err(describe_missing_evidence(&id));
-            }
-            self.load_evidence(&id)?;
-        }
-        Ok(())
+    /// Rejects the proposal unless the replicated state holds all `ids`.
+    fn require_evidence(&self, ids: &[EvidenceId]) -> Result<(), Failure> {
+        let missing_ids = self.ledger.list_missing_evidence(ids)?;
+        let missing_id = missing_ids.iter().find(|id| **id != EvidenceId::ZERO);
+        missing_id.map_or(Ok(()), |id| Err(describe_missing_evidence(id)))
+    }
+
+    /// Like [`Self::require_evidence`], and brings `ids` into the cache.
+    fn load_required_evidence(&self, ids: &[EvidenceId]) -> Result<(), Failure> {
+        self.require_evidence(ids)?;
+        let uncached_ids = self.ledger.get_evidence_cache().list_missing(ids);
+        let mut uncached_ids = uncached_ids.iter().filter(|id| **id != EvidenceId::ZERO);
+        Ok(uncached_ids.try_for_each(|id| self.load_evidence(id))?)
     }
 
     fn apply_proposals(
@@ -159,10 +167,13 @@ impl Machine {
         let mut batch = self.ledger.begin_batch();
         let mut outputs = Vec::with_capacity(proposals.len());
         for proposal in proposals {
-            let is_awaited = proposal.context.is_some();
+            let (is_awaited, start_time) = (proposal.context.is_some(), Instant::now());
             outputs.push(match self.apply_proposal(&mut batch, proposal) {
+                Ok(applied) if is_awaited => {
+                    Ok(Applied { duration: start_time.elapsed(), ..applied })
+                }
                 // Freeing unused commits here keeps that work off the async threads.
-                Ok(applied) => Ok(if is_awaited { applied } else { Applied::default() }),
+                Ok(_) => Ok(Applied::default()),
                 Err(Failure::Rejected(rejection)) => Err(rejection),
                 Err(Failure::Fatal(error)) => return Err(error),
             });
@@ -249,7 +260,8 @@ impl StateMachine for Machine {
     ) -> Result<Vec<Self::Output>, StateMachineError> {
         let byte_count: usize = proposals.iter().map(|proposal| proposal.payload.len()).sum();
         let machine = self.clone();
-        run_computation(byte_count > MAX_INLINE_BYTES, move || machine.apply_proposals(proposals))
+        self.worker
+            .run_job(byte_count > MAX_INLINE_BYTES, move || machine.apply_proposals(proposals))
             .await
     }
 

@@ -2,18 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_core::VerifiedEntry;
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
-    Body, CertifiedRun, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey, RealmId,
+    Body, CertifiedRun, Entry, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey, RealmId,
     Rejection, SignedControlEvent, StationIdentity, Timestamp,
 };
 
 use super::state::RecoveryProgress;
 use super::{RecordKey, SignedCheckpoint};
+use crate::pipeline::wire::encode_with_capacity;
 
 /// The first byte of every proposal.
 const PROPOSAL_FORMAT_VERSION: u8 = 1;
@@ -75,14 +77,10 @@ impl Proposal {
         let body_bytes: usize =
             entries.iter().flat_map(|(_, body)| body).map(|body| body.content.len()).sum();
         let header_bytes = borsh::object_length(self).unwrap_or(0) + 8;
-        let mut payload =
-            Vec::with_capacity(header_bytes + entries.len() * ENCODED_ENTRY_BYTES + body_bytes);
+        let capacity = header_bytes + entries.len() * ENCODED_ENTRY_BYTES + body_bytes;
         let entries: Vec<_> =
             entries.iter().map(|(entry, body)| (entry.get_entry(), body)).collect();
-        (PROPOSAL_FORMAT_VERSION, self, entries)
-            .serialize(&mut payload)
-            .expect("a Vec accepts every write");
-        payload.into()
+        encode_with_capacity(&(PROPOSAL_FORMAT_VERSION, self, entries), capacity).into()
     }
 
     /// Returns the proposal and the encoded list of entries after it.
@@ -97,11 +95,26 @@ impl Proposal {
     }
 }
 
+/// Lists the evidence that `entries` name. Consecutive entries share the ids of one checkpoint.
+pub(crate) fn list_entry_evidence<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<EvidenceId> {
+    let (mut ids, mut previous_checkpoint) = (Vec::with_capacity(entries.size_hint().0 + 2), None);
+    for entry in entries {
+        let checkpoint = &entry.admission.checkpoint;
+        match previous_checkpoint.replace(checkpoint) == Some(checkpoint) {
+            true => ids.extend(entry.event.list_evidence_ids()),
+            false => ids.extend(entry.list_evidence_ids()),
+        }
+    }
+    ids
+}
+
 /// The result of one proposal.
 #[derive(Default)]
 pub(crate) struct Applied {
     /// Station time.
     pub time: Timestamp,
+    /// How long this replica took to apply the proposal. No state depends on it.
+    pub duration: Duration,
     pub commits: Vec<Arc<AppliedCommit>>,
     /// One for each realm entry.
     pub entry_verdicts: Vec<Result<EntryPosition, Rejection>>,

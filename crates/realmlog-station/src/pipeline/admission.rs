@@ -90,7 +90,7 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
             (job.item.get_event(), job.item.get_bundle().get_organization());
         if organization != node.organization {
             match job.slot.get_sender() {
-                Sender::Signer(_) => add_job(organization, Class::Relay, job),
+                Sender::Client(..) => add_job(organization, Class::Relay, job),
                 Sender::Peer(_) => job.slot.send_rejection(reject!(
                     InvalidAdmission,
                     "only organization {organization} can admit this event"

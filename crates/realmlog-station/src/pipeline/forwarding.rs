@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Rejection, decode, encode, reject};
+use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Rejection, decode, reject};
 use realmlog_transport::{Link, Priority, TransportError};
 use tokio::time::Instant;
 
 use super::Lookup;
 use super::admission::find_station;
 use super::foreign_receipts::{ExpectedReceipt, replace_invalid_receipts};
-use super::wire::{EVENT_CHANNEL, WireItem};
+use super::wire::{EVENT_CHANNEL, WireItem, encode_with_capacity};
 use crate::node::Node;
 use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
 
+/// Verifying more receipts than this costs more than waking a worker.
+const MAX_INLINE_RECEIPTS: usize = 32;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -83,20 +85,22 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         Class::Urgent => EVENT_CHANNEL.with_priority(Priority::High),
         Class::Content | Class::Relay => EVENT_CHANNEL,
     };
-    let payload = encode(&jobs.iter().map(convert_to_wire_item).collect::<Vec<_>>());
+    let (items, byte_count): (Vec<_>, _) =
+        (jobs.iter().map(convert_to_wire_item).collect(), estimate_job_bytes(&jobs));
+    let payload = encode_with_capacity(&items, byte_count);
     let response = session.call(channel, &payload, node.config.request_timeout);
     node.counters.events_forwarded.add(jobs.len());
     let (node, start_time) = (node.clone(), Instant::now());
     tokio::spawn(async move {
         let response = response.await;
         if response.is_ok() && route.class == Class::Content {
-            node.send_windows.record_answer(
-                organization,
-                estimate_job_bytes(&jobs),
-                start_time.elapsed(),
-            );
+            node.send_windows.record_answer(organization, byte_count, start_time.elapsed());
         }
-        deliver_response(&node, organization, jobs, response);
+        if jobs.len() <= MAX_INLINE_RECEIPTS && !node.workers.is_busy() {
+            return deliver_response(&node, organization, jobs, response);
+        }
+        let job_node = node.clone();
+        node.workers.spawn_job(move || deliver_response(&job_node, organization, jobs, response));
     });
 }
 
@@ -115,6 +119,7 @@ fn deliver_response(
     jobs: Vec<Job<Outbound>>,
     response: Result<Bytes, TransportError>,
 ) {
+    jobs.iter().for_each(|job| job.slot.prefetch_request());
     let decode_outcomes = |payload: Bytes| {
         let outcomes =
             decode::<Vec<Outcome>>(&payload).ok().filter(|outcomes| outcomes.len() == jobs.len());

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::wire::{EVENT_CHANNEL, WireItem};
 use super::{Cycle, Lookup};
+use crate::machine::list_entry_evidence;
 use crate::node::Node;
 use crate::scheduling::{
     Job, MAX_REQUEST_BYTES, Reply, Request, Sender, Work, estimate_event_bytes, reject_jobs,
@@ -46,36 +47,32 @@ fn accept_frame(node: &Node, session: &Session, Frame { payload, responder }: Fr
     }
 }
 
-/// Returns the requests that can be verified now. The others are queued again once their evidence
+/// Keeps the requests that can be verified now. The others are queued again once their evidence
 /// has arrived, so that only they wait and no signature is checked twice.
-pub(super) fn defer_requests_without_evidence(
-    node: &Arc<Node>,
-    requests: Vec<Request>,
-) -> Vec<Request> {
-    let mut availability = HashMap::<EvidenceId, bool>::default();
-    let keep_if_ready = |request: Request| {
-        let Some(peer) = find_evidence_source(node, &request) else { return Some(request) };
-        let mut missing_ids: Vec<_> = list_evidence_ids(&request)
-            .filter(|id| {
-                !*availability.entry(*id).or_insert_with(|| node.is_evidence_available(id))
-            })
-            .collect();
-        if missing_ids.is_empty() {
-            return Some(request);
-        }
+pub(super) fn defer_requests_without_evidence(node: &Arc<Node>, requests: &mut Vec<Request>) {
+    let unavailable_ids = node.list_unavailable_evidence(&list_evidence_ids(requests));
+    if unavailable_ids.is_empty() {
+        return;
+    }
+    for request in std::mem::take(requests) {
+        let mut missing_ids = list_evidence_ids(std::slice::from_ref(&request));
+        missing_ids.retain(|id| unavailable_ids.contains(id));
         missing_ids.sort_unstable();
         missing_ids.dedup();
-        tokio::spawn(fetch_and_requeue(node.clone(), peer, missing_ids, request));
-        None
-    };
-    requests.into_iter().filter_map(keep_if_ready).collect()
+        match find_evidence_source(node, &request).filter(|_| !missing_ids.is_empty()) {
+            Some(peer) => {
+                tokio::spawn(fetch_and_requeue(node.clone(), peer, missing_ids, request));
+            }
+            None => requests.push(request),
+        }
+    }
 }
 
 /// A client's own evidence is always here, but not the certificate of a transfer's new station.
 fn find_evidence_source(node: &Node, request: &Request) -> Option<OrganizationId> {
     match request.sender {
         Sender::Peer(peer) => Some(peer),
-        Sender::Signer(_) => {
+        Sender::Client(..) => {
             let station = request.jobs.iter().find_map(|job| get_bare_transfer(&job.item))?.station;
             node.transport.directory().get_organization(&station).map(|record| record.id)
         }
@@ -92,16 +89,16 @@ fn get_bare_transfer(work: &Work) -> Option<&Transfer> {
     }
 }
 
-fn list_evidence_ids(request: &Request) -> impl Iterator<Item = EvidenceId> {
-    let entries = request.jobs.iter().filter_map(|job| match &job.item {
+fn list_evidence_ids(requests: &[Request]) -> Vec<EvidenceId> {
+    let items = requests.iter().flat_map(|request| &request.jobs).map(|job| &job.item);
+    let mut ids = list_entry_evidence(items.clone().filter_map(|item| match item {
         Work::Admitted(entry) => Some(entry),
         _ => None,
-    });
-    let transfers = request.jobs.iter().filter_map(|job| get_bare_transfer(&job.item));
+    }));
+    let transfers = items.filter_map(get_bare_transfer);
     let certificate_ids = transfers.map(|transfer| transfer.acceptance.station_certificate);
-    entries
-        .flat_map(|entry| entry.list_evidence_ids())
-        .chain(certificate_ids.filter(|id| *id != EvidenceId::ZERO))
+    ids.extend(certificate_ids.filter(|id| *id != EvidenceId::ZERO));
+    ids
 }
 
 async fn fetch_and_requeue(

@@ -13,15 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use intake::register_intake;
+use realmlog_consensus::Priority;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{Entry, Rejection, SignedEvent, Timestamp};
 pub(crate) use receipts::Lookup;
 
-use crate::node::{Node, run_computation};
-use crate::scheduling::{CyclePermit, Job, Request, Work, observe_remote_traffic, reject_jobs};
+use self::sequencing::Sequence;
+use crate::node::Node;
+use crate::scheduling::{Batch, CyclePermit, Job, Work, observe_remote_traffic, reject_jobs};
 
-/// A cycle with more signatures than this takes over 1 ms to verify, and leaves the async threads.
-const MAX_INLINE_SIGNATURES: usize = 256;
+/// A larger cycle, of about 100 events, takes over 1 ms and leaves the async threads.
+const MAX_INLINE_BYTES: usize = 128 << 10;
 
 /// The events that a cycle forwards wait this long for its outcomes and commits, so that all
 /// share one socket write per peer.
@@ -39,43 +41,17 @@ struct Cycle {
 }
 
 impl Cycle {
-    fn new(requests: Vec<Request>) -> Self {
-        let mut cycle = Self::default();
+    fn new(Batch { events, requests, .. }: Batch) -> Self {
+        let mut cycle = Self { bare_events: events, ..Self::default() };
         // Jobs are large, so the lists must not grow by copying.
         let count_jobs = |is_counted: fn(&Work) -> bool| {
-            requests
-                .iter()
-                .flat_map(|request| &request.jobs)
-                .filter(|job| is_counted(&job.item))
-                .count()
+            let jobs = requests.iter().flat_map(|request| &request.jobs);
+            jobs.filter(|job| is_counted(&job.item)).count()
         };
-        cycle.bare_events.reserve(count_jobs(|work| matches!(work, Work::Bare(_))));
-        cycle.peer_entries.reserve(count_jobs(|work| matches!(work, Work::Admitted(_))));
+        cycle.bare_events.reserve_exact(count_jobs(|work| matches!(work, Work::Bare(_))));
+        cycle.peer_entries.reserve_exact(count_jobs(|work| matches!(work, Work::Admitted(_))));
         requests.into_iter().flat_map(|request| request.jobs).for_each(|job| cycle.add_job(job));
         cycle
-    }
-
-    /// Returns the time for admissions, or `None` if no event is left that needs one. Promise P5
-    /// rests on this barrier: it begins after every event of the cycle has arrived.
-    async fn wait_for_authority(&mut self, node: &Node) -> Option<Timestamp> {
-        if self.bare_events.is_empty() && self.verified_events.is_empty() {
-            return None;
-        }
-        let reject_events = |rejection: &Rejection| {
-            reject_jobs(self.bare_events.drain(..), rejection);
-            reject_jobs(self.verified_events.drain(..), rejection);
-        };
-        node.wait_for_authority().await.inspect_err(reject_events).ok()
-    }
-
-    async fn verify_signatures(self, node: &Arc<Node>, is_isolated: bool) -> Self {
-        let event_count = self.bare_events.len() + self.peer_entries.len();
-        node.counters.signed_events_verified.add(event_count);
-        if is_isolated {
-            node.counters.events_isolated.add(event_count);
-        }
-        let (node, is_long) = (node.clone(), is_isolated || event_count > MAX_INLINE_SIGNATURES);
-        run_computation(is_long, move || verification::verify_cycle(&node, self)).await
     }
 
     fn add_job(&mut self, Job { item, body, slot }: Job<Work>) {
@@ -88,28 +64,64 @@ impl Cycle {
     }
 }
 
-/// Gives every event of `requests` an outcome, or sends it on to another organization.
-pub(crate) async fn run_cycle(node: Arc<Node>, mut requests: Vec<Request>, permit: CyclePermit) {
+/// Gives every event of `batch` an outcome, or sends it on to another organization.
+pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, permit: CyclePermit) {
     node.counters.cycles.add(1);
     node.transport.delay_flush(MAX_FLUSH_DELAY);
-    node.queue.shed_stale_jobs(&mut requests);
-    let mut cycle = Cycle::new(intake::defer_requests_without_evidence(&node, requests));
+    node.queue.shed_stale_jobs(&mut batch);
+    // Promise P5 rests on this barrier: it begins after every event of the batch has arrived.
+    let admission_time = match batch.needs_admission() {
+        true => Some(node.wait_for_authority().await),
+        false => None,
+    };
+    if permit.is_isolated {
+        let event_count = batch.requests.iter().map(|request| request.jobs.len()).sum();
+        node.counters.events_isolated.add(event_count);
+    }
+    let is_long = batch.byte_count > MAX_INLINE_BYTES;
+    let workers = if permit.is_isolated { &node.auxiliary_workers } else { &node.workers };
+    let job_node = node.clone();
+    let prepare = move || prepare_cycle(&job_node, batch, admission_time);
+    let Some(sequence) = workers.run_job(is_long || permit.is_isolated, prepare).await else {
+        node.submit_deferred_proposals();
+        return node.transport.flush_now();
+    };
+    let Sequence { proposal, byte_count, waiting } = sequence;
+    let result = node.replicate_encoded(proposal, Priority::Normal).await;
+    if let Ok(applied) = &result {
+        node.queue.record_apply(byte_count, applied.duration);
+    }
+    drop(permit);
+    let job_node = node.clone();
+    let answer = move || receipts::answer_events(&job_node, result, waiting);
+    node.workers.run_job(is_long, answer).await;
+    node.transport.flush_now();
+}
+
+/// Verifies and admits the events of `batch`, forwards those of other stations, and returns those
+/// that this station orders.
+fn prepare_cycle(
+    node: &Arc<Node>,
+    mut batch: Batch,
+    admission_time: Option<Result<Timestamp, Rejection>>,
+) -> Option<Sequence> {
+    intake::defer_requests_without_evidence(node, &mut batch.requests);
+    let mut cycle = Cycle::new(batch);
+    if let Some(Err(rejection)) = &admission_time {
+        reject_jobs(cycle.bare_events.drain(..), rejection);
+        reject_jobs(cycle.verified_events.drain(..), rejection);
+    }
     let source = cycle.peer_entries.first().map(|job| job.item.admission.checkpoint.organization);
-
-    let admission_time = cycle.wait_for_authority(&node).await;
-    let mut cycle = cycle.verify_signatures(&node, permit.is_isolated).await;
-    intake::enforce_realm_quota(&node, &mut cycle);
-    let messages = admission_time
-        .map(|time| admission::admit_events(&node, &mut cycle, time))
-        .unwrap_or_default();
-
+    verification::verify_cycle(node, &mut cycle);
+    intake::enforce_realm_quota(node, &mut cycle);
+    let messages = match admission_time {
+        Some(Ok(time)) => admission::admit_events(node, &mut cycle, time),
+        _ => Vec::new(),
+    };
     let largest_message = messages.iter().max_by_key(|message| message.jobs.len());
     if let Some(peer) = source.or(largest_message.map(|message| message.route.organization)) {
-        observe_remote_traffic(&node, peer);
+        observe_remote_traffic(node, peer);
     }
-    for message in messages {
-        forwarding::send_message(&node, message);
-    }
-    sequencing::order_entries(&node, cycle.verified_entries, cycle.lookups, permit).await;
-    node.transport.flush_now();
+    messages.into_iter().for_each(|message| forwarding::send_message(node, message));
+    sequencing::build_sequence(node, cycle.verified_entries, cycle.lookups)
 }

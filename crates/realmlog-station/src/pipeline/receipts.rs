@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use realmlog_crypto::prefetch_value;
 use realmlog_ledger::LedgerError;
 use realmlog_protocol::{
     Basis, Cursor, ErrorCode, Event, EventId, Hash, Outcome, RealmId, ReceiptBuilder, Rejection,
@@ -11,7 +12,10 @@ use realmlog_protocol::{
 use crate::errors::{convert_ledger_error, convert_to_outcome};
 use crate::machine::{Applied, EntryPosition};
 use crate::node::Node;
-use crate::scheduling::{Job, Slot};
+use crate::scheduling::{Job, Slot, reject_jobs};
+
+/// Commits under one signature. A receipt is not stored, so its path may be longer than an entry's.
+const MAX_RECEIPT_LEAVES: usize = 64;
 
 /// What is needed to find an event in the log and to tell whether it has expired.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -56,14 +60,29 @@ struct ReceiptBatch {
     slots: Vec<(EntryPosition, Slot)>,
 }
 
-/// `slots` has one item for each entry of the applied proposal.
+/// The events that wait for one proposal.
+pub(super) struct WaitingEvents {
+    /// One item for each entry of the proposal.
+    pub slots: Vec<(EventKey, Slot)>,
+    pub lookups: Vec<Job<Lookup>>,
+}
+
 pub(super) fn answer_events(
     node: &Node,
-    applied: Applied,
-    slots: Vec<(EventKey, Slot)>,
-    mut lookups: Vec<Job<Lookup>>,
+    result: Result<Applied, Rejection>,
+    WaitingEvents { slots, mut lookups }: WaitingEvents,
 ) {
+    let applied = match result {
+        Ok(applied) => applied,
+        Err(rejection) => {
+            slots.into_iter().for_each(|(_, slot)| slot.send_rejection(rejection.clone()));
+            return reject_jobs(lookups, &rejection);
+        }
+    };
     let mut receipts = ReceiptBatch::default();
+    receipts.slots.reserve(slots.len());
+    receipts.builders.reserve(applied.commits.len());
+    applied.commits.iter().for_each(|commit| prefetch_value(&**commit));
     for applied_commit in &applied.commits {
         receipts.commit_hashes.push(applied_commit.commit.get_hash());
         receipts.builders.push(applied_commit.commit.to_receipt_builder());
@@ -172,7 +191,8 @@ impl ReceiptBatch {
     }
 
     fn send_receipts(self, node: &Node) {
-        let certificates = node.sign_leaves(&self.commit_hashes);
+        let certificates = node.sign_in_batches(&self.commit_hashes, MAX_RECEIPT_LEAVES);
+        self.slots.iter().for_each(|(_, slot)| slot.prefetch_request());
         for (EntryPosition { commit_index, entry_index }, slot) in self.slots {
             slot.send_outcome(match &certificates {
                 Ok(certificates) => {

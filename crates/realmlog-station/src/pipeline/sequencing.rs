@@ -1,55 +1,65 @@
-//! Orders the entries of this station's realms with one Raft proposal per cycle.
+//! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
-use realmlog_consensus::Priority;
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::reject;
+use realmlog_protocol::{EvidenceId, Rejection, reject};
 
 use super::Lookup;
-use super::receipts::{EventKey, answer_events};
-use crate::machine::Proposal;
+use super::receipts::{EventKey, WaitingEvents};
+use crate::machine::{Proposal, list_entry_evidence};
 use crate::node::Node;
-use crate::replication::EvidenceCollector;
-use crate::scheduling::{CyclePermit, Job, reject_jobs};
+use crate::replication::{EncodedProposal, EvidenceCollector};
+use crate::scheduling::{Job, estimate_job_bytes};
+
+pub(super) struct Sequence {
+    pub proposal: EncodedProposal,
+    /// What the proposal's entries count for in the queue.
+    pub byte_count: usize,
+    pub waiting: WaitingEvents,
+}
 
 /// `lookups` change no state and are not replicated. They wait for the proposal all the same,
 /// which proves that this node still leads and advances station time.
-pub(super) async fn order_entries(
+pub(super) fn build_sequence(
     node: &Node,
     jobs: Vec<Job<VerifiedEntry>>,
     lookups: Vec<Job<Lookup>>,
-    permit: CyclePermit,
-) {
+) -> Option<Sequence> {
     if jobs.is_empty() && lookups.is_empty() {
-        return node.submit_deferred_proposals();
+        return None;
     }
+    let byte_count = estimate_job_bytes(&jobs);
     let mut evidence = EvidenceCollector::default();
     let checkpoints = node.collect_pending_checkpoints(&mut evidence);
+    let ids = list_entry_evidence(jobs.iter().map(|job| job.item.get_entry()));
+    let missing_ids = node.ledgers.governed.list_missing_evidence(&ids).unwrap_or(ids);
+    let has_all_evidence = evidence.add_closures(&node.ledgers, missing_ids).is_ok();
     let (mut entries, mut slots) = (Vec::with_capacity(jobs.len()), Vec::with_capacity(jobs.len()));
     for Job { item: entry, body, slot } in jobs {
-        match evidence.add_closures(&node.ledgers, entry.get_entry().list_evidence_ids()) {
-            Ok(()) => {
-                slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
-                entries.push((entry, body));
-            }
-            // Only an invalid object, such as a forged certificate in a transfer, is never stored.
-            Err(rejection)
-                if entry.get_entry().list_evidence_ids().all(|id| {
-                    node.evidence.contains_valid(&id) || !node.evidence.contains(&id)
-                }) =>
-            {
-                slot.send_rejection(reject!(StorageUnavailable, "{}", rejection.message));
-            }
-            Err(rejection) => slot.send_rejection(rejection),
+        if !has_all_evidence && let Err(rejection) = add_evidence(node, &mut evidence, &entry) {
+            slot.send_rejection(rejection);
+            continue;
         }
+        slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
+        entries.push((entry, body));
     }
     let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
-    let result = node.replicate(proposal, entries, Priority::Normal).await;
-    drop(permit);
-    match result {
-        Ok(applied) => answer_events(node, applied, slots, lookups),
-        Err(rejection) => {
-            slots.into_iter().for_each(|(_, slot)| slot.send_rejection(rejection.clone()));
-            reject_jobs(lookups, &rejection);
+    let proposal = EncodedProposal::new(proposal, entries);
+    Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups } })
+}
+
+fn add_evidence(
+    node: &Node,
+    evidence: &mut EvidenceCollector,
+    entry: &VerifiedEntry,
+) -> Result<(), Rejection> {
+    // Only an invalid object, such as a forged certificate in a transfer, is never stored.
+    let is_invalid =
+        |id: EvidenceId| node.evidence.contains(&id) && !node.evidence.contains_valid(&id);
+    let list_ids = || entry.get_entry().list_evidence_ids();
+    evidence.add_closures(&node.ledgers, list_ids()).map_err(|rejection| {
+        match list_ids().any(is_invalid) {
+            true => rejection,
+            false => reject!(StorageUnavailable, "{}", rejection.message),
         }
-    }
+    })
 }

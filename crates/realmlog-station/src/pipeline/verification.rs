@@ -9,11 +9,12 @@ use crate::node::Node;
 use crate::scheduling::{Job, reject_jobs};
 
 /// Moves the cycle's bare events and peer entries to their verified stages, or refuses them.
-pub(super) fn verify_cycle(node: &Node, mut cycle: Cycle) -> Cycle {
-    let load_evidence = |job: &Job<SignedEvent>| {
-        job.item.list_evidence_ids().try_for_each(|id| node.load_evidence(&id).map(drop))
-    };
-    if let Err(rejection) = cycle.bare_events.iter().try_for_each(load_evidence) {
+pub(super) fn verify_cycle(node: &Node, cycle: &mut Cycle) {
+    node.counters.signed_events_verified.add(cycle.bare_events.len() + cycle.peer_entries.len());
+    let mut ids = Vec::with_capacity(cycle.bare_events.len());
+    ids.extend(cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()));
+    let load_evidence = |id| node.load_evidence(id).map(drop);
+    if let Err(rejection) = node.evidence.list_missing(&ids).iter().try_for_each(load_evidence) {
         reject_jobs(cycle.bare_events.drain(..), &rejection);
     }
     let verifier = Verifier::new(&node.evidence, SignaturePolicy::Verify);
@@ -33,7 +34,6 @@ pub(super) fn verify_cycle(node: &Node, mut cycle: Cycle) -> Cycle {
         VerifiedEntry::get_event,
         &mut cycle.verified_entries,
     );
-    cycle
 }
 
 fn verify_jobs<Input, Output>(

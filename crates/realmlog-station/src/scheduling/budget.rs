@@ -1,14 +1,20 @@
 //! A memory bound that many owners share fairly.
 
-use std::hash::Hash;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
+use super::Party;
+
+/// While less than this fraction of the capacity is in use, no owner is recorded.
+const UNATTRIBUTED_DIVISOR: usize = 8;
+/// A group may hold this many times what remains free.
+const GROUP_FACTOR: usize = 4;
+
 /// Grants reservations by the dynamic threshold rule: an owner may hold no more than remains free.
-/// One greedy owner thus gets half of the capacity, `n` of them `1 / (n + 1)` each, and a
-/// newcomer always finds room.
+/// One greedy owner thus gets about half of the capacity, `n` of them `1 / (n + 1)` each, one
+/// group about four fifths, and a newcomer always finds room.
 pub(crate) struct Budget<Owner> {
     capacity_bytes: usize,
     usage: Mutex<Usage<Owner>>,
@@ -20,13 +26,13 @@ struct Usage<Owner> {
 }
 
 /// A share of a [`Budget`], returned on drop.
-pub(crate) struct Reservation<Owner: Copy + Eq + Hash> {
+pub(crate) struct Reservation<Owner: Party> {
     budget: Arc<Budget<Owner>>,
-    owner: Owner,
+    owner: Option<Owner>,
     byte_count: usize,
 }
 
-impl<Owner: Copy + Eq + Hash> Budget<Owner> {
+impl<Owner: Party> Budget<Owner> {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         let usage = Usage { total_bytes: 0, bytes_by_owner: HashMap::default() };
         Arc::new(Self { capacity_bytes, usage: Mutex::new(usage) })
@@ -38,13 +44,25 @@ impl<Owner: Copy + Eq + Hash> Budget<Owner> {
         byte_count: usize,
     ) -> Option<Reservation<Owner>> {
         let mut usage = self.usage.lock();
-        let owned_bytes = usage.bytes_by_owner.get(&owner).copied().unwrap_or(0);
-        if owned_bytes + byte_count > self.capacity_bytes - usage.total_bytes {
-            return None;
+        let is_contended =
+            usage.total_bytes + byte_count > self.capacity_bytes / UNATTRIBUTED_DIVISOR;
+        if is_contended {
+            let free_bytes = self.capacity_bytes - usage.total_bytes;
+            let exceeds_limit = |party: Owner, limit_bytes| {
+                usage.bytes_by_owner.get(&party).unwrap_or(&0) + byte_count > limit_bytes
+            };
+            let group = owner.get_group();
+            if exceeds_limit(owner, free_bytes)
+                || group.is_some_and(|group| exceeds_limit(group, GROUP_FACTOR * free_bytes))
+            {
+                return None;
+            }
+            for party in group.into_iter().chain([owner]) {
+                *usage.bytes_by_owner.entry(party).or_default() += byte_count;
+            }
         }
         usage.total_bytes += byte_count;
-        usage.bytes_by_owner.insert(owner, owned_bytes + byte_count);
-        Some(Reservation { budget: self.clone(), owner, byte_count })
+        Some(Reservation { budget: self.clone(), owner: is_contended.then_some(owner), byte_count })
     }
 
     pub fn get_reserved_bytes(&self) -> usize {
@@ -52,13 +70,15 @@ impl<Owner: Copy + Eq + Hash> Budget<Owner> {
     }
 }
 
-impl<Owner: Copy + Eq + Hash> Drop for Reservation<Owner> {
+impl<Owner: Party> Drop for Reservation<Owner> {
     fn drop(&mut self) {
         let mut usage = self.budget.usage.lock();
         usage.total_bytes -= self.byte_count;
-        match usage.bytes_by_owner.get_mut(&self.owner) {
-            Some(owned_bytes) if *owned_bytes > self.byte_count => *owned_bytes -= self.byte_count,
-            _ => drop(usage.bytes_by_owner.remove(&self.owner)),
+        for party in self.owner.and_then(Party::get_group).into_iter().chain(self.owner) {
+            match usage.bytes_by_owner.get_mut(&party) {
+                Some(bytes) if *bytes > self.byte_count => *bytes -= self.byte_count,
+                _ => drop(usage.bytes_by_owner.remove(&party)),
+            }
         }
     }
 }
@@ -70,12 +90,21 @@ mod tests {
     #[test]
     fn a_greedy_owner_leaves_room_for_others() {
         let budget = Budget::new(100);
-        let reservations: Vec<_> = std::iter::from_fn(|| budget.try_reserve("greedy", 1)).collect();
-        assert_eq!(reservations.len(), 50);
-        assert!(budget.try_reserve("newcomer", 10).is_some());
-        assert!(budget.try_reserve("newcomer", 51).is_none());
+        let reservations: Vec<_> = std::iter::from_fn(|| budget.try_reserve((1, 1), 1)).collect();
+        assert_eq!(reservations.len(), 12 + 44);
+        assert!(budget.try_reserve((1, 2), 10).is_some());
+        assert!(budget.try_reserve((2, 1), 45).is_none());
         drop(reservations);
         assert_eq!(budget.get_reserved_bytes(), 0);
         assert!(budget.usage.lock().bytes_by_owner.is_empty());
+    }
+
+    #[test]
+    fn a_group_with_many_members_leaves_room_for_other_groups() {
+        let budget = Budget::new(100);
+        let reservations: Vec<_> =
+            (1..200).filter_map(|member| budget.try_reserve((1, member), 1)).collect();
+        assert_eq!(reservations.len(), 12 + 71);
+        assert!(budget.try_reserve((2, 1), 17).is_some());
     }
 }

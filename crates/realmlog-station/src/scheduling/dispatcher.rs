@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, timeout_at};
 
-use super::work_queue::{FULL_CYCLE_BYTES, Lanes, take_requests};
-use super::{Pacing, Request};
+use super::work_queue::{MIN_CYCLE_BYTES, QueueState};
+use super::{Batch, Pacing};
 use crate::node::Node;
 use crate::pipeline::run_cycle;
 
@@ -14,8 +14,8 @@ const URGENT_CYCLE_COUNT: usize = 2;
 
 /// Returns how many cycles of content may be between their start and their Raft commit. The limit
 /// bounds the work that is ahead of a revocation, and keeps the backlog in the fair queue.
-fn get_max_content_cycles() -> usize {
-    (2 * tokio::runtime::Handle::current().metrics().num_workers()).clamp(4, 16)
+fn get_max_content_cycles(node: &Node) -> usize {
+    node.config.get_worker_count() + 2
 }
 
 /// Occupies one of the limited cycles until it is dropped.
@@ -27,13 +27,13 @@ pub(crate) struct CyclePermit {
 
 impl Drop for CyclePermit {
     fn drop(&mut self) {
-        let mut lanes = self.node.queue.lanes.lock();
-        let was_at_limit = self.is_isolated || lanes.shared_cycle_count >= self.max_content_cycles;
+        let mut state = self.node.queue.state.lock();
+        let was_at_limit = self.is_isolated || state.shared_cycle_count >= self.max_content_cycles;
         match self.is_isolated {
-            true => lanes.has_isolated_cycle = false,
-            false => lanes.shared_cycle_count -= 1,
+            true => state.has_isolated_cycle = false,
+            false => state.shared_cycle_count -= 1,
         }
-        drop(lanes);
+        drop(state);
         if was_at_limit {
             self.node.queue.changed.notify_one();
         }
@@ -41,64 +41,58 @@ impl Drop for CyclePermit {
 }
 
 enum Decision {
-    Start { requests: Vec<Request>, is_isolated: bool },
+    Start { batch: Batch, is_isolated: bool },
     WaitUntil(Instant),
     WaitForChange,
 }
 
 struct Dispatcher {
     max_content_cycles: usize,
-    /// The content lane that filled the last cycle first.
-    first_lane_index: usize,
     has_delayed: bool,
 }
 
 impl Dispatcher {
-    fn decide_next_step(&mut self, lanes: &mut Lanes, pacing: &Pacing) -> Decision {
-        if !lanes.isolated.is_empty() && !lanes.has_isolated_cycle {
-            lanes.has_isolated_cycle = true;
-            return Decision::Start {
-                requests: take_requests([&mut lanes.isolated]),
-                is_isolated: true,
-            };
+    fn decide_next_step(&mut self, state: &mut QueueState, pacing: &Pacing) -> Decision {
+        if !state.has_isolated_cycle
+            && let Some(batch) = state.lanes.take_isolated_batch(MIN_CYCLE_BYTES)
+        {
+            state.has_isolated_cycle = true;
+            return Decision::Start { batch, is_isolated: true };
         }
-        let content_bytes: usize = lanes.content.iter().map(|lane| lane.get_total_bytes()).sum();
-        let has_content = content_bytes > 0 && lanes.shared_cycle_count < self.max_content_cycles;
-        let has_urgent = !lanes.urgent.is_empty()
-            && lanes.shared_cycle_count < self.max_content_cycles + URGENT_CYCLE_COUNT;
+        let content_bytes = state.lanes.get_content_bytes();
+        let has_content = content_bytes > 0 && state.shared_cycle_count < self.max_content_cycles;
+        let has_urgent = state.lanes.has_urgent_request()
+            && state.shared_cycle_count < self.max_content_cycles + URGENT_CYCLE_COUNT;
         if !has_content && !has_urgent {
             return Decision::WaitForChange;
         }
         let now = Instant::now();
         let (delay, is_full) =
-            (pacing.compute_delay(now), has_content && content_bytes >= FULL_CYCLE_BYTES);
+            (pacing.compute_delay(now), has_content && content_bytes >= state.cycle_bytes);
         if !delay.is_zero() && !is_full {
             self.has_delayed = true;
             return Decision::WaitUntil(now + delay);
         }
-        self.first_lane_index = (self.first_lane_index + 1) % lanes.content.len();
-        let (last_lanes, first_lanes) = lanes.content.split_at_mut(self.first_lane_index);
-        let content_lanes = first_lanes.iter_mut().chain(last_lanes).filter(|_| has_content);
-        let requests = take_requests(std::iter::once(&mut lanes.urgent).chain(content_lanes));
-        lanes.shared_cycle_count += 1;
-        match std::mem::take(&mut self.has_delayed) && requests.len() == 1 && !is_full {
+        let batch = state.lanes.take_batch(state.cycle_bytes, has_content);
+        state.shared_cycle_count += 1;
+        match std::mem::take(&mut self.has_delayed) && !is_full && batch.has_one_request() {
             true => pacing.refill_bucket(now),
             false => pacing.charge_cycle(now),
         }
-        Decision::Start { requests, is_isolated: false }
+        Decision::Start { batch, is_isolated: false }
     }
 }
 
 /// Starts cycles until the task is aborted.
 pub(crate) async fn run_dispatcher(node: Arc<Node>) {
-    let max_content_cycles = get_max_content_cycles();
-    let mut dispatcher = Dispatcher { max_content_cycles, first_lane_index: 0, has_delayed: false };
+    let max_content_cycles = get_max_content_cycles(&node);
+    let mut dispatcher = Dispatcher { max_content_cycles, has_delayed: false };
     loop {
-        let decision = dispatcher.decide_next_step(&mut node.queue.lanes.lock(), &node.pacing);
+        let decision = dispatcher.decide_next_step(&mut node.queue.state.lock(), &node.pacing);
         match decision {
-            Decision::Start { requests, is_isolated } => {
+            Decision::Start { batch, is_isolated } => {
                 let permit = CyclePermit { node: node.clone(), max_content_cycles, is_isolated };
-                tokio::spawn(run_cycle(node.clone(), requests, permit));
+                tokio::spawn(run_cycle(node.clone(), batch, permit));
             }
             Decision::WaitUntil(start_time) => {
                 drop(timeout_at(start_time, node.queue.changed.notified()).await)

@@ -3,17 +3,23 @@
 mod budget;
 mod dispatcher;
 mod fair_queue;
+mod lanes;
 mod pacing;
 mod request;
 mod send_window;
+mod sender;
 mod suspects;
 mod work_queue;
 
 pub(crate) use budget::Budget;
 pub(crate) use dispatcher::{CyclePermit, run_dispatcher};
+pub(crate) use lanes::Batch;
 pub(crate) use pacing::{Pacing, observe_remote_traffic, register_probe_handler};
 pub(crate) use request::{
-    Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, estimate_job_bytes, reject_jobs,
+    Job, OutcomeHandler, Reply, Request, Slot, Work, estimate_event_bytes, estimate_job_bytes,
+    reject_jobs,
 };
 pub(crate) use send_window::{SendWindows, apply_send_window};
+pub use sender::ClientId;
+pub(crate) use sender::{Party, Sender};
 pub(crate) use work_queue::{MAX_REQUEST_BYTES, WorkQueue};

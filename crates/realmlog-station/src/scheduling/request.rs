@@ -1,24 +1,28 @@
 //! A request on the leader: its events, and the slots through which each gets an outcome.
 
+use std::iter::{Enumerate, RepeatN, repeat_n};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use realmlog_core::VerifiedEvent;
-use realmlog_protocol::{
-    Body, Entry, EvidenceId, OrganizationId, Outcome, Rejection, SignedEvent, encode, reject,
-};
+use realmlog_crypto::prefetch_value;
+use realmlog_protocol::{Body, Entry, Outcome, Rejection, SignedEvent, reject};
 use realmlog_transport::Responder;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::Sender;
 use super::budget::Reservation;
 use super::send_window::WindowShare;
 use crate::errors::{convert_to_outcome, weaken_refusal};
 use crate::pipeline::Lookup;
+use crate::pipeline::wire::encode_with_capacity;
 
 /// What one event counts for, beside its body, in memory bounds and in fair shares.
 const EVENT_OVERHEAD_BYTES: usize = 1024;
+/// The encoded size of a typical receipt, rounded up.
+const ENCODED_OUTCOME_BYTES: usize = 704;
 
 pub(crate) fn estimate_event_bytes(body: &Option<Body>) -> usize {
     EVENT_OVERHEAD_BYTES + body.as_ref().map_or(0, |body| body.content.len())
@@ -28,15 +32,6 @@ pub(crate) fn estimate_job_bytes<'a, Stage: 'a>(
     jobs: impl IntoIterator<Item = &'a Job<Stage>>,
 ) -> usize {
     jobs.into_iter().map(|job| estimate_event_bytes(&job.body)).sum()
-}
-
-/// The unit of fairness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Sender {
-    /// A client, named by the bundle of its request's first event.
-    Signer(EvidenceId),
-    /// Another organization's leader.
-    Peer(OrganizationId),
 }
 
 /// One event, at the stage in which it enters a cycle.
@@ -70,49 +65,111 @@ pub(crate) struct Request {
     pub jobs: Vec<Job<Work>>,
 }
 
+/// Receives the outcomes of a request, with the token under which it was submitted.
+pub(crate) type OutcomeHandler = dyn Fn(usize, &[Outcome]) + Send + Sync;
+
 /// Where the outcomes of a request go.
 pub(crate) enum Reply {
-    Local(oneshot::Sender<Vec<Outcome>>),
+    Task(oneshot::Sender<Vec<Outcome>>),
+    Handler(Arc<OutcomeHandler>, usize),
     Remote(Responder),
 }
 
 impl Reply {
-    pub fn send_outcomes(self, outcomes: Vec<Outcome>) {
+    pub fn send_outcomes(self, outcomes: impl AsRef<[Outcome]> + Into<Vec<Outcome>>) {
         match self {
-            Self::Local(sender) => drop(sender.send(outcomes)),
-            Self::Remote(responder) => responder.respond(&encode(&outcomes)),
+            Self::Task(sender) => drop(sender.send(outcomes.into())),
+            Self::Handler(handler, token) => handler(token, outcomes.as_ref()),
+            Self::Remote(responder) => {
+                let outcomes = outcomes.as_ref();
+                let capacity = outcomes.len() * ENCODED_OUTCOME_BYTES;
+                responder.respond(&encode_with_capacity(&outcomes, capacity));
+            }
         }
     }
 }
 
 /// Sends the reply when the last slot is gone, so that no path can leave a request unanswered.
 pub(super) struct Completion {
-    pub sender: Sender,
-    pub arrival_time: Instant,
-    /// Whether the request holds no content, only changes of membership or settings.
-    pub is_urgent: bool,
-    pub outcomes: Mutex<Vec<Option<Outcome>>>,
-    pub reply: Option<Reply>,
-    pub _reservation: Reservation<Sender>,
+    sender: Sender,
+    event_count: usize,
+    /// Empty until the first outcome. A request of one event never uses it.
+    outcomes: Mutex<Vec<Option<Outcome>>>,
+    reply: Option<(Reply, Reservation<Sender>)>,
+}
+
+impl Completion {
+    pub fn new(
+        sender: Sender,
+        event_count: usize,
+        reply: Reply,
+        reservation: Reservation<Sender>,
+    ) -> Arc<Self> {
+        let (outcomes, reply) = (Mutex::default(), Some((reply, reservation)));
+        Arc::new(Self { sender, event_count, outcomes, reply })
+    }
+
+    /// Releases the request's memory, which a client that has its answer may use again at once.
+    fn take_reply(&mut self) -> Option<Reply> {
+        self.reply.take().map(|(reply, _reservation)| reply)
+    }
 }
 
 impl Drop for Completion {
     fn drop(&mut self) {
+        let Some(reply) = self.take_reply() else { return };
         let build_default =
             || Outcome::Unknown(reject!(StationUnavailable, "the node is shutting down"));
-        let outcomes = std::mem::take(self.outcomes.get_mut()).into_iter();
-        if let Some(reply) = self.reply.take() {
-            reply.send_outcomes(
-                outcomes.map(|outcome| outcome.unwrap_or_else(build_default)).collect(),
-            );
-        }
+        let mut outcomes = std::mem::take(self.outcomes.get_mut());
+        outcomes.resize(self.event_count, None);
+        let outcomes = outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(build_default));
+        reply.send_outcomes(outcomes.collect::<Vec<_>>());
+    }
+}
+
+/// The slots of one request, in order.
+pub(super) struct Slots {
+    completions: Enumerate<RepeatN<Arc<Completion>>>,
+    arrival_time: Instant,
+    is_urgent: bool,
+}
+
+impl Slots {
+    pub fn new(completion: Arc<Completion>, is_urgent: bool) -> Self {
+        let event_count = completion.event_count;
+        let completions = repeat_n(completion, event_count).enumerate();
+        Self { completions, arrival_time: Instant::now(), is_urgent }
+    }
+}
+
+impl Iterator for Slots {
+    type Item = Slot;
+
+    fn next(&mut self) -> Option<Slot> {
+        let (index, completion) = self.completions.next()?;
+        Some(Slot {
+            completion,
+            index: index as u32,
+            arrival_time: self.arrival_time,
+            is_urgent: self.is_urgent,
+            is_in_doubt: false,
+            is_new: true,
+            window_share: None,
+        })
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.completions.size_hint()
     }
 }
 
 /// The right to answer one event of a request.
 pub(crate) struct Slot {
     completion: Arc<Completion>,
-    index: usize,
+    index: u32,
+    arrival_time: Instant,
+    /// Whether the request holds no content, only changes of membership or settings.
+    is_urgent: bool,
     /// Set once an attempt has left for another organization and brought back no verdict.
     pub is_in_doubt: bool,
     /// Cleared when the event first enters a cycle.
@@ -122,16 +179,6 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
-    pub(super) fn new(completion: &Arc<Completion>, index: usize) -> Self {
-        Self {
-            completion: completion.clone(),
-            index,
-            is_in_doubt: false,
-            is_new: true,
-            window_share: None,
-        }
-    }
-
     pub fn get_sender(&self) -> Sender {
         self.completion.sender
     }
@@ -139,16 +186,33 @@ impl Slot {
     /// Returns the time from the arrival of the request to `now`. Use one `now` for all the events
     /// of a request, so that a timeout never separates them.
     pub fn get_age(&self, now: Instant) -> Duration {
-        now - self.completion.arrival_time
+        now - self.arrival_time
+    }
+
+    /// Returns whether this is the first event of its request.
+    pub fn is_first(&self) -> bool {
+        self.index == 0
     }
 
     pub fn is_urgent(&self) -> bool {
-        self.completion.is_urgent
+        self.is_urgent
     }
 
-    pub fn send_outcome(self, outcome: Outcome) {
+    /// Loads what [`Self::send_outcome`] reads into the CPU's cache.
+    pub fn prefetch_request(&self) {
+        prefetch_value(&*self.completion);
+    }
+
+    pub fn send_outcome(mut self, outcome: Outcome) {
         let outcome = if self.is_in_doubt { weaken_refusal(outcome) } else { outcome };
-        self.completion.outcomes.lock()[self.index] = Some(outcome);
+        if self.completion.event_count == 1
+            && let Some(reply) = Arc::get_mut(&mut self.completion).and_then(Completion::take_reply)
+        {
+            return reply.send_outcomes([outcome]);
+        }
+        let mut outcomes = self.completion.outcomes.lock();
+        outcomes.resize(self.completion.event_count, None);
+        outcomes[self.index as usize] = Some(outcome);
     }
 
     pub fn send_rejection(self, rejection: Rejection) {

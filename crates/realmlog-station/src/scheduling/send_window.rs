@@ -14,7 +14,7 @@ use realmlog_protocol::{OrganizationId, reject};
 
 use super::budget::Reservation;
 use super::fair_queue::FairQueue;
-use super::work_queue::FULL_CYCLE_BYTES;
+use super::work_queue::MIN_CYCLE_BYTES;
 use super::{Budget, Job, Sender, estimate_job_bytes, reject_jobs};
 use crate::node::Node;
 
@@ -156,7 +156,8 @@ impl Drop for WindowShare {
             while window.in_flight_bytes < window.limit_bytes && !window.waiting.is_empty() {
                 let mut batch = Vec::new();
                 window.waiting.pop_batch(
-                    &mut FULL_CYCLE_BYTES.min(window.limit_bytes - window.in_flight_bytes),
+                    MIN_CYCLE_BYTES.min(window.limit_bytes - window.in_flight_bytes),
+                    &mut 0,
                     &mut batch,
                 );
                 let mut jobs: Vec<_> = batch.into_iter().flat_map(|waiting| waiting.jobs).collect();

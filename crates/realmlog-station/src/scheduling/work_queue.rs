@@ -1,45 +1,38 @@
-//! The requests that wait for a cycle, in lanes of different priority.
+//! Accepts requests within the memory bounds, and sheds those that have waited too long.
 
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use realmlog_core::VerifiedEvent;
-use realmlog_protocol::{Body, OrganizationId, Outcome, reject};
+use realmlog_protocol::{Body, OrganizationId, Outcome, Submission, reject};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::fair_queue::FairQueue;
-use super::request::Completion;
+use super::lanes::Lanes;
+use super::request::{Completion, Slots};
 use super::suspects::Suspects;
 use super::{
-    Budget, Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, estimate_job_bytes,
-    reject_jobs,
+    Batch, Budget, Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, reject_jobs,
 };
 use crate::counters::Counters;
 
 /// The largest request. With its admissions and evidence it fits in one Raft proposal.
 pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
-/// A cycle takes no more than this, except for a single larger request.
-pub(super) const FULL_CYCLE_BYTES: usize = 640 << 10;
+/// Bounds on the size of a full cycle.
+pub(super) const MIN_CYCLE_BYTES: usize = 640 << 10;
+const MAX_CYCLE_BYTES: usize = 2560 << 10;
+/// A full cycle takes about this long to apply. A revocation can wait behind every running cycle.
+const TARGET_APPLY_DURATION: Duration = Duration::from_millis(7);
 const MAX_CLIENT_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// The limit for events that have already been verified here or at their own organization.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// Memory that only urgent requests can use.
 const URGENT_BUDGET_BYTES: usize = 16 << 20;
 
-type Lane = FairQueue<Sender, Request>;
-
-enum ContentLane {
-    Clients,
-    Peers,
-    /// Events that have had their turn among the clients, and then waited for another station.
-    Resumed,
-}
-
 pub(crate) struct WorkQueue {
-    pub(super) lanes: Mutex<Lanes>,
+    pub(super) state: Mutex<QueueState>,
     /// Notified whenever the dispatcher may have to start a cycle earlier than it planned.
     pub(super) changed: Notify,
     content_budget: Arc<Budget<Sender>>,
@@ -48,24 +41,26 @@ pub(crate) struct WorkQueue {
 }
 
 #[derive(Default)]
-pub(super) struct Lanes {
-    /// Changes of membership and settings.
-    pub urgent: Lane,
-    /// Indexed by [`ContentLane`]. They take turns to fill a cycle first, so that other
-    /// organizations together get as much as all the signers of this one.
-    pub content: [Lane; 3],
-    /// Requests of senders of bad signatures, which get cycles of their own.
-    pub isolated: Lane,
+pub(super) struct QueueState {
+    pub lanes: Lanes,
+    /// The size of a full cycle.
+    pub cycle_bytes: usize,
     pub shared_cycle_count: usize,
     pub has_isolated_cycle: bool,
     suspects: Suspects<Sender>,
     is_closed: bool,
 }
 
+impl QueueState {
+    fn is_suspect(&self, sender: Sender) -> bool {
+        !self.suspects.is_empty() && self.suspects.is_isolated(&sender, Instant::now())
+    }
+}
+
 impl WorkQueue {
     pub fn new(max_queued_bytes: usize, counters: Arc<Counters>) -> Self {
         Self {
-            lanes: Mutex::default(),
+            state: Mutex::new(QueueState { cycle_bytes: MIN_CYCLE_BYTES, ..Default::default() }),
             changed: Notify::new(),
             content_budget: Budget::new(max_queued_bytes),
             urgent_budget: Budget::new(URGENT_BUDGET_BYTES),
@@ -73,69 +68,95 @@ impl WorkQueue {
         }
     }
 
-    /// Queues a new request, or answers it `overloaded` if `sender` has used up its share.
+    /// Queues a client's request, or answers it `overloaded` if `sender` has used up its share.
+    pub fn accept_submissions(&self, sender: Sender, submissions: Vec<Submission>, reply: Reply) {
+        if !submissions.iter().all(|submission| submission.event.action.is_content()) {
+            let convert = |Submission { event, body }| (Work::Bare(event), body);
+            let items = submissions.into_iter().map(convert).collect();
+            return self.accept_request(sender, items, reply);
+        }
+        let bodies = submissions.iter().map(|submission| &submission.body);
+        let Some((byte_count, slots)) = self.reserve_slots(sender, bodies, false, reply) else {
+            return;
+        };
+        let build_job = |(Submission { event, body }, slot)| Job { item: event, body, slot };
+        let jobs = submissions.into_iter().zip(slots).map(build_job);
+        let mut state = self.state.lock();
+        if !state.is_closed
+            && !state.is_suspect(sender)
+            && state.lanes.has_direct_space(byte_count, state.cycle_bytes)
+        {
+            let previous_bytes = state.lanes.get_content_bytes();
+            state.lanes.push_direct(jobs, byte_count);
+            return self.announce_content(state, previous_bytes);
+        }
+        drop(state);
+        let jobs = jobs.map(|job| job.map_item(Work::Bare)).collect();
+        self.push_request(Request { sender, jobs });
+    }
+
+    /// Like [`Self::accept_submissions`], for events at any stage.
     pub fn accept_request(&self, sender: Sender, items: Vec<(Work, Option<Body>)>, reply: Reply) {
-        let byte_count = items.iter().map(|(_, body)| estimate_event_bytes(body)).sum();
         let is_urgent = items.iter().all(|(work, _)| match work {
             Work::Bare(event) => !event.action.is_content(),
             Work::Admitted(entry) => !entry.event.action.is_content(),
             Work::Verified(_) | Work::Lookup(_) => false,
         });
+        let bodies = items.iter().map(|(_, body)| body);
+        if let Some((_, slots)) = self.reserve_slots(sender, bodies, is_urgent, reply) {
+            let build_job = |((item, body), slot)| Job { item, body, slot };
+            let jobs = items.into_iter().zip(slots).map(build_job).collect();
+            self.push_request(Request { sender, jobs });
+        }
+    }
+
+    /// Returns the size of a request and a slot for each of its `bodies`, or answers it `overloaded`.
+    fn reserve_slots<'a, Bodies: ExactSizeIterator<Item = &'a Option<Body>>>(
+        &self,
+        sender: Sender,
+        bodies: Bodies,
+        is_urgent: bool,
+        reply: Reply,
+    ) -> Option<(usize, Slots)> {
+        let (event_count, byte_count) = (bodies.len(), bodies.map(estimate_event_bytes).sum());
         let budget = if is_urgent { &self.urgent_budget } else { &self.content_budget };
         let is_valid_size = (1..=MAX_REQUEST_BYTES).contains(&byte_count);
         let Some(reservation) =
             is_valid_size.then(|| budget.try_reserve(sender, byte_count)).flatten()
         else {
-            self.counters.events_shed.add(items.len());
+            self.counters.events_shed.add(event_count);
             let rejection = reject!(
                 Overloaded,
                 "the station's queue has no room for {byte_count} more bytes from this sender"
             );
-            return reply.send_outcomes(vec![Outcome::Unknown(rejection); items.len()]);
+            reply.send_outcomes(vec![Outcome::Unknown(rejection); event_count]);
+            return None;
         };
-        let completion = Arc::new(Completion {
-            sender,
-            arrival_time: Instant::now(),
-            is_urgent,
-            outcomes: Mutex::new(vec![None; items.len()]),
-            reply: Some(reply),
-            _reservation: reservation,
-        });
-        self.counters.events_queued.add(items.len());
-        let build_job =
-            |(index, (item, body))| Job { item, body, slot: Slot::new(&completion, index) };
-        self.push_request(Request {
-            sender,
-            jobs: items.into_iter().enumerate().map(build_job).collect(),
-        });
+        self.counters.events_queued.add(event_count);
+        let completion = Completion::new(sender, event_count, reply, reservation);
+        Some((byte_count, Slots::new(completion, is_urgent)))
     }
 
     /// Queues jobs that already hold their share of memory.
     pub fn push_request(&self, request: Request) {
-        let Some(first_job) = request.jobs.first() else { return };
-        let is_resumed = matches!(first_job.item, Work::Verified(_));
-        let is_urgent = request.jobs.iter().all(|job| job.slot.is_urgent());
-        let byte_count = estimate_job_bytes(&request.jobs);
-        let mut lanes = self.lanes.lock();
-        let lane = if lanes.is_closed {
+        let mut state = self.state.lock();
+        if state.is_closed || request.jobs.is_empty() {
             return;
-        } else if !is_resumed && lanes.suspects.is_isolated(&request.sender, Instant::now()) {
-            &mut lanes.isolated
-        } else if is_urgent {
-            &mut lanes.urgent
-        } else if is_resumed {
-            &mut lanes.content[ContentLane::Resumed as usize]
-        } else if let Sender::Peer(_) = request.sender {
-            &mut lanes.content[ContentLane::Peers as usize]
-        } else {
-            &mut lanes.content[ContentLane::Clients as usize]
-        };
-        let bytes_before = lane.get_total_bytes();
-        lane.push(request.sender, byte_count, request);
-        drop(lanes);
-        if bytes_before == 0
-            || (bytes_before < FULL_CYCLE_BYTES && bytes_before + byte_count >= FULL_CYCLE_BYTES)
-        {
+        }
+        let (previous_bytes, is_suspect) =
+            (state.lanes.get_content_bytes(), state.is_suspect(request.sender));
+        match state.lanes.push_request(request, is_suspect) {
+            true => self.announce_content(state, previous_bytes),
+            false => self.changed.notify_one(),
+        }
+    }
+
+    /// Wakes the dispatcher for the first content, and when the content fills a cycle.
+    fn announce_content(&self, state: MutexGuard<'_, QueueState>, previous_bytes: usize) {
+        let added_bytes = previous_bytes + 1..=state.lanes.get_content_bytes();
+        let is_due = previous_bytes == 0 || added_bytes.contains(&state.cycle_bytes);
+        drop(state);
+        if is_due {
             self.changed.notify_one();
         }
     }
@@ -146,41 +167,52 @@ impl WorkQueue {
         self.push_request(Request { sender: Sender::Peer(station), jobs });
     }
 
+    /// Adapts the size of a full cycle after `byte_count` bytes took `duration` to apply.
+    pub fn record_apply(&self, byte_count: usize, duration: Duration) {
+        if byte_count >= MIN_CYCLE_BYTES / 2 {
+            let ideal_bytes = byte_count as f64 * TARGET_APPLY_DURATION.div_duration_f64(duration);
+            let ideal_bytes = (ideal_bytes as usize).clamp(MIN_CYCLE_BYTES, MAX_CYCLE_BYTES);
+            let cycle_bytes = &mut self.state.lock().cycle_bytes;
+            *cycle_bytes = (3 * *cycle_bytes + ideal_bytes) / 4;
+        }
+    }
+
     /// Answers `overloaded` what has only waited for too long. Beyond capacity, work would
     /// otherwise go to events whose clients have timed out and sent them again.
-    pub fn shed_stale_jobs(&self, requests: &mut [Request]) {
+    pub fn shed_stale_jobs(&self, batch: &mut Batch) {
         let now = Instant::now();
+        let is_stale_event = |slot: &Slot| slot.get_age(now) > MAX_CLIENT_QUEUE_DELAY;
         let is_stale = |job: &mut Job<Work>| match job.item {
             _ if job.slot.is_urgent() => false,
-            Work::Bare(_) => job.slot.get_age(now) > MAX_CLIENT_QUEUE_DELAY,
+            Work::Bare(_) => is_stale_event(&job.slot),
             // A retry has waited for a failed station, not for capacity.
             Work::Verified(_) if job.slot.window_share.is_none() => false,
             _ => job.slot.get_age(now) > MAX_QUEUE_DELAY,
         };
-        for request in requests {
-            let stale_jobs: Vec<_> = request.jobs.extract_if(.., is_stale).collect();
-            if let Some(age) = stale_jobs.first().map(|job| job.slot.get_age(now)) {
-                self.counters.events_shed.add(stale_jobs.len());
-                reject_jobs(
-                    stale_jobs,
-                    &reject!(
-                        Overloaded,
-                        "the event waited {} ms in the station's queue",
-                        age.as_millis()
-                    ),
-                );
+        let stale_count = batch.events.partition_point(|job| is_stale_event(&job.slot));
+        self.shed_jobs(batch.events.drain(..stale_count).collect(), now);
+        let mut new_event_count = batch.events.len();
+        for request in &mut batch.requests {
+            self.shed_jobs(request.jobs.extract_if(.., is_stale).collect(), now);
+            for job in &mut request.jobs {
+                let is_signed = matches!(job.item, Work::Bare(_) | Work::Admitted(_));
+                new_event_count += usize::from(is_signed && take(&mut job.slot.is_new));
             }
-            let is_signed =
-                |job: &&mut Job<Work>| matches!(job.item, Work::Bare(_) | Work::Admitted(_));
-            let signed_jobs = request.jobs.iter_mut().filter(is_signed);
-            self.counters.signed_events_queued.add(
-                signed_jobs.filter_map(|job| take(&mut job.slot.is_new).then_some(())).count(),
-            );
+        }
+        self.counters.signed_events_queued.add(new_event_count);
+    }
+
+    fn shed_jobs<Stage>(&self, jobs: Vec<Job<Stage>>, now: Instant) {
+        if let Some(age_ms) = jobs.first().map(|job| job.slot.get_age(now).as_millis()) {
+            self.counters.events_shed.add(jobs.len());
+            let rejection =
+                reject!(Overloaded, "the event waited {age_ms} ms in the station's queue");
+            reject_jobs(jobs, &rejection);
         }
     }
 
     pub fn record_bad_signature(&self, sender: Sender) {
-        self.lanes.lock().suspects.record_bad_signature(sender, Instant::now());
+        self.state.lock().suspects.record_bad_signature(sender, Instant::now());
     }
 
     /// Returns the size of all requests that are not yet answered.
@@ -190,19 +222,11 @@ impl WorkQueue {
 
     /// Answers every queued and future request `unknown`.
     pub fn close(&self) {
-        let mut lanes = self.lanes.lock();
-        lanes.is_closed = true;
-        let requests =
-            (take(&mut lanes.urgent), take(&mut lanes.content), take(&mut lanes.isolated));
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        let lanes = take(&mut state.lanes);
         // Dropping a request can queue another.
+        drop(state);
         drop(lanes);
-        drop(requests);
     }
-}
-
-/// Removes the requests of one cycle from `lanes`, which are in order of priority.
-pub(super) fn take_requests<'a>(lanes: impl IntoIterator<Item = &'a mut Lane>) -> Vec<Request> {
-    let (mut requests, mut remaining_bytes) = (Vec::new(), FULL_CYCLE_BYTES);
-    lanes.into_iter().for_each(|lane| lane.pop_batch(&mut remaining_bytes, &mut requests));
-    requests
 }

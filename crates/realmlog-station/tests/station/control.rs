@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use realmlog_core::EvidenceCache;
 use realmlog_protocol::*;
-use realmlog_station::{MAX_CONTROL_EVENTS, StationConfig, StationKeys};
+use realmlog_station::{ClientId, MAX_CONTROL_EVENTS, StationConfig, StationKeys};
 
 use crate::harness::*;
 
@@ -15,7 +15,7 @@ async fn bulk_grants_give_credentials_that_verify_offline_and_a_retry_repeats_th
     let mut events = vec![person_event];
     events.extend((0..600).map(|_| cluster.build_grant(Some(&person)).1));
     events[300].signature = events[301].signature;
-    let results = follower.submit_control(events.clone()).await;
+    let results = follower.submit_control(ClientId::generate(), events.clone()).await;
     let failures: Vec<_> = results
         .iter()
         .enumerate()
@@ -26,8 +26,10 @@ async fn bulk_grants_give_credentials_that_verify_offline_and_a_retry_repeats_th
     let cache = EvidenceCache::default();
     cache.verify_and_insert(&follower.load_credential(&evidence_id).unwrap().objects);
     assert_eq!(cache.get_bundle(&evidence_id).unwrap().get_identity(), person.get_identity());
-    assert_eq!(follower.submit_control(events.clone()).await, results);
-    let oversized = follower.submit_control(vec![events.remove(0); MAX_CONTROL_EVENTS + 1]).await;
+    assert_eq!(follower.submit_control(ClientId::generate(), events.clone()).await, results);
+    let oversized = follower
+        .submit_control(ClientId::generate(), vec![events.remove(0); MAX_CONTROL_EVENTS + 1])
+        .await;
     assert_eq!(oversized[0].as_ref().unwrap_err().code, ErrorCode::RequestTooLarge);
 }
 
@@ -129,9 +131,9 @@ async fn revocations_that_have_left_the_control_state_stay_in_force_after_a_rest
     let revocations: Vec<_> =
         signers.iter().map(|signer| cluster.build_revocation(signer)).collect();
     let station = &cluster.wait_for_leader().await.station;
-    let granted = station.submit_control(grants.clone()).await;
+    let granted = station.submit_control(ClientId::generate(), grants.clone()).await;
     let evidence_id = granted[0].as_ref().unwrap().evidence_id.unwrap();
-    let receipts = station.submit_control(revocations.clone()).await;
+    let receipts = station.submit_control(ClientId::generate(), revocations.clone()).await;
     assert!(receipts.iter().all(Result::is_ok));
     let state_bytes = station.read_control_state(|control| encode(control).len());
     assert!(state_bytes < 10 * signers.len(), "the control state has {state_bytes} bytes");
@@ -141,11 +143,12 @@ async fn revocations_that_have_left_the_control_state_stay_in_force_after_a_rest
     let authority = station.read_authority().await.unwrap();
     let verdict = authority.check_reader(&station.resolve_bundle(&evidence_id).unwrap());
     assert_eq!(verdict.unwrap_err().code, ErrorCode::GrantRevoked);
-    for (repeated, original) in station.submit_control(revocations).await.into_iter().zip(receipts)
+    for (repeated, original) in
+        station.submit_control(ClientId::generate(), revocations).await.into_iter().zip(receipts)
     {
         assert_eq!(repeated.unwrap().commit_number, original.unwrap().commit_number);
     }
-    for result in station.submit_control(grants).await {
+    for result in station.submit_control(ClientId::generate(), grants).await {
         assert_eq!(result.unwrap_err().code, ErrorCode::GrantRevoked);
     }
 }

@@ -1,7 +1,7 @@
 //! Partitions, restarts, lost and full disks.
 
 use realmlog_protocol::*;
-use realmlog_station::StationConfig;
+use realmlog_station::{ClientId, StationConfig};
 use realmlog_store::disk::DiskFaults;
 use realmlog_transport::{LinkFaults, PeerSelector};
 
@@ -15,7 +15,8 @@ async fn a_leader_without_a_majority_admits_and_signs_nothing() {
     let signature_count = old_leader.station.get_counters().signatures_made;
     old_leader.transport.set_faults(LinkFaults::block(PeerSelector::All));
     let post = build_post(&owner, &genesis);
-    let outcome = old_leader.station.submit(vec![post.clone()]).await.remove(0);
+    let outcome =
+        old_leader.station.submit(ClientId::generate(), vec![post.clone()]).await.remove(0);
     assert!(
         matches!(&outcome, Outcome::Unknown(rejection) if rejection.code == ErrorCode::AuthorityUnavailable),
         "{outcome:?}"
@@ -93,7 +94,7 @@ async fn revocation_works_on_full_disks_and_content_resumes_afterwards() {
     let is_leader_change = |outcome: &Outcome| matches!(outcome, Outcome::Unknown(rejection) if matches!(rejection.code, ErrorCode::StationUnavailable | ErrorCode::AuthorityUnavailable));
     let submit_post = async || {
         node.station
-            .submit(vec![post.clone()])
+            .submit(ClientId::generate(), vec![post.clone()])
             .await
             .pop()
             .filter(|outcome| !is_leader_change(outcome))
@@ -127,7 +128,7 @@ async fn a_certificate_beyond_the_head_halts_every_replica() {
     .await;
     assert_eq!(station.certify_commits(&[genesis.compute_hash()]), None);
     assert!(matches!(
-        station.submit(vec![build_post(&owner, &genesis)]).await[0],
+        station.submit(ClientId::generate(), vec![build_post(&owner, &genesis)]).await[0],
         Outcome::Unknown(_)
     ));
 }

@@ -10,7 +10,9 @@ use realmlog_core::EvidenceCache;
 use realmlog_core::testing::{TestRealm, TestSigner};
 use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions, Ledgers};
 use realmlog_protocol::*;
-use realmlog_station::{ControlReceipt, Station, StationConfig, StationKeys, StationParts};
+use realmlog_station::{
+    ClientId, ControlReceipt, Station, StationConfig, StationKeys, StationParts,
+};
 use realmlog_store::disk::Disk;
 use realmlog_transport::Transport;
 use realmlog_transport::testing::TestNetwork;
@@ -191,7 +193,7 @@ impl TestNode {
     pub async fn submit_event(&self, submission: &Submission) -> Outcome {
         let submit = async || {
             self.station
-                .submit(vec![submission.clone()])
+                .submit(ClientId::generate(), vec![submission.clone()])
                 .await
                 .pop()
                 .filter(|outcome| !matches!(outcome, Outcome::Unknown(_)))
@@ -207,7 +209,11 @@ impl TestNode {
             !result.as_ref().is_err_and(|error| error.code.is_retryable())
         };
         wait_for("a final result", async || {
-            self.station.submit_control(vec![event.clone()]).await.pop().filter(is_final)
+            self.station
+                .submit_control(ClientId::generate(), vec![event.clone()])
+                .await
+                .pop()
+                .filter(is_final)
         })
         .await
     }

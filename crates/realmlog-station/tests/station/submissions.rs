@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::*;
-use realmlog_station::StationConfig;
+use realmlog_station::{ClientId, StationConfig};
 
 use crate::harness::*;
 
@@ -14,7 +14,8 @@ async fn a_large_batch_through_a_follower_commits_in_order_on_every_replica() {
     let (owner, genesis) = cluster.create_realm().await;
     let mut submissions: Vec<_> = (0..5000).map(|_| build_post(&owner, &genesis)).collect();
     submissions.insert(7, build_event(&owner, &genesis, vec![0; MAX_BODY_BYTES].into(), |_| {}));
-    let outcomes = cluster.find_follower().station.submit(submissions.clone()).await;
+    let outcomes =
+        cluster.find_follower().station.submit(ClientId::generate(), submissions.clone()).await;
     let receipts: Vec<_> = outcomes.into_iter().map(expect_receipt).collect();
     assert_eq!(receipts.len(), submissions.len());
     assert!(receipts.is_sorted_by(|left, right| left.get_cursor() < right.get_cursor()));
@@ -55,19 +56,29 @@ async fn bad_input_is_refused_with_its_code_and_takes_no_log_position() {
     .into_iter()
     .unzip();
     let node = &cluster.nodes[0];
-    let codes: Vec<_> =
-        node.station.submit(submissions).await.into_iter().map(expect_refusal).collect();
+    let codes: Vec<_> = node
+        .station
+        .submit(ClientId::generate(), submissions)
+        .await
+        .into_iter()
+        .map(expect_refusal)
+        .collect();
     assert_eq!(codes, expected_codes);
     assert_eq!(
         node.ledgers.governed.list_heads().iter().map(|head| head.event_count).sum::<u64>(),
         1
     );
-    let outcomes =
-        node.station.submit(vec![edit_event(|event| event.realm = RealmId(Hash([1; 32])))]).await;
+    let outcomes = node
+        .station
+        .submit(
+            ClientId::generate(),
+            vec![edit_event(|event| event.realm = RealmId(Hash([1; 32])))],
+        )
+        .await;
     assert!(
         matches!(&outcomes[0], Outcome::Unknown(rejection) if rejection.code == ErrorCode::UnknownRealm)
     );
-    assert_eq!(node.station.submit(Vec::new()).await, []);
+    assert_eq!(node.station.submit(ClientId::generate(), Vec::new()).await, []);
 }
 
 #[tokio::test]
@@ -76,7 +87,7 @@ async fn a_retry_gets_the_original_receipt_after_its_grant_is_revoked() {
     let (node, (owner, genesis)) = (&cluster.nodes[0], cluster.create_realm().await);
     let agent = cluster.add_signer(Some(&owner)).await;
     let post = build_post(&agent, &genesis);
-    let copies = node.station.submit(vec![post.clone(), post.clone()]).await;
+    let copies = node.station.submit(ClientId::generate(), vec![post.clone(), post.clone()]).await;
     let mut receipts: Vec<_> = copies.into_iter().map(expect_receipt).collect();
     receipts.push(expect_receipt(node.submit_event(&post).await));
     node.submit_control_event(cluster.build_revocation(&owner)).await.unwrap();
@@ -127,10 +138,16 @@ async fn one_signer_cannot_fill_the_queue_for_others_or_for_membership_changes()
     submissions.push(build_event(&owner, &genesis, Bytes::new(), |event| {
         event.action = Action::MemberAdd { member, role: Role::Reader }
     }));
+    let client = ClientId::generate();
     // The runtime has one thread, so all of these are queued before the first cycle starts.
     let mut requests: Vec<_> = submissions
         .into_iter()
-        .map(|submission| Box::pin(futures::future::maybe_done(station.submit(vec![submission]))))
+        .map(|submission| (client, submission))
+        // What one connection submits in a signer's name does not count against another.
+        .chain([(ClientId::generate(), build_post(&owner, &genesis))])
+        .map(|(client, submission)| {
+            Box::pin(futures::future::maybe_done(station.submit(client, vec![submission])))
+        })
         .collect();
     for request in &mut requests {
         let _ = futures::poll!(request);
@@ -140,7 +157,8 @@ async fn one_signer_cannot_fill_the_queue_for_others_or_for_membership_changes()
         requests.iter_mut().flat_map(|request| request.as_mut().take_output().unwrap()).collect();
     outcomes.drain(1000..).for_each(|outcome| drop(expect_receipt(outcome)));
     let is_overloaded = |outcome: &&Outcome| matches!(outcome, Outcome::Unknown(rejection) if rejection.code == ErrorCode::Overloaded);
-    assert_eq!(outcomes.iter().filter(is_overloaded).count(), 490);
+    // The queue holds 1,021 posts. The signer gets the first eighth and half of the rest.
+    assert_eq!(outcomes.iter().filter(is_overloaded).count(), 1000 - 127 - 447);
     assert_eq!(station.get_status().queued_bytes, 0);
 }
 
@@ -151,9 +169,12 @@ async fn a_sender_of_bad_signatures_is_verified_apart_from_others() {
     let agent = cluster.add_signer(Some(&owner)).await;
     let mut forged = build_post(&agent, &genesis);
     forged.event = forged.event.content.sign(&owner.key);
-    node.station.submit(vec![forged; 40]).await;
-    expect_receipt(node.submit_event(&build_post(&owner, &genesis)).await);
-    assert_eq!(node.station.get_counters().events_isolated, 0);
+    let client = ClientId::generate();
+    node.station.submit(client, vec![forged; 40]).await;
+    expect_receipt(node.station.submit(client, vec![build_post(&owner, &genesis)]).await.remove(0));
+    // The signer whom the forgeries named is not affected on another connection.
     expect_receipt(node.submit_event(&build_post(&agent, &genesis)).await);
+    assert_eq!(node.station.get_counters().events_isolated, 0);
+    expect_receipt(node.station.submit(client, vec![build_post(&agent, &genesis)]).await.remove(0));
     assert_eq!(node.station.get_counters().events_isolated, 1);
 }
