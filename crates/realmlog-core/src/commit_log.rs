@@ -49,7 +49,7 @@ impl CommitLog {
     }
 
     pub fn get_next_number(&self) -> u64 {
-        self.commit_hashes.len()
+        self.head.as_ref().map_or(0, |head| head.header.number + 1)
     }
 
     pub fn get_head_hash(&self) -> Hash {
@@ -72,31 +72,27 @@ impl CommitLog {
         entry_count: usize,
         map_root: Hash,
     ) -> Head {
-        self.build_next_head(
-            timestamp,
-            entries_hash,
-            entry_count,
+        let summary = self.build_next_summary(timestamp, entries_hash, map_root);
+        let header = summary.compute_header(self.get_head_hash());
+        let event_count = self.get_event_count() + entry_count as u64;
+        Head {
+            header,
+            hash: header.compute_hash(),
+            history_root: summary.history_root,
             map_root,
-            CommitHeader::compute_hash,
-        )
+            event_count,
+        }
     }
 
-    /// Like [`Self::compute_next_head`], for a caller that may already know the header's hash.
-    pub fn build_next_head(
+    /// Returns the summary of the commit that follows `commit_hashes`.
+    pub fn build_next_summary(
         &self,
         timestamp: Timestamp,
         entries_hash: Hash,
-        entry_count: usize,
         map_root: Hash,
-        hash_header: impl FnOnce(&CommitHeader) -> Hash,
-    ) -> Head {
-        let (realm, number) = (self.realm, self.get_next_number());
-        let history_root = self.commit_hashes.root();
-        let summary =
-            StateSummary { realm, number, history_root, timestamp, entries_hash, map_root };
-        let header = summary.compute_header(self.get_head_hash());
-        let event_count = self.get_event_count() + entry_count as u64;
-        Head { header, hash: hash_header(&header), history_root, map_root, event_count }
+    ) -> StateSummary {
+        let (number, history_root) = (self.commit_hashes.len(), self.commit_hashes.root());
+        StateSummary { realm: self.realm, number, history_root, timestamp, entries_hash, map_root }
     }
 
     pub fn append_head(&mut self, head: Head) {

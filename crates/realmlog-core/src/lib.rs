@@ -5,7 +5,7 @@
 //! 1. A [`Verifier`] checks what needs no realm state, with one pooled signature batch per call,
 //!    on any thread. Only it can construct a [`VerifiedEvent`] or a [`VerifiedCommit`].
 //! 2. A [`RealmState`] checks the remaining rules in log order and applies the actions:
-//!    [`RealmState::build_commit`] at the station, [`RealmState::apply_commit`] everywhere else.
+//!    [`RealmState::build_commits`] at the station, [`RealmState::apply_runs`] everywhere else.
 //!
 //! Either stage can answer [`Pending`], which is never a verdict: supply what is missing and retry.
 
@@ -29,7 +29,8 @@ pub use evidence::{
     VerifiedCheckpoint, VerifiedStation,
 };
 pub use realm::{
-    BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, StateDelta,
+    BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RunJob,
+    RunOutcome, StateDelta,
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{

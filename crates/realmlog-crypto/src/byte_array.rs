@@ -18,7 +18,7 @@ pub(crate) fn parse_hex<const LENGTH: usize>(text: &str) -> Result<[u8; LENGTH],
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Clone, Copy, PartialEq, Eq)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
 
@@ -45,6 +45,22 @@ macro_rules! define_byte_array {
                 for chunk in self.0.as_chunks().0 {
                     hasher.write_u128(u128::from_le_bytes(*chunk));
                 }
+            }
+        }
+
+        /// The order of the bytes. The first word nearly always decides, without a call to `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let get_prefix = |value: &Self| u64::from_be_bytes(value.0.as_chunks().0[0]);
+                get_prefix(self).cmp(&get_prefix(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
             }
         }
 

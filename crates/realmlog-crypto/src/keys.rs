@@ -110,15 +110,16 @@ impl VerifyingKey {
         Self::parse_batch(&[*public_key]).swap_remove(0)
     }
 
-    /// Returns [`Self::parse`] of each key, in a tenth of the time per key with AVX-512 IFMA.
+    /// Returns [`Self::parse`] of each of `public_keys`, computed in parallel lanes.
     pub fn parse_batch(public_keys: &[PublicKey]) -> Vec<Result<Self, KeyError>> {
-        let points = public_keys.iter().zip(decompress_keys(public_keys));
-        points.map(|(public_key, point)| Self::parse_with(*public_key, |_| point)).collect()
+        let inputs = public_keys.iter().zip(decompress_keys(public_keys));
+        inputs.map(|(public_key, point)| Self::from_point(*public_key, point)).collect()
     }
 
-    pub(crate) fn parse_with(
+    /// `point` is the result of decompressing `public_key`.
+    pub(crate) fn from_point(
         public_key: PublicKey,
-        decompress: impl FnOnce(&PublicKey) -> Option<KeyPoint>,
+        point: Option<KeyPoint>,
     ) -> Result<Self, KeyError> {
         let y_coordinate = clear_sign_bit(public_key.0);
         if !is_less_than(&y_coordinate, &FIELD_PRIME) {
@@ -128,11 +129,12 @@ impl VerifyingKey {
         if SMALL_ORDER_Y_COORDINATES.contains(&y_coordinate) {
             return Err(KeyError::SmallOrder(public_key));
         }
-        let point = decompress(&public_key).ok_or(KeyError::NotOnCurve(public_key))?;
+        let point = point.ok_or(KeyError::NotOnCurve(public_key))?;
         Ok(Self { public_key, point })
     }
 
     /// Returns the encoded public key.
+    #[inline]
     pub fn public_key(&self) -> PublicKey {
         self.public_key
     }

@@ -3,20 +3,24 @@
 //! `docs/merkle.md` specifies the Merkle structures byte for byte.
 
 mod byte_array;
-mod hash;
 #[cfg(target_arch = "x86_64")]
-mod ifma;
+mod cpu;
+mod hash;
 mod keys;
 mod merkle;
 mod prefetch;
+#[cfg(target_arch = "x86_64")]
+mod simd;
+#[cfg(target_arch = "x86_64")]
+mod unroll;
 mod verify;
 
 pub use byte_array::ParseHexError;
-pub use hash::{Hash, hash_tagged, hash_tagged_batch, sha256};
+pub use hash::{Hash, append_tagged_hashes, hash_tagged, sha256};
 pub use keys::{KeyError, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use merkle::{
-    MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree, MountainProof,
-    MountainRange,
+    HashPlan, HashSlot, MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree,
+    MountainProof, MountainRange, PlanResults, PlannedRange,
 };
-pub use prefetch::prefetch_value;
+pub use prefetch::{prefetch_bytes, prefetch_value};
 pub use verify::{BatchItem, get_verifier_backend_name, verify_batch};

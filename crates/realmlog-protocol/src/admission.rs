@@ -33,9 +33,20 @@ impl Admission {
         time: Timestamp,
         event_ids: &[EventId],
     ) -> Vec<Self> {
+        Self::sign_groups(station_key, checkpoint, time, event_ids, &[event_ids.len()])
+    }
+
+    /// Like [`Self::sign_batch`], with the groups of [`BatchSignature::sign_groups`].
+    pub fn sign_groups(
+        station_key: &SigningKey,
+        checkpoint: AuthorityCheckpoint,
+        time: Timestamp,
+        event_ids: &[EventId],
+        group_lengths: &[usize],
+    ) -> Vec<Self> {
         let preimages = event_ids.iter().map(|id| build_leaf_preimage(*id, &checkpoint, time));
         let leaves = Domain::Admission.hash_batch(preimages);
-        let batches = BatchSignature::sign_leaves(station_key, &leaves);
+        let batches = BatchSignature::sign_groups(station_key, &leaves, group_lengths);
         batches.into_iter().map(|batch| Self { checkpoint, time, batch }).collect()
     }
 

@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_crypto::{Hash, MerkleTree};
+use realmlog_crypto::{Hash, HashPlan, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -27,8 +27,14 @@ impl Entry {
         Domain::Attestation.hash(&self.get_attestation_preimage())
     }
 
-    /// Returns the value that is hashed under [`Domain::Attestation`].
-    pub fn get_attestation_preimage(&self) -> impl BorshSerialize {
+    /// Returns [`Self::compute_attestation_hash`] of each of `entries`, computed in parallel lanes.
+    pub fn compute_attestation_hashes<'a>(
+        entries: impl ExactSizeIterator<Item = &'a Self>,
+    ) -> Vec<Hash> {
+        Domain::Attestation.hash_batch(entries.map(Self::get_attestation_preimage))
+    }
+
+    fn get_attestation_preimage(&self) -> impl BorshSerialize {
         (&self.event.signature, &self.admission)
     }
 
@@ -77,6 +83,42 @@ impl EntriesSummary {
 
     pub fn compute_hash(&self) -> Hash {
         Domain::Entries.hash(self)
+    }
+
+    /// Returns the `entries_hash` of many commits, computed in parallel lanes. A commit is given as
+    /// its handoff, and the event id and attestation hash of each entry.
+    pub fn compute_hashes<'a>(
+        commits: impl Iterator<
+            Item = (Option<&'a CommitCertificate>, impl Iterator<Item = (EventId, Hash)>),
+        >,
+    ) -> Vec<Hash> {
+        let mut entries = Vec::with_capacity(commits.size_hint().0);
+        let commits: Vec<_> = commits
+            .map(|(handoff, hashes)| {
+                let start = entries.len();
+                entries.extend(hashes.zip(0..).map(
+                    |((event_id, attestation_hash), entry_index)| EntrySummary {
+                        entry_index,
+                        event_id,
+                        attestation_hash,
+                    },
+                ));
+                (handoff, start..entries.len())
+            })
+            .collect();
+        let entry_hashes = Domain::Entry.hash_batch(entries.iter());
+        let mut plan = HashPlan::with_capacity(entries.len());
+        let roots: Vec<_> = commits
+            .into_iter()
+            .map(|(handoff, range)| {
+                (handoff, MerkleTree::plan_root(&entry_hashes[range], &mut plan))
+            })
+            .collect();
+        let results = plan.evaluate();
+        Domain::Entries.hash_batch(roots.iter().map(|(handoff, root)| Self {
+            handoff_hash: handoff.map(hash_handoff),
+            entries_root: results[*root],
+        }))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The canonical encoding and domain-separated hashing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_crypto::{Hash, hash_tagged, hash_tagged_batch};
+use realmlog_crypto::{Hash, append_tagged_hashes, hash_tagged};
 
 use crate::{Rejection, reject};
 
@@ -56,7 +56,18 @@ impl Domain {
 
     /// Returns [`Self::hash`] of each of `values`, computed in parallel lanes where the CPU allows.
     pub fn hash_batch(self, values: impl ExactSizeIterator<Item: BorshSerialize>) -> Vec<Hash> {
-        hash_tagged_batch(self as u8, values.map(|value| (FORMAT_VERSION, value)))
+        let mut hashes = Vec::with_capacity(values.len());
+        self.append_hashes(values, &mut hashes);
+        hashes
+    }
+
+    /// Like [`Self::hash_batch`], into an existing vector.
+    pub fn append_hashes(
+        self,
+        values: impl ExactSizeIterator<Item: BorshSerialize>,
+        hashes: &mut Vec<Hash>,
+    ) {
+        append_tagged_hashes(self as u8, values.map(|value| (FORMAT_VERSION, value)), hashes);
     }
 }
 

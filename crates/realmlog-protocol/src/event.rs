@@ -49,6 +49,7 @@ impl Event {
     }
 
     /// Returns the realm whose log this event belongs in. `event_id` is this event's id.
+    #[inline]
     pub fn get_target_realm(&self, event_id: EventId) -> RealmId {
         match self.action {
             Action::RealmCreate(_) => RealmId(event_id.0),

@@ -146,6 +146,7 @@ impl Grant {
         }
     }
 
+    #[inline]
     pub fn get_identity(&self) -> Identity {
         Identity { organization: self.organization, person: self.person }
     }

@@ -129,11 +129,6 @@ impl RootAuthority {
         self.lineage.len() as u32 - 1
     }
 
-    /// Returns whether this root is `earlier` or was reached from it by rotations.
-    pub fn descends_from(&self, earlier: &Self) -> bool {
-        self.lineage.get(earlier.lineage.len() - 1) == earlier.lineage.last()
-    }
-
     /// Verifies the rotation that follows this root and returns the new root.
     pub fn verify_rotation(&self, rotation: &Signed<RootRotation>) -> Result<Self, Rejection> {
         let id = self.get_evidence_id();

@@ -3,7 +3,9 @@
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_crypto::{Hash, MerklePath, MerkleTree, Signature, SigningKey, VerifyingKey};
+use realmlog_crypto::{
+    Hash, HashPlan, MerklePath, MerkleTree, Signature, SigningKey, VerifyingKey,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Domain, EvidenceId};
@@ -55,12 +57,44 @@ pub struct BatchSignature {
 impl BatchSignature {
     /// Signs all `leaves` with one signature and returns one result per leaf, in order.
     pub fn sign_leaves(key: &SigningKey, leaves: &[Hash]) -> Vec<Self> {
-        if leaves.is_empty() {
-            return Vec::new();
+        Self::sign_groups(key, leaves, &[leaves.len()])
+    }
+
+    /// Like [`Self::sign_leaves`], with one signature per consecutive group of `leaves`.
+    ///
+    /// # Panics
+    /// Unless `group_lengths` add up to the number of `leaves`.
+    pub fn sign_groups(
+        key: &SigningKey,
+        mut leaves: &[Hash],
+        group_lengths: &[usize],
+    ) -> Vec<Self> {
+        assert_eq!(group_lengths.iter().sum::<usize>(), leaves.len(), "sum of group_lengths");
+        let mut results = Vec::with_capacity(leaves.len());
+        let groups = group_lengths.iter().filter_map(|length| leaves.split_off(..*length));
+        for (tree, &length) in MerkleTree::build_batch(groups).iter().zip(group_lengths) {
+            if length > 0 {
+                let signature = key.sign(&Domain::BatchRoot.hash(&tree.root()));
+                results.extend(
+                    (0..length).map(|index| Self { signature, path: tree.build_path(index) }),
+                );
+            }
         }
-        let tree = MerkleTree::build(leaves);
-        let signature = key.sign(&Domain::BatchRoot.hash(&tree.root()));
-        (0..leaves.len()).map(|index| Self { signature, path: tree.build_path(index) }).collect()
+        results
+    }
+
+    /// Returns [`Self::compute_message`] of each signature and leaf, computed in parallel lanes.
+    pub fn compute_messages<'a>(
+        inputs: impl ExactSizeIterator<Item = (&'a Self, &'a Hash)> + Clone,
+    ) -> Vec<Option<Hash>> {
+        let node_count = inputs.clone().map(|(batch, _)| batch.path.siblings.len() + 1).sum();
+        let mut plan = HashPlan::with_capacity(node_count);
+        let roots: Vec<_> =
+            inputs.map(|(batch, leaf)| batch.path.plan_root(leaf, &mut plan)).collect();
+        let results = plan.evaluate();
+        let get_root = |root: &Option<_>| root.map_or(&Hash::ZERO, |slot| &results[slot]);
+        let messages = Domain::BatchRoot.hash_batch(roots.iter().map(get_root));
+        roots.iter().zip(messages).map(|(root, message)| root.map(|_| message)).collect()
     }
 
     /// Returns the message that `signature` must cover, or `None` if the path is malformed.

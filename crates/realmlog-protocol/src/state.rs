@@ -159,8 +159,12 @@ pub struct StateSummary {
 impl StateSummary {
     /// Returns the header of the commit that produced this state.
     pub fn compute_header(&self, previous_hash: Hash) -> CommitHeader {
+        self.build_header(previous_hash, Domain::StateDigest.hash(self))
+    }
+
+    /// Like [`Self::compute_header`], given this summary's hash as `state_digest`.
+    pub fn build_header(&self, previous_hash: Hash, state_digest: Hash) -> CommitHeader {
         let Self { realm, number, timestamp, entries_hash, .. } = *self;
-        let state_digest = Domain::StateDigest.hash(self);
         CommitHeader { realm, number, previous_hash, timestamp, entries_hash, state_digest }
     }
 }

@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use realmlog_core::{
-    CommitError, EvidenceCache, MemoryHistory, RealmState, SignaturePolicy, Verifier,
+    CommitError, EvidenceCache, MemoryHistory, RealmState, RunJob, SignaturePolicy, VerifiedCommit,
+    Verifier,
 };
 use realmlog_protocol::{Body, ErrorCode, decode};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Report;
 use super::history::{Batch, EncodedHistory};
+
+/// Commits whose state digests are computed together.
+const COMMITS_PER_GROUP: usize = 256;
 
 /// Microseconds by stage name.
 pub type StageCosts = BTreeMap<&'static str, f64>;
@@ -66,7 +70,6 @@ impl Checker {
             .try_for_each(|(_, verdict)| verdict)?;
         self.finish_stage("evidence");
 
-        let event_count = bodies.len();
         let entries =
             runs.iter().flat_map(|run| &run.run.commits).flat_map(|commit| &commit.entries);
         let digests = Body::compute_digests(bodies.iter()).map(Some);
@@ -79,17 +82,24 @@ impl Checker {
         let results = Verifier::new(&self.evidence, SignaturePolicy::Verify).verify_runs(runs);
         self.finish_stage("stateless_rules");
 
-        let mut commits = Vec::with_capacity(event_count);
+        let mut commits = Vec::new();
         for result in results {
-            commits.extend(result.map_err(|unverified| unverified.error)?.commits);
+            commits.append(&mut result.map_err(|unverified| unverified.error)?.commits);
+            if commits.len() >= COMMITS_PER_GROUP {
+                self.apply_commits(&mut commits)?;
+            }
         }
-        let mut commits = commits.into_iter();
-        while let Some(commit) = commits.next() {
-            self.state.prefetch_commits(commits.as_slice());
-            self.state.apply_commit(&commit, &self.applied)?;
-            self.applied.append_commit(&commit);
-        }
+        self.apply_commits(&mut commits)?;
         self.finish_stage("apply");
+        Ok(())
+    }
+
+    /// Applies and drains `commits`.
+    fn apply_commits(&mut self, commits: &mut Vec<VerifiedCommit>) -> Result<(), CommitError> {
+        let job = RunJob { state: &mut self.state, commits, history: &self.applied, writes: None };
+        RealmState::apply_run(job).failure.map_or(Ok(()), Err)?;
+        commits.iter().for_each(|commit| self.applied.append_commit(commit));
+        commits.clear();
         Ok(())
     }
 

@@ -55,7 +55,7 @@ pub fn verify_control_events(
     for VerifiedControlEvent { signer_key, .. } in &events {
         keys.entry(*signer_key).or_insert_with(|| VerifyingKey::parse(signer_key).ok());
     }
-    let mut batch = SignatureBatch::new(policy);
+    let mut batch = SignatureBatch::with_capacity(policy, events.len());
     let mut slots = Vec::with_capacity(events.len());
     for VerifiedControlEvent { event, id, signer_key } in &events {
         slots.push(keys[signer_key].as_ref().map_or([SignatureSlot::Decided(false); 2], |key| {

@@ -4,39 +4,43 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use realmlog_protocol::{
-    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Scope,
-    Timestamp, VerifyingKey,
+    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Timestamp,
+    VerifyingKey,
     limits::{MAX_CHAIN_LENGTH, MAX_SCOPE_ITEMS},
     reject, require,
 };
 
 use super::LogHandle;
-use super::revocation_forest::{FilterBit, RevocationForest};
+use super::revocation_forest::{FilterBits, RevocationForest};
+use super::scope_summary::ScopeSummary;
 
 /// A grant whose whole chain has passed rule V2. It says nothing about revocation or expiry.
 #[derive(Debug)]
 #[non_exhaustive]
+// The first two fields are all that the check of a valid entry reads.
+#[repr(C)]
 pub struct VerifiedBundle {
+    pub(crate) chain: ChainSummary,
+    /// `grant.subject_key`, parsed.
+    pub key: VerifyingKey,
     pub evidence_id: EvidenceId,
     pub grant_id: GrantId,
     pub grant: Grant,
-    /// `grant.subject_key`, parsed.
-    pub key: VerifyingKey,
     pub parent: Option<Arc<VerifiedBundle>>,
-    pub(crate) chain: ChainSummary,
-    /// A generation of the revocation archive that holds none of the revocable links.
-    checked_archive_generation: AtomicU32,
 }
 
-/// Lets most entries pass rules V5 and V8 without reading the parent links.
-#[derive(Clone, Copy, Debug)]
+/// Lets most entries pass rules V2, V5 and V8 without reading the grants.
+#[derive(Debug)]
 pub(crate) struct ChainSummary {
-    /// The bit of each revocable link. Unused items repeat the first.
-    filter_bits: [FilterBit; MAX_CHAIN_LENGTH],
+    pub identity: Identity,
+    pub ends_in_administrator: bool,
+    pub scope: ScopeSummary,
+    /// The bits of each revocable link. Unused items repeat the first.
+    filter_bits: [FilterBits; MAX_CHAIN_LENGTH],
     /// No revocable link expires before this time.
     min_expires_at: Timestamp,
-    /// Whether every link allows everything.
-    pub is_unrestricted: bool,
+    /// A generation of the revocation archive that holds none of the revocable links.
+    checked_archive_generation: AtomicU32,
 }
 
 impl VerifiedBundle {
@@ -48,28 +52,39 @@ impl VerifiedBundle {
         parent: Option<Arc<Self>>,
     ) -> Self {
         let mut chain = ChainSummary {
-            filter_bits: [FilterBit::new(&grant_id); MAX_CHAIN_LENGTH],
-            min_expires_at: Timestamp::MAX,
-            is_unrestricted: grant.scope == Scope::ANY
-                && parent.as_ref().is_none_or(|parent| parent.chain.is_unrestricted),
+            filter_bits: [FilterBits::new(&grant_id); MAX_CHAIN_LENGTH],
+            min_expires_at: grant.expires_at.unwrap_or(Timestamp::MAX),
+            identity: grant.get_identity(),
+            ends_in_administrator: grant.kind == GrantKind::Administrator,
+            scope: ScopeSummary::new(
+                &grant.scope,
+                parent.as_ref().map(|parent| &parent.chain.scope),
+            ),
+            checked_archive_generation: AtomicU32::new(0),
         };
-        let checked_archive_generation = AtomicU32::new(0);
-        let bundle =
-            Self { evidence_id, grant_id, grant, key, parent, chain, checked_archive_generation };
-        for (link, bit) in bundle.list_revocable_links().zip(&mut chain.filter_bits) {
-            *bit = FilterBit::new(&link.grant_id);
-            chain.min_expires_at =
-                chain.min_expires_at.min(link.grant.expires_at.unwrap_or(Timestamp::MAX));
+        for (link, bits) in list_revocable_ancestors(&parent).zip(&mut chain.filter_bits[1..]) {
+            *bits = FilterBits::new(&link.grant_id);
+            chain.min_expires_at = chain.min_expires_at.min(link.chain.min_expires_at);
         }
-        Self { chain, ..bundle }
+        Self { chain, key, evidence_id, grant_id, grant, parent }
     }
 
+    /// Loads the summary into the CPU's cache, and the reference counts that precede it.
+    #[inline]
+    pub(crate) fn prefetch_summary(self: &Arc<Self>) {
+        let counts_length = size_of::<[usize; 2]>();
+        let start = Arc::as_ptr(self).cast::<u8>().wrapping_sub(counts_length);
+        realmlog_crypto::prefetch_bytes(start, counts_length + size_of::<ChainSummary>());
+    }
+
+    #[inline]
     pub fn get_organization(&self) -> OrganizationId {
-        self.grant.organization
+        self.chain.identity.organization
     }
 
+    #[inline]
     pub fn get_identity(&self) -> Identity {
-        self.grant.get_identity()
+        self.chain.identity
     }
 
     pub fn get_actor(&self) -> Actor {
@@ -84,9 +99,7 @@ impl VerifiedBundle {
     /// Returns the links whose revocation or expiry ends this grant: all but the administrator
     /// above a person.
     pub fn list_revocable_links(&self) -> impl Iterator<Item = &Self> {
-        let ancestors = self.list_links().skip(1);
-        std::iter::once(self)
-            .chain(ancestors.filter(|link| link.grant.kind != GrantKind::Administrator))
+        std::iter::once(self).chain(list_revocable_ancestors(&self.parent))
     }
 
     /// Rule V5 against `log`.
@@ -98,7 +111,7 @@ impl VerifiedBundle {
     ) -> Result<(), Rejection> {
         let ChainSummary { filter_bits, min_expires_at, .. } = &self.chain;
         if time < *min_expires_at
-            && !filter_bits.iter().any(|bit| forest.is_filter_bit_set(*bit))
+            && !filter_bits.iter().any(|bits| forest.has_filter_bits(*bits))
             && self.is_absent_from_archive(forest)
         {
             return Ok(());
@@ -109,14 +122,14 @@ impl VerifiedBundle {
     /// Reads the archive once per bundle and generation, unless a link is in it.
     fn is_absent_from_archive(&self, forest: &RevocationForest) -> bool {
         let generation = forest.get_archive_generation();
-        if self.checked_archive_generation.load(Ordering::Relaxed) == generation {
+        if self.chain.checked_archive_generation.load(Ordering::Relaxed) == generation {
             return true;
         }
         let is_archived =
             |link: &Self| forest.is_grant_archived(&link.grant.organization, &link.grant_id);
         let is_absent = !self.list_revocable_links().any(is_archived);
         if is_absent {
-            self.checked_archive_generation.store(generation, Ordering::Relaxed);
+            self.chain.checked_archive_generation.store(generation, Ordering::Relaxed);
         }
         is_absent
     }
@@ -150,6 +163,13 @@ impl VerifiedBundle {
         }
         Ok(())
     }
+}
+
+fn list_revocable_ancestors(
+    parent: &Option<Arc<VerifiedBundle>>,
+) -> impl Iterator<Item = &VerifiedBundle> {
+    let ancestors = parent.iter().flat_map(|parent| parent.list_links());
+    ancestors.filter(|link| !link.chain.ends_in_administrator)
 }
 
 /// Checks one link of a chain, without its signature. `parent` is `None` below the root.

@@ -10,7 +10,7 @@ use realmlog_protocol::{
 
 use super::{
     LogHandle, RevocationArchive, VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
-    revocation_forest::RevocationForest,
+    checkpoint_memo::CheckpointMemo, revocation_forest::RevocationForest,
 };
 use crate::{CheckError, Pending};
 
@@ -39,6 +39,7 @@ struct CachedObjects {
 pub struct EvidenceCache {
     objects: RwLock<CachedObjects>,
     pub(super) forest: Arc<RwLock<RevocationForest>>,
+    pub(super) checkpoint_memo: CheckpointMemo,
     capacity: usize,
     pub(super) ignores_base_logs: bool,
 }
@@ -55,6 +56,7 @@ impl EvidenceCache {
         Self {
             objects: RwLock::default(),
             forest: Arc::default(),
+            checkpoint_memo: CheckpointMemo::default(),
             capacity,
             ignores_base_logs: false,
         }
@@ -153,14 +155,19 @@ impl EvidenceCache {
         }))
     }
 
-    /// Loads the bundles `ids` into the CPU's cache, with their cache misses overlapping.
-    pub(crate) fn prefetch_bundles<'a>(&self, ids: impl Iterator<Item = &'a EvidenceId>) {
+    /// Returns the valid bundle of each of `ids`, if there is one. Their cache misses overlap.
+    pub(crate) fn find_bundles<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a EvidenceId>,
+    ) -> Vec<Option<Arc<VerifiedBundle>>> {
         let objects = self.objects.read();
-        for id in ids {
-            if let Some(CachedObject::Bundle(bundle)) = objects.by_id.get(id) {
-                realmlog_crypto::prefetch_value(&**bundle);
-            }
-        }
+        let find_bundle = |id| match objects.by_id.get(id) {
+            Some(CachedObject::Bundle(bundle)) => Some(bundle),
+            _ => None,
+        };
+        let bundles: Vec<_> = ids.map(find_bundle).collect();
+        bundles.iter().flatten().for_each(|bundle| bundle.prefetch_summary());
+        bundles.into_iter().map(Option::<&_>::cloned).collect()
     }
 
     pub(crate) fn resolve_station(

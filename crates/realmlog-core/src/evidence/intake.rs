@@ -3,18 +3,22 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_crypto::{Hash, KeyError};
+use realmlog_crypto::Hash;
 use realmlog_protocol::{
     ErrorCode, EvidenceId, EvidenceObject, GrantEvidence, Rejection, RevocationEntry,
-    RootAuthority, Signed, StateKey, StateProof, StateValue, StationCertificate, VerifyingKey,
-    reject, require,
+    RootAuthority, Signed, StationCertificate, VerifyingKey, reject, require,
 };
 
 use super::{
-    EvidenceCache, HashedEvidence, VerifiedBundle, VerifiedStation, cache::CachedObject,
+    EvidenceCache, HashedEvidence, VerifiedBundle, VerifiedStation,
+    cache::CachedObject,
     check_grant_link,
+    prepared_part::{PreparedPart, prepare_parts},
 };
 use crate::{CheckError, SignaturePolicy, signature_batch::SignatureBatch};
+
+/// The objects that are hashed together.
+const GROUP_LENGTH: usize = 96;
 
 /// A bundle part that has passed every check except its two signatures.
 struct StagedPart<'a> {
@@ -23,6 +27,7 @@ struct StagedPart<'a> {
     bundle: Arc<VerifiedBundle>,
     issuer_key: VerifyingKey,
     certifier: Arc<VerifiedStation>,
+    certified_message: Option<Hash>,
 }
 
 type StagedBundles = HashMap<EvidenceId, Arc<VerifiedBundle>>;
@@ -72,11 +77,13 @@ impl EvidenceCache {
         objects: Vec<(EvidenceId, &EvidenceObject)>,
         policy: SignaturePolicy,
     ) -> Vec<(EvidenceId, Result<(), CheckError>)> {
-        let subject_keys = self.parse_subject_keys(&objects);
+        let prepared_parts =
+            objects.chunks(GROUP_LENGTH).flat_map(|group| self.prepare_new_parts(group));
         let mut verdicts = Vec::with_capacity(objects.len());
         let mut staged_parts = Vec::new();
         let mut staged_bundles = StagedBundles::default();
-        for (object_index, ((id, object), key)) in objects.into_iter().zip(subject_keys).enumerate()
+        for (object_index, (&(id, object), prepared)) in
+            objects.iter().zip(prepared_parts).enumerate()
         {
             let verdict = match (self.get_object(&id), object) {
                 (Some(CachedObject::Invalid(rejection)), _) => {
@@ -94,11 +101,14 @@ impl EvidenceCache {
                 }
                 (None, EvidenceObject::Revocation(entry)) => self.insert_revocation(id, entry),
                 (None, EvidenceObject::Grant(part)) => {
-                    let key = key.unwrap_or_else(|| VerifyingKey::parse(&part.grant.subject_key));
-                    self.stage_part(object_index, id, part, key, &staged_bundles).map(|staged| {
-                        staged_bundles.insert(id, staged.bundle.clone());
-                        staged_parts.push(staged);
-                    })
+                    let prepared =
+                        prepared.unwrap_or_else(|| prepare_parts(&[part]).swap_remove(0));
+                    self.stage_part(object_index, id, part, prepared, &staged_bundles).map(
+                        |staged| {
+                            staged_bundles.insert(id, staged.bundle.clone());
+                            staged_parts.push(staged);
+                        },
+                    )
                 }
             };
             if let Err(CheckError::Invalid(rejection)) = &verdict {
@@ -112,24 +122,21 @@ impl EvidenceCache {
         verdicts
     }
 
-    /// Returns one item per object: the key of a bundle part that is not cached.
-    fn parse_subject_keys(
+    /// Returns one item per object, which is `Some` for a bundle part that is not cached.
+    fn prepare_new_parts(
         &self,
         objects: &[(EvidenceId, &EvidenceObject)],
-    ) -> Vec<Option<Result<VerifyingKey, KeyError>>> {
-        let select_key = |(index, (id, object)): (usize, &(_, &EvidenceObject))| match object {
-            EvidenceObject::Grant(part) if !self.contains_object(id) => {
-                Some((index, part.grant.subject_key))
-            }
-            _ => None,
-        };
-        let (indexes, encodings): (Vec<_>, Vec<_>) =
-            objects.iter().enumerate().filter_map(select_key).unzip();
-        let mut keys: Vec<_> = objects.iter().map(|_| None).collect();
-        for (index, key) in indexes.into_iter().zip(VerifyingKey::parse_batch(&encodings)) {
-            keys[index] = Some(key);
-        }
-        keys
+    ) -> Vec<Option<PreparedPart>> {
+        let parts: Vec<_> = objects
+            .iter()
+            .map(|(id, object)| match object {
+                EvidenceObject::Grant(part) if !self.contains_object(id) => Some(&**part),
+                _ => None,
+            })
+            .collect();
+        let mut prepared =
+            prepare_parts(&Vec::from_iter(parts.iter().flatten().copied())).into_iter();
+        parts.iter().map(|part| part.and_then(|_| prepared.next())).collect()
     }
 
     fn insert_root(
@@ -183,7 +190,7 @@ impl EvidenceCache {
         object_index: usize,
         evidence_id: EvidenceId,
         part: &'a GrantEvidence,
-        subject_key: Result<VerifyingKey, KeyError>,
+        prepared: PreparedPart,
         staged_bundles: &StagedBundles,
     ) -> Result<StagedPart<'a>, CheckError> {
         let GrantEvidence { issuer, grant, proof } = part;
@@ -196,7 +203,7 @@ impl EvidenceCache {
             Some(parent) => (parent.get_organization(), parent.key.clone()),
             None => self.resolve_root(issuer).map(|root| (root.organization, root.key.clone()))?,
         };
-        let grant_id = grant.compute_id();
+        let PreparedPart { grant_id, subject_key, is_proven, certified_message } = prepared;
         check_grant_link(
             &organization,
             parent.as_ref().map(|parent| (parent.grant_id, &parent.grant)),
@@ -212,12 +219,19 @@ impl EvidenceCache {
         require!(
             certifier.organization == organization
                 && proof.summary.realm == organization.derive_control_realm()
-                && proof.proves_value(&StateKey::LiveGrant(grant_id), Some(&StateValue::LiveGrant)),
+                && is_proven,
             InvalidEvidence,
             "the proof does not show grant {grant_id} in the control realm of organization {organization}"
         );
         let bundle = VerifiedBundle::new(evidence_id, grant_id, grant.content.clone(), key, parent);
-        Ok(StagedPart { object_index, part, bundle: Arc::new(bundle), issuer_key, certifier })
+        Ok(StagedPart {
+            object_index,
+            part,
+            bundle: Arc::new(bundle),
+            issuer_key,
+            certifier,
+            certified_message,
+        })
     }
 
     /// Verifies all signatures in one batch. Returns the object index of each invalid part.
@@ -226,15 +240,16 @@ impl EvidenceCache {
         staged_parts: &[StagedPart<'_>],
         policy: SignaturePolicy,
     ) -> Vec<(usize, Rejection)> {
-        let mut batch = SignatureBatch::new(policy);
+        let mut batch = SignatureBatch::with_capacity(policy, staged_parts.len());
         let mut slots = Vec::with_capacity(staged_parts.len());
-        let mut last_message = None;
-        for StagedPart { part, bundle, issuer_key, certifier, .. } in staged_parts {
+        for StagedPart { part, bundle, issuer_key, certifier, certified_message, .. } in
+            staged_parts
+        {
             slots.push((
                 batch.add_signature(issuer_key, bundle.grant_id.0, &part.grant.signature),
                 batch.add_batch_signature(
                     &certifier.station_key,
-                    || compute_certified_message(&part.proof, &mut last_message),
+                    *certified_message,
                     &part.proof.certificate.batch,
                 ),
             ));
@@ -260,22 +275,5 @@ impl EvidenceCache {
             rejections.insert(evidence_id, rejection);
         }
         invalid_parts
-    }
-}
-
-/// Returns what the certificate of `proof` signs. Grants that committed together share it, so the
-/// result for the previous proof is kept in `last_message`.
-fn compute_certified_message<'a>(
-    proof: &'a StateProof,
-    last_message: &mut Option<(&'a StateProof, Option<Hash>)>,
-) -> Option<Hash> {
-    let get_commit =
-        |proof: &'a StateProof| (&proof.summary, proof.previous_hash, &proof.certificate);
-    match *last_message {
-        Some((last_proof, message)) if get_commit(last_proof) == get_commit(proof) => message,
-        _ => {
-            let message = proof.certificate.batch.compute_message(proof.compute_commit_hash());
-            last_message.insert((proof, message)).1
-        }
     }
 }

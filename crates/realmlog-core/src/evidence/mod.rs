@@ -3,10 +3,13 @@
 mod bundle;
 mod cache;
 mod checkpoint;
+mod checkpoint_memo;
 mod hashed;
 mod intake;
+mod prepared_part;
 mod revocation_branches;
 mod revocation_forest;
+mod scope_summary;
 
 pub use bundle::VerifiedBundle;
 pub(crate) use bundle::check_grant_link;

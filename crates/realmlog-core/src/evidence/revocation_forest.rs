@@ -51,19 +51,22 @@ pub trait RevocationArchive: Send + Sync {
     ) -> bool;
 }
 
-/// The position of a grant in the filter of revoked grants.
+/// The three bits of a grant, all in one word of the filter of revoked grants.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct FilterBit(u32);
+pub(crate) struct FilterBits(u32);
 
-impl FilterBit {
+impl FilterBits {
     pub fn new(grant: &GrantId) -> Self {
-        let [first, second, third, ..] = *grant.as_bytes();
-        Self(u32::from_le_bytes([first, second, third, 0]) % (FILTER_WORD_COUNT as u32 * u64::BITS))
+        Self(u32::from_le_bytes(grant.as_bytes().as_chunks().0[0]))
     }
 
     /// Returns the word index and the mask within that word.
     fn split(self) -> (usize, u64) {
-        ((self.0 / u64::BITS) as usize, 1 << (self.0 % u64::BITS))
+        let select_bit = |shift: u32| 1 << ((self.0 >> shift) % u64::BITS);
+        (
+            (self.0 >> 18) as usize % FILTER_WORD_COUNT,
+            select_bit(0) | select_bit(6) | select_bit(12),
+        )
     }
 }
 
@@ -74,7 +77,7 @@ struct RecentEntries {
     same_grant_indexes: Vec<Option<u32>>,
     handles: HashMap<EvidenceId, LogHandle>,
     last_indexes: HashMap<(OrganizationId, GrantId), u32>,
-    /// Has the [`FilterBit`] of every entry set. It is small enough to stay in the CPU's cache.
+    /// Has the [`FilterBits`] of every entry set. It is small enough to stay in the CPU's cache.
     filter: Box<[u64; FILTER_WORD_COUNT]>,
 }
 
@@ -98,7 +101,7 @@ impl RecentEntries {
         self.same_grant_indexes
             .push(self.last_indexes.insert((entry.organization, entry.grant), index));
         self.handles.insert(entry.id, entry.log);
-        let (word_index, mask) = FilterBit::new(&entry.grant).split();
+        let (word_index, mask) = FilterBits::new(&entry.grant).split();
         self.filter[word_index] |= mask;
     }
 
@@ -176,10 +179,10 @@ impl RevocationForest {
         self.archive_recent_entries()
     }
 
-    /// Returns `false` only if no entry in memory revokes a grant with this bit.
-    pub fn is_filter_bit_set(&self, bit: FilterBit) -> bool {
-        let (word_index, mask) = bit.split();
-        self.recent.filter[word_index] & mask != 0
+    /// Returns `false` only if no entry in memory revokes a grant with these bits.
+    pub fn has_filter_bits(&self, bits: FilterBits) -> bool {
+        let (word_index, mask) = bits.split();
+        self.recent.filter[word_index] & mask == mask
     }
 
     /// Returns a number that changes whenever the archive does. It is 0 for an empty archive.

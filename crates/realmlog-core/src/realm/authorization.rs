@@ -90,7 +90,7 @@ impl RealmState {
         circle: &CircleId,
         permission: Permission,
     ) -> Result<(), Rejection> {
-        if bundle.chain.is_unrestricted {
+        if bundle.chain.scope.allows_action(&self.log.realm, permission) {
             return Ok(());
         }
         let realm = self.get_realm();

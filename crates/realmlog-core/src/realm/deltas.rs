@@ -6,7 +6,7 @@ use realmlog_protocol::{
     CommitHeader, Hash, Rejection, StateKey, StateValue, Timestamp, reject, require,
 };
 
-use super::{History, RealmState};
+use super::{History, RealmState, RunJob};
 use crate::{CommitError, Head, VerifiedCommit};
 
 /// The effect of consecutive commits on a realm's state.
@@ -34,11 +34,10 @@ impl RealmState {
         history: &impl History,
         writes: &mut Vec<u8>,
     ) -> Result<(), CommitError> {
-        let initial_length = writes.len();
-        self.map.recorded_writes = Some(std::mem::take(writes));
-        let result = self.apply_commit(commit, history);
-        *writes = self.map.recorded_writes.take().unwrap_or_default();
-        result.inspect_err(|_| writes.truncate(initial_length))
+        let commits = std::slice::from_ref(commit);
+        Self::apply_run(RunJob { state: self, commits, history, writes: Some(writes) })
+            .failure
+            .map_or(Ok(()), Err)
     }
 
     /// Applies `delta`, and checks that the resulting state has the digest that the last commit
@@ -62,7 +61,8 @@ impl RealmState {
             header.realm
         );
         let head = Head { header, hash, event_count: delta.event_count, ..head };
-        self.close_commit(head, delta.has_authority_change);
+        self.log.commit_hashes.append(hash);
+        self.advance_head(head, delta.has_authority_change);
         Ok(())
     }
 

@@ -1,14 +1,13 @@
 //! Rules V6 and V7, and the view of earlier commits that they need.
 
-use foldhash::HashSet;
 use realmlog_protocol::{
     Action, Basis, EventId, Hash, Rejection, Timestamp,
     limits::{BASIS_WINDOW_EVENTS, BASIS_WINDOW_MILLISECONDS},
     reject, require,
 };
 
-use super::{Candidate, RealmState};
-use crate::{CheckError, Head, Pending, VerifiedCommit, VerifiedEntry};
+use super::{Candidate, RealmState, open_commit::NewEventIds};
+use crate::{CheckError, Head, Pending};
 
 /// What rule V6 needs to know about one commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -55,11 +54,11 @@ impl RealmState {
         }
     }
 
-    /// Rules V6 and V7. `uncommitted_ids` holds the earlier entries of the candidate's commit.
+    /// Rules V6 and V7.
     pub(super) fn check_position(
         &self,
         candidate: Candidate<'_>,
-        uncommitted_ids: &HashSet<EventId>,
+        new_ids: &NewEventIds,
         history: &impl History,
     ) -> Result<(), CheckError> {
         let Candidate { event, facts, cursor, timestamp } = candidate;
@@ -79,7 +78,7 @@ impl RealmState {
             }
         };
         require!(
-            !is_committed && !uncommitted_ids.contains(&facts.id),
+            !is_committed && !new_ids.contains(&facts.id),
             DuplicateEvent,
             "event {} is already in the log",
             facts.id
@@ -140,37 +139,4 @@ pub(crate) fn check_basis<E: From<Rejection>>(
         );
     }
     Ok(())
-}
-
-/// A [`History`] that keeps about 100 bytes per commit in memory, without a bound.
-#[derive(Clone, Debug, Default)]
-pub struct MemoryHistory {
-    summaries: Vec<CommitSummary>,
-    event_ids: HashSet<EventId>,
-}
-
-impl MemoryHistory {
-    /// Records the commit that has just been applied or built.
-    pub fn append_commit(&mut self, commit: &VerifiedCommit) {
-        let previous_count = self.summaries.last().map_or(0, |summary| summary.event_count);
-        self.summaries.push(CommitSummary {
-            state_digest: commit.header.state_digest,
-            timestamp: commit.header.timestamp,
-            event_count: previous_count + commit.entries.len() as u64,
-        });
-        self.event_ids.extend(commit.entries.iter().map(VerifiedEntry::get_event_id));
-    }
-}
-
-impl History for MemoryHistory {
-    fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
-        let summary = self.summaries.get(commit_number as usize).copied();
-        summary.ok_or_else(|| {
-            Pending::HistoryUnavailable(format!("commit {commit_number} was not appended"))
-        })
-    }
-
-    fn contains_event(&self, event_id: &EventId, _basis_number: u64) -> Result<bool, Pending> {
-        Ok(self.event_ids.contains(event_id))
-    }
 }

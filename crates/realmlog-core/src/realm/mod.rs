@@ -1,19 +1,24 @@
 //! A realm's state, and stage 2 of the check.
 
+mod apply;
 mod authorization;
-mod commits;
+mod build;
 mod deltas;
 mod history;
+mod memory_history;
+mod open_commit;
 mod preconditions;
 mod prefetch;
 mod reducer;
 mod state_map;
 
+pub use apply::{RunJob, RunOutcome};
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use commits::BuiltCommit;
+pub use build::{BuildJob, BuiltCommit};
 pub use deltas::StateDelta;
 pub(crate) use history::check_basis;
-pub use history::{CommitSummary, History, MemoryHistory};
+pub use history::{CommitSummary, History};
+pub use memory_history::MemoryHistory;
 use realmlog_protocol::{
     CircleId, CommitCertificate, Cursor, Event, Frontier, Identity, Membership, OrganizationId,
     RealmId, RealmSettings, StateKey, StateProof, Timestamp,

@@ -17,12 +17,8 @@ impl RealmState {
             return &[];
         }
         let group = &remaining[..GROUP_LENGTH];
-        prefetch_value(group);
         let entries = group.iter().flat_map(|commit| &commit.entries).take(2 * GROUP_LENGTH);
-        let items: Vec<_> =
-            entries.inspect(|entry| prefetch_value(*entry)).map(|entry| (self, entry)).collect();
-        items.iter().for_each(|(_, entry)| prefetch_value(&*entry.facts.bundle));
-        Self::prefetch_entries(&items);
+        Self::prefetch_entries(&Vec::from_iter(entries.map(|entry| (self, entry))));
         group
     }
 
@@ -30,12 +26,23 @@ impl RealmState {
     ///
     /// Each loop takes one dependent step for all entries, so that their cache misses overlap.
     pub fn prefetch_entries(items: &[(&Self, &VerifiedEntry)]) {
-        items.iter().for_each(|(state, _)| prefetch_value(*state));
+        if items.len() <= 1 {
+            return;
+        }
+        for group in items.chunk_by(|(left, _), (right, _)| std::ptr::eq(*left, *right)) {
+            prefetch_value(group[0].0);
+            for (_, entry) in group {
+                prefetch_value(&entry.get_event().content);
+                prefetch_value(&entry.get_entry().admission.time);
+                entry.facts.bundle.prefetch_summary();
+                prefetch_value(&*entry.checkpoint);
+            }
+        }
         let circles: Vec<_> = items
             .iter()
             .map(|(state, entry)| {
                 state
-                    .get_circle(&entry.entry.event.circle)
+                    .get_circle(&entry.get_entry().event.circle)
                     .inspect(|circle| prefetch_value(*circle))
             })
             .collect();
@@ -44,7 +51,7 @@ impl RealmState {
             .map(|(state, entry)| {
                 state.log.commit_hashes.prefetch_peaks();
                 state
-                    .get_frontier(&entry.entry.admission.checkpoint.organization)
+                    .get_frontier(&entry.checkpoint.get_checkpoint().organization)
                     .inspect(|frontier| prefetch_value(*frontier))
             })
             .collect();
@@ -58,8 +65,8 @@ impl RealmState {
 
         let (mut maps, mut keys) =
             (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
-        for ((state, VerifiedEntry { entry, .. }), frontier) in items.iter().zip(frontiers) {
-            let checkpoint = &entry.admission.checkpoint;
+        for ((state, entry), frontier) in items.iter().zip(frontiers) {
+            let (checkpoint, entry) = (entry.checkpoint.get_checkpoint(), entry.get_entry());
             if frontier.is_none_or(|frontier| {
                 frontier.checkpoint.revocation_count < checkpoint.revocation_count
             }) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use realmlog_crypto::{Hash, MapProof, MerkleMap};
+use realmlog_crypto::{Hash, HashPlan, HashSlot, MapProof, MerkleMap, PlanResults};
 use realmlog_protocol::{
     CircleId, CircleRecord, Frontier, Identity, Membership, OrganizationId, RealmSettings, Record,
     RecordKey, Role, StateKey, StateValue,
@@ -84,6 +84,7 @@ impl StateMap {
         self.settings.as_ref()
     }
 
+    #[inline]
     pub fn get_circle(&self, circle: &CircleId) -> Option<&Circle> {
         self.circles.get(circle)
     }
@@ -92,6 +93,7 @@ impl StateMap {
         self.circles.iter()
     }
 
+    #[inline]
     pub fn get_frontier(&self, organization: &OrganizationId) -> Option<&Frontier> {
         self.frontiers.get(organization)
     }
@@ -106,6 +108,15 @@ impl StateMap {
 
     pub fn compute_root(&mut self) -> Hash {
         self.merkle_map.compute_root()
+    }
+
+    /// See [`MerkleMap::plan_root`].
+    pub fn plan_root(&mut self, plan: &mut HashPlan) -> HashSlot {
+        self.merkle_map.plan_root(plan)
+    }
+
+    pub fn finish_plan(&mut self, results: &PlanResults) {
+        self.merkle_map.finish_plan(results);
     }
 
     pub fn build_proof(&mut self, key: &StateKey) -> MapProof {
@@ -231,5 +242,38 @@ impl BorshDeserialize for StateMap {
             }
         }
         Ok(map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Signable};
+
+    use super::*;
+    use crate::testing::{TestOrganization, TestRealm};
+
+    #[test]
+    fn v9_limits_the_records_of_a_realm() {
+        let mut organization = TestOrganization::new(1, &Default::default());
+        let owner = organization.add_person();
+        let mut realm = TestRealm::create(&organization, &owner, &organization);
+        // Writing the earlier records would take 1 GiB, so they are only counted.
+        realm.state.map.record_count = 4_194_304 - 1;
+        let mut commit_action = |action| {
+            let event = realm.build_event(&owner, realm.get_root_circle(), action).sign(&owner.key);
+            realm
+                .commit_entry(organization.admit_event(event))
+                .err()
+                .map(|rejection| rejection.code)
+        };
+        let (expected, override_hold) = (ExpectedVersion::Any, false);
+        let build_put = |key| Action::RecordPut { key, expected, hold_until: None, override_hold };
+        let [key, excess_key] = [1, 2].map(|byte| RecordKey(Hash([byte; 32])));
+
+        assert_eq!(commit_action(build_put(key)), None);
+        assert_eq!(commit_action(build_put(excess_key)), Some(ErrorCode::LimitExceeded));
+        assert_eq!(commit_action(build_put(key)), None);
+        assert_eq!(commit_action(Action::RecordDelete { key, expected, override_hold }), None);
+        assert_eq!(commit_action(build_put(excess_key)), None);
     }
 }

@@ -12,7 +12,7 @@ use realmlog_protocol::{
 use super::{START_TIME, TestOrganization, TestSigner};
 use crate::{
     CheckError, CommitError, EvidenceCache, Head, MemoryHistory, Pending, RealmState, RunError,
-    SignaturePolicy, Verifier,
+    RunJob, SignaturePolicy, Verifier,
 };
 
 /// The station's side of one realm.
@@ -226,10 +226,16 @@ impl TestMirror {
             RunError::Uncertified(rejection) => CommitError::Uncertified(rejection),
             RunError::MissingEvidence { ids, .. } => Pending::MissingEvidence(ids[0]).into(),
         })?;
-        for commit in &verified.commits {
-            self.state.apply_commit(commit, &self.history)?;
-            self.history.append_commit(commit);
-        }
-        Ok(())
+        let Self { state, history, .. } = self;
+        let outcome = RealmState::apply_run(RunJob {
+            state,
+            commits: &verified.commits,
+            history,
+            writes: None,
+        });
+        verified.commits[..outcome.applied_count]
+            .iter()
+            .for_each(|commit| history.append_commit(commit));
+        outcome.failure.map_or(Ok(()), Err)
     }
 }

@@ -1,6 +1,7 @@
 //! Stage 1 of the check: everything that needs no realm state.
 
-mod entry_hashes;
+mod commit_hashes;
+mod entries;
 mod events;
 mod runs;
 mod verified;

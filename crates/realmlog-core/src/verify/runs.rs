@@ -1,16 +1,19 @@
 //! Stage 1 for certified runs: the hash chain, the certificate and every entry.
 
-use std::{iter::Zip, sync::Arc, vec::IntoIter};
+use std::{ops::Range, sync::Arc};
 
 use realmlog_protocol::{
-    Action, CertifiedRun, CommitCertificate, CommitHeader, CommitRun, EntriesSummary, Entry,
-    EvidenceId, Hash, Rejection, hash_entry, reject,
+    Action, BatchSignature, CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun,
+    EvidenceId, Hash, Rejection, reject,
 };
+use smallvec::SmallVec;
 
 use super::{
     Unverified, VerifiedCommit, Verifier,
-    entry_hashes::{EntryHashes, hash_entries},
-    events::{EntrySlots, ResolvedEntry},
+    commit_hashes::{CommitHashes, hash_commits},
+    entries::{EntrySlots, ResolvedEntry},
+    events::UNUSED_SLOT,
+    verified::BoxedEntry,
 };
 use crate::{
     CheckError, EvidenceCache, Pending, SignaturePolicy, VerifiedStation,
@@ -55,55 +58,76 @@ pub enum RunError {
     MissingEvidence { ids: Vec<EvidenceId>, is_certified: bool },
 }
 
+/// What is known about a run before any signature is verified.
 struct ResolvedRun {
-    /// Without entries and certifiers.
-    commits: Vec<VerifiedCommit>,
-    entries: Vec<ResolvedEntry>,
-
+    /// Indexes into the commits of all runs.
+    commit_range: Range<usize>,
+    /// Indexes into the entries of all runs.
+    entry_range: Range<usize>,
+    /// One item per commit that has a handoff.
+    handoff_certifiers: Vec<Option<Arc<VerifiedStation>>>,
     missing_ids: Vec<EvidenceId>,
 }
 
-struct RunSlots {
-    certificate: SignatureSlot,
-    entries: Vec<EntrySlots>,
+/// The runs of one call, with their commits and entries in flat vectors.
+struct ResolvedBatch {
+    runs: Vec<ResolvedRun>,
+    commits: Vec<CommitHashes>,
+    entries: Vec<ResolvedEntry>,
 }
 
+/// The signatures of a [`ResolvedBatch`].
+struct BatchSignatures {
+    certificate_slots: Vec<SignatureSlot>,
+    entry_slots: Vec<EntrySlots>,
+    results: SignatureResults,
+}
+
+type Certifier = Result<Arc<VerifiedStation>, CheckError>;
 type RunResult = Result<VerifiedRun, Box<Unverified<CertifiedRun, RunError>>>;
 
 impl Verifier<'_> {
     /// Verifies runs of any realms and returns one result per run, in order.
-    pub fn verify_runs(&self, runs: Vec<CertifiedRun>) -> Vec<RunResult> {
-        let mut hashes =
-            hash_entries(runs.iter().flat_map(|input| list_entries(&input.run)), *self);
-        let resolve = move |input: &CertifiedRun| {
-            (
-                self.resolve_run(&input.run, &mut hashes),
-                self.evidence.get_station(&input.certificate.station_certificate),
-            )
+    pub fn verify_runs(&self, inputs: Vec<CertifiedRun>) -> Vec<RunResult> {
+        let batch = self.resolve_runs(&Vec::from_iter(inputs.iter().map(|input| &input.run)));
+        let get_certifier = |input: &CertifiedRun| {
+            self.evidence.get_station(&input.certificate.station_certificate)
         };
-        let resolved: Vec<_> = runs.iter().map(resolve).collect();
-        let mut batch = SignatureBatch::new(self.policy);
-        let mut slots = Vec::with_capacity(runs.len());
-        for (input, (resolved, certifier)) in runs.iter().zip(&resolved) {
-            slots.push(match (certifier, resolved.commits.last()) {
-                (Ok(certifier), Some(last)) => RunSlots {
-                    certificate: batch.add_batch_signature(
-                        &certifier.station_key,
-                        || input.certificate.batch.compute_message(last.hash),
-                        &input.certificate.batch,
-                    ),
-                    entries: resolved.queue_signatures(&input.run, &mut batch),
+        let certifiers: Vec<_> = inputs.iter().map(get_certifier).collect();
+        let BatchSignatures { certificate_slots, entry_slots, results } =
+            self.verify_signatures(&inputs, &batch, &certifiers);
+
+        let mut entries = batch.entries.into_iter().zip(entry_slots.iter().copied());
+        let mut verdicts = Vec::with_capacity(inputs.len());
+        let certificates = certifiers.into_iter().zip(certificate_slots);
+        for ((input, mut run), (certifier, slot)) in
+            inputs.into_iter().zip(batch.runs).zip(certificates)
+        {
+            let missing_ids = std::mem::take(&mut run.missing_ids);
+            verdicts.push(
+                match check_certificate(certifier, results.is_valid(slot), missing_ids) {
+                    Ok(certifier) => {
+                        let slots = entry_slots[run.entry_range.clone()].as_flattened();
+                        let has_defect = !slots.iter().all(|slot| results.is_valid(*slot));
+                        let original = has_defect.then(|| Box::new(input.clone()));
+                        let mut commits =
+                            run.into_commits(input.run, &batch.commits, &mut entries, &results);
+                        assign_certifiers(&mut commits, &certifier);
+                        Ok(VerifiedRun {
+                            commits,
+                            certificate: input.certificate,
+                            certifier,
+                            original,
+                        })
+                    }
+                    Err(error) => {
+                        entries.by_ref().take(run.entry_range.len()).for_each(drop);
+                        Err(Box::new(Unverified { input, error }))
+                    }
                 },
-                _ => RunSlots { certificate: SignatureSlot::Decided(false), entries: Vec::new() },
-            });
+            );
         }
-        let results = batch.verify();
-        let inputs = runs.into_iter().zip(resolved).zip(slots);
-        inputs
-            .map(|((run, (resolved, certifier)), slots)| {
-                resolved.conclude(run, certifier, slots, &results)
-            })
-            .collect()
+        verdicts
     }
 
     /// Rebuilds the commits of a run that this node has applied before and read from its own disk.
@@ -111,140 +135,217 @@ impl Verifier<'_> {
     /// No signature or certificate is verified. The error lists the missing evidence.
     pub fn restore_run(
         evidence: &EvidenceCache,
-        run: CommitRun,
+        input: CommitRun,
     ) -> Result<Vec<VerifiedCommit>, Unverified<CommitRun, Vec<EvidenceId>>> {
-        let verifier = Verifier::new(evidence, SignaturePolicy::Trusted);
-        let resolved = verifier.resolve_run(&run, hash_entries(list_entries(&run), verifier));
-        if !resolved.missing_ids.is_empty() {
-            return Err(Unverified { input: run, error: resolved.missing_ids });
+        let ResolvedBatch { mut runs, commits, entries } =
+            Verifier::new(evidence, SignaturePolicy::Trusted).resolve_runs(&[&input]);
+        let run = runs.swap_remove(0);
+        if !run.missing_ids.is_empty() {
+            return Err(Unverified { input, error: run.missing_ids });
         }
-        let mut batch = SignatureBatch::new(SignaturePolicy::Trusted);
-        let slots = resolved.queue_signatures(&run, &mut batch);
-        let results = batch.verify();
-        Ok(resolved.into_commits(run, slots, &results))
+        let (mut signatures, mut slots) =
+            (SignatureBatch::with_capacity(SignaturePolicy::Trusted, 0), Vec::new());
+        queue_entries(&input, &entries, &mut signatures, &mut slots);
+        let results = signatures.verify();
+        Ok(run.into_commits(input, &commits, &mut entries.into_iter().zip(slots), &results))
     }
 
-    /// Takes one item of `hashes` per entry of `run`.
-    fn resolve_run(
-        &self,
-        run: &CommitRun,
-        mut hashes: impl Iterator<Item = EntryHashes>,
-    ) -> ResolvedRun {
-        let mut resolved = ResolvedRun {
-            commits: Vec::with_capacity(run.commits.len()),
-            entries: Vec::with_capacity(
-                run.commits.iter().map(|commit| commit.entries.len()).sum(),
-            ),
-
-            missing_ids: Vec::new(),
-        };
-        let (mut number, mut previous_hash) = (run.first_number, run.previous_hash);
-
-        for commit in &run.commits {
-            let first_index = resolved.entries.len();
-            let inputs = commit.entries.iter().zip(&mut hashes);
-            resolved.entries.extend(
-                inputs.map(|(entry, hashes)| self.resolve_entry(entry, hashes, Some(&run.realm))),
-            );
-            let entries = &resolved.entries[first_index..];
-
-            let handoff = commit.handoff.as_deref();
-            let handoff_certifier =
-                handoff.map(|handoff| self.verify_certificate(previous_hash, handoff));
-            let handoff_error = handoff_certifier.as_ref().and_then(|result| result.as_ref().err());
-            let errors = entries.iter().flat_map(ResolvedEntry::list_errors).chain(handoff_error);
-            resolved.missing_ids.extend(errors.filter_map(get_missing_id));
-
-            let genesis = match commit.entries.first().map(|entry| &entry.event.action) {
-                Some(Action::RealmCreate(genesis)) if entries[0].event_id.0 == run.realm.0 => {
-                    Some(genesis.clone())
-                }
-                _ => None,
-            };
-            let header = CommitHeader {
-                realm: run.realm,
-                number,
-                previous_hash,
-                timestamp: commit.timestamp,
-                entries_hash: compute_entries_hash(handoff, entries),
-                state_digest: commit.state_digest,
-            };
-            (number, previous_hash) = (number.saturating_add(1), header.compute_hash());
-            resolved.commits.push(VerifiedCommit {
-                header,
-                hash: previous_hash,
-                certifier: None,
-                handoff: commit.handoff.clone(),
-                handoff_certifier: handoff_certifier.and_then(Result::ok),
-                genesis,
-                entries: Vec::with_capacity(entries.len()),
-                defect: None,
-                entry_count: entries.len(),
+    fn resolve_runs(&self, inputs: &[&CommitRun]) -> ResolvedBatch {
+        let mut entries = Vec::with_capacity(inputs.iter().map(|run| run.commits.len()).sum());
+        let (mut runs, mut commit_range) = (Vec::with_capacity(inputs.len()), 0..0);
+        for input in inputs {
+            let first_entry_index = entries.len();
+            for commit in &input.commits {
+                entries.extend(commit.entries.iter().map(|entry| (entry, Some(&input.realm))));
+            }
+            commit_range = commit_range.end..commit_range.end + input.commits.len();
+            runs.push(ResolvedRun {
+                commit_range: commit_range.clone(),
+                entry_range: first_entry_index..entries.len(),
+                handoff_certifiers: Vec::new(),
+                missing_ids: Vec::new(),
             });
         }
-        resolved.missing_ids.sort_unstable();
-        resolved.missing_ids.dedup();
-        resolved
+        let entries = self.resolve_entries(&entries);
+        let commits = hash_commits(inputs, &entries);
+        for (run, input) in runs.iter_mut().zip(inputs) {
+            self.resolve_handoffs(run, input, &commits);
+            let errors =
+                entries[run.entry_range.clone()].iter().flat_map(ResolvedEntry::list_errors);
+            errors.for_each(|error| run.missing_ids.extend(get_missing_id(error)));
+            run.missing_ids.sort_unstable();
+            run.missing_ids.dedup();
+        }
+        ResolvedBatch { runs, commits, entries }
+    }
+
+    fn resolve_handoffs(
+        &self,
+        run: &mut ResolvedRun,
+        input: &CommitRun,
+        all_hashes: &[CommitHashes],
+    ) {
+        let mut previous_hash = &input.previous_hash;
+        for (commit, hashes) in input.commits.iter().zip(&all_hashes[run.commit_range.clone()]) {
+            if let Some(handoff) = &commit.handoff {
+                let certifier = self.verify_certificate(*previous_hash, handoff);
+                run.missing_ids.extend(certifier.as_ref().err().and_then(get_missing_id));
+                run.handoff_certifiers.push(certifier.ok());
+            }
+            previous_hash = &hashes.commit_hash;
+        }
+    }
+
+    fn verify_signatures(
+        &self,
+        inputs: &[CertifiedRun],
+        batch: &ResolvedBatch,
+        certifiers: &[Certifier],
+    ) -> BatchSignatures {
+        let mut signatures =
+            SignatureBatch::with_capacity(self.policy, batch.entries.len() + inputs.len());
+        let mut certificate_slots = vec![UNUSED_SLOT; inputs.len()];
+        let mut entry_slots = Vec::with_capacity(batch.entries.len());
+        let messages = self.compute_certificate_messages(inputs, batch);
+        for (index, (input, run)) in inputs.iter().zip(&batch.runs).enumerate() {
+            if let Ok(certifier) = &certifiers[index]
+                && !run.commit_range.is_empty()
+            {
+                certificate_slots[index] = signatures.add_batch_signature(
+                    &certifier.station_key,
+                    messages[index],
+                    &input.certificate.batch,
+                );
+                if run.missing_ids.is_empty() {
+                    let entries = &batch.entries[run.entry_range.clone()];
+                    queue_entries(&input.run, entries, &mut signatures, &mut entry_slots);
+                }
+            }
+            entry_slots.resize(run.entry_range.end, [UNUSED_SLOT; 2]);
+        }
+        BatchSignatures { certificate_slots, entry_slots, results: signatures.verify() }
+    }
+
+    fn compute_certificate_messages(
+        &self,
+        inputs: &[CertifiedRun],
+        batch: &ResolvedBatch,
+    ) -> Vec<Option<Hash>> {
+        if self.policy == SignaturePolicy::Trusted {
+            return vec![None; inputs.len()];
+        }
+        let last_hashes = batch.runs.iter().map(|run| {
+            batch.commits[run.commit_range.clone()]
+                .last()
+                .map_or(&Hash::ZERO, |last| &last.commit_hash)
+        });
+        BatchSignature::compute_messages(
+            inputs.iter().map(|input| &input.certificate.batch).zip(last_hashes),
+        )
     }
 }
 
 impl ResolvedRun {
-    fn queue_signatures<'a>(
-        &'a self,
-        run: &'a CommitRun,
-        batch: &mut SignatureBatch<'a>,
-    ) -> Vec<EntrySlots> {
-        if !self.missing_ids.is_empty() {
-            return Vec::new();
-        }
-        let mut slots = Vec::with_capacity(self.entries.len());
-        let inputs = list_entries(run).zip(&self.entries);
-        slots.extend(inputs.map(|(entry, resolved)| resolved.queue_signatures(entry, batch)));
-        slots
-    }
-
-    fn conclude(
-        mut self,
-        input: CertifiedRun,
-        certifier: Result<Arc<VerifiedStation>, CheckError>,
-        slots: RunSlots,
-        results: &SignatureResults,
-    ) -> RunResult {
-        let missing_ids = std::mem::take(&mut self.missing_ids);
-        let certifier =
-            match check_certificate(certifier, results.is_valid(slots.certificate), missing_ids) {
-                Ok(certifier) => certifier,
-                Err(error) => return Err(Box::new(Unverified { input, error })),
-            };
-        let has_defect = !slots.entries.iter().flatten().all(|slot| results.is_valid(*slot));
-        let original = has_defect.then(|| Box::new(input.clone()));
-        let mut commits = self.into_commits(input.run, slots.entries, results);
-
-        // A certificate covers only its own tenure, and a handoff covers the tenure before it.
-        let mut tenure_certifier = &certifier;
-        for commit in commits.iter_mut().rev() {
-            commit.certifier = Some(tenure_certifier.clone());
-            tenure_certifier = commit.handoff_certifier.as_ref().unwrap_or(tenure_certifier);
-        }
-        Ok(VerifiedRun { commits, certificate: input.certificate, certifier, original })
-    }
-
+    /// Takes one item of `entries` per entry of `input`. The commits have no certifier yet.
     fn into_commits(
-        mut self,
-        run: CommitRun,
-        slots: Vec<EntrySlots>,
+        self,
+        input: CommitRun,
+        all_hashes: &[CommitHashes],
+        entries: &mut impl Iterator<Item = (ResolvedEntry, EntrySlots)>,
         results: &SignatureResults,
     ) -> Vec<VerifiedCommit> {
-        let mut resolved_entries = self.entries.into_iter().zip(slots);
-        for (commit, source) in self.commits.iter_mut().zip(run.commits) {
-            move_entries(commit, source.entries, &mut resolved_entries, results);
+        let CommitRun { realm, first_number: mut number, mut previous_hash, .. } = input;
+        let mut handoff_certifiers = self.handoff_certifiers.into_iter();
+        let mut commits = Vec::with_capacity(input.commits.len());
+        for (source, hashes) in input.commits.into_iter().zip(&all_hashes[self.commit_range]) {
+            let Commit { timestamp, state_digest, handoff, .. } = source;
+            let CommitHashes { entries_hash, commit_hash: hash } = *hashes;
+            let commit = commits.push_mut(VerifiedCommit {
+                header: CommitHeader {
+                    realm,
+                    number,
+                    previous_hash,
+                    timestamp,
+                    entries_hash,
+                    state_digest,
+                },
+                hash,
+                certifier: None,
+                handoff_certifier: handoff.as_ref().and_then(|_| handoff_certifiers.next()?),
+                handoff,
+                genesis: None,
+                entries: SmallVec::new(),
+                defect: None,
+                entry_count: source.entries.len(),
+            });
+            commit.entries.reserve_exact(commit.entry_count);
+            let mut add_entry = |entry| {
+                let (resolved, slots) = entries.next().expect("every entry is resolved");
+                commit.add_entry(entry, resolved, slots, results);
+            };
+            match BoxedEntry::try_from(source.entries) {
+                Ok(entry) => add_entry(entry),
+                Err(all) => all.into_iter().for_each(|entry| add_entry(Box::new([entry]))),
+            }
+            (number, previous_hash) = (number.saturating_add(1), hash);
         }
-        self.commits
+        commits
+    }
+}
+
+impl VerifiedCommit {
+    /// Adds the next entry, unless it or an earlier one has failed.
+    fn add_entry(
+        &mut self,
+        entry: BoxedEntry,
+        resolved: ResolvedEntry,
+        slots: EntrySlots,
+        results: &SignatureResults,
+    ) {
+        if self.defect.is_some() {
+            return;
+        }
+        let (event_id, _) = resolved.get_hashes();
+        if self.entries.is_empty()
+            && event_id.0 == self.header.realm.0
+            && let Action::RealmCreate(genesis) = &entry[0].event.action
+        {
+            self.genesis = Some(genesis.clone());
+        }
+        match resolved.conclude(entry, slots, results) {
+            Ok(entry) => self.entries.push(entry),
+            Err(unverified) => match unverified.error {
+                CheckError::Invalid(rejection) => self.defect = Some(Box::new(rejection)),
+                CheckError::Pending(pending) => unreachable!("a concluded run has {pending:?}"),
+            },
+        }
+    }
+}
+
+fn queue_entries<'a>(
+    run: &'a CommitRun,
+    resolved: &'a [ResolvedEntry],
+    signatures: &mut SignatureBatch<'a>,
+    slots: &mut Vec<EntrySlots>,
+) {
+    for (entry, resolved) in run.commits.iter().flat_map(|commit| &commit.entries).zip(resolved) {
+        slots.push(resolved.queue_signatures(entry, signatures));
+    }
+}
+
+/// A certificate covers only its own tenure, and a handoff covers the tenure before it.
+fn assign_certifiers<'a>(
+    commits: &'a mut [VerifiedCommit],
+    mut certifier: &'a Arc<VerifiedStation>,
+) {
+    for commit in commits.iter_mut().rev() {
+        commit.certifier = Some(certifier.clone());
+        certifier = commit.handoff_certifier.as_ref().unwrap_or(certifier);
     }
 }
 
 fn check_certificate(
-    certifier: Result<Arc<VerifiedStation>, CheckError>,
+    certifier: Certifier,
     is_signature_valid: bool,
     missing_ids: Vec<EvidenceId>,
 ) -> Result<Arc<VerifiedStation>, RunError> {
@@ -262,42 +363,6 @@ fn check_certificate(
         Ok(certifier) if missing_ids.is_empty() => Ok(certifier),
         Ok(_) => Err(RunError::MissingEvidence { ids: missing_ids, is_certified: true }),
     }
-}
-
-/// Moves `entries` into `commit` up to the first one that fails.
-fn move_entries(
-    commit: &mut VerifiedCommit,
-    entries: Vec<Entry>,
-    resolved_entries: &mut Zip<IntoIter<ResolvedEntry>, IntoIter<EntrySlots>>,
-    results: &SignatureResults,
-) {
-    for (entry, (resolved, slots)) in entries.into_iter().zip(resolved_entries) {
-        if commit.defect.is_some() {
-            continue;
-        }
-        match resolved.conclude(entry, slots, results).map_err(|unverified| unverified.error) {
-            Ok(entry) => commit.entries.push(entry),
-            Err(CheckError::Invalid(rejection)) => commit.defect = Some(Box::new(rejection)),
-            Err(CheckError::Pending(_)) => {
-                unreachable!("a run with missing evidence is not concluded")
-            }
-        }
-    }
-}
-
-fn compute_entries_hash(handoff: Option<&CommitCertificate>, entries: &[ResolvedEntry]) -> Hash {
-    if let (None, [entry]) = (handoff, entries) {
-        return entry.sole_entries_hash;
-    }
-    let entry_hashes: Vec<_> = (0..)
-        .zip(entries)
-        .map(|(index, entry)| hash_entry(index, &entry.event_id, &entry.attestation_hash))
-        .collect();
-    EntriesSummary::new(handoff, &entry_hashes).compute_hash()
-}
-
-fn list_entries(run: &CommitRun) -> impl Iterator<Item = &Entry> {
-    run.commits.iter().flat_map(|commit| &commit.entries)
 }
 
 fn get_missing_id(error: &CheckError) -> Option<EvidenceId> {

@@ -6,8 +6,12 @@ use realmlog_protocol::{
     Admission, Commit, CommitCertificate, CommitHeader, Entry, EventId, Genesis, Hash,
     ReceiptBuilder, Rejection, SignedEvent, SigningKey, Timestamp,
 };
+use smallvec::SmallVec;
 
 use crate::{VerifiedBundle, VerifiedCheckpoint, VerifiedStation};
+
+/// An array, so that the vector of a commit with one entry converts to it without a copy.
+pub(super) type BoxedEntry = Box<[Entry; 1]>;
 
 /// What stage 1 derives from an event.
 #[derive(Clone, Debug)]
@@ -21,7 +25,7 @@ pub(crate) struct EventFacts {
 /// An event that has passed rules V1 to V3.
 #[derive(Clone, Debug)]
 pub struct VerifiedEvent {
-    pub(crate) event: SignedEvent,
+    pub(super) event: Box<SignedEvent>,
     pub(crate) facts: EventFacts,
 }
 
@@ -39,17 +43,17 @@ impl VerifiedEvent {
     }
 
     pub fn into_event(self) -> SignedEvent {
-        self.event
+        *self.event
     }
 }
 
 /// An entry that has passed rules V1 to V3 and the part of V4 that needs no frontier.
 #[derive(Clone, Debug)]
 pub struct VerifiedEntry {
-    pub(crate) entry: Entry,
+    pub(super) entry: BoxedEntry,
     pub(crate) facts: EventFacts,
     pub(crate) attestation_hash: Hash,
-    pub(crate) checkpoint: VerifiedCheckpoint,
+    pub(crate) checkpoint: Arc<VerifiedCheckpoint>,
 }
 
 impl VerifiedEntry {
@@ -64,6 +68,18 @@ impl VerifiedEntry {
         time: Timestamp,
         station_key: &SigningKey,
     ) -> Vec<Self> {
+        let group_lengths = [events.len()];
+        Self::admit_event_groups(events, &group_lengths, checkpoint, time, station_key)
+    }
+
+    /// Like [`Self::admit_events`], with one signature per consecutive group of `events`.
+    pub fn admit_event_groups(
+        events: Vec<VerifiedEvent>,
+        group_lengths: &[usize],
+        checkpoint: &VerifiedCheckpoint,
+        time: Timestamp,
+        station_key: &SigningKey,
+    ) -> Vec<Self> {
         let station = checkpoint.get_station();
         assert_eq!(station_key.public_key(), station.station_key.public_key());
         assert!(
@@ -72,26 +88,32 @@ impl VerifiedEntry {
                 .all(|event| event.facts.bundle.get_organization() == station.organization)
         );
         let event_ids: Vec<_> = events.iter().map(VerifiedEvent::get_event_id).collect();
-        let admissions =
-            Admission::sign_batch(station_key, *checkpoint.get_checkpoint(), time, &event_ids);
-        let build_entry = |(VerifiedEvent { event, facts }, admission)| {
-            let entry = Entry { event, admission };
-            Self {
-                attestation_hash: entry.compute_attestation_hash(),
-                entry,
-                facts,
-                checkpoint: checkpoint.clone(),
-            }
+        let checkpoint = Arc::new(checkpoint.clone());
+        let admissions = Admission::sign_groups(
+            station_key,
+            *checkpoint.get_checkpoint(),
+            time,
+            &event_ids,
+            group_lengths,
+        );
+        let build_entry = |(VerifiedEvent { event, facts }, admission)| Self {
+            entry: Box::new([Entry { event: *event, admission }]),
+            facts,
+            attestation_hash: Hash::ZERO,
+            checkpoint: checkpoint.clone(),
         };
-        events.into_iter().zip(admissions).map(build_entry).collect()
+        let mut entries: Vec<_> = events.into_iter().zip(admissions).map(build_entry).collect();
+        let hashes = Entry::compute_attestation_hashes(entries.iter().map(Self::get_entry));
+        entries.iter_mut().zip(hashes).for_each(|(entry, hash)| entry.attestation_hash = hash);
+        entries
     }
 
     pub fn get_entry(&self) -> &Entry {
-        &self.entry
+        &self.entry[0]
     }
 
     pub fn get_event(&self) -> &SignedEvent {
-        &self.entry.event
+        &self.get_entry().event
     }
 
     pub fn get_event_id(&self) -> EventId {
@@ -107,13 +129,15 @@ impl VerifiedEntry {
         &self.checkpoint
     }
 
-    pub fn into_entry(self) -> Entry {
-        self.entry
+    /// Returns the event id and the attestation hash.
+    pub(crate) fn get_hashes(&self) -> (EventId, Hash) {
+        (self.facts.id, self.attestation_hash)
     }
 
     /// Discards the admission, so that the event can be admitted again.
     pub fn into_verified_event(self) -> VerifiedEvent {
-        VerifiedEvent { event: self.entry.event, facts: self.facts }
+        let [Entry { event, .. }] = *self.entry;
+        VerifiedEvent { event: Box::new(event), facts: self.facts }
     }
 }
 
@@ -133,7 +157,7 @@ pub struct VerifiedCommit {
     /// The realm's genesis, valid or not, if it is this commit's first event.
     pub(crate) genesis: Option<Box<Genesis>>,
     /// The entries before `defect`.
-    pub(crate) entries: Vec<VerifiedEntry>,
+    pub(crate) entries: SmallVec<[VerifiedEntry; 1]>,
     /// The first failure of stage 1.
     pub(crate) defect: Option<Box<Rejection>>,
     /// The number of entries that the commit hashes.
@@ -163,18 +187,23 @@ impl VerifiedCommit {
         &self.entries
     }
 
+    /// Returns whether an entry changes settings, circles or members.
+    pub fn has_authority_change(&self) -> bool {
+        !self.entries.iter().all(|entry| entry.get_event().action.is_content())
+    }
+
     /// Copies an applied or built commit into the form in which it travels.
     pub fn to_commit(&self) -> Commit {
         Commit {
             timestamp: self.header.timestamp,
             state_digest: self.header.state_digest,
             handoff: self.handoff.clone(),
-            entries: self.entries.iter().map(|entry| entry.entry.clone()).collect(),
+            entries: self.entries.iter().map(|entry| entry.get_entry().clone()).collect(),
         }
     }
 
     pub fn to_receipt_builder(&self) -> ReceiptBuilder {
-        let entries = self.entries.iter().map(|entry| (entry.facts.id, entry.attestation_hash));
+        let entries = self.entries.iter().map(VerifiedEntry::get_hashes);
         ReceiptBuilder::new(self.header, self.get_handoff(), entries)
     }
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod authorization;
 mod basis;
+mod batches;
 mod churn;
 mod commits;
 mod control;

@@ -4,17 +4,19 @@
 //! An update of a large map is bound by cache misses. The descent therefore reads only small
 //! `Branch` records, and prefetches the one cache line per branch that rehashing needs.
 
+use std::mem;
 use std::ops::{Index, IndexMut};
 
-use super::map_proof::{MapLeaf, MapProof, MapProofStep, get_bit, hash_branch, hash_leaf};
-use crate::{Hash, prefetch_value};
+use super::map_proof::{MapLeaf, MapProof, MapProofStep, get_bit};
+use super::node::{ImmediateHasher, NodeHasher, NodeKind};
+use crate::{Hash, HashPlan, HashSlot, PlanResults, prefetch_value};
 
 /// An authenticated map from `Hash` to `Hash`.
 #[derive(Clone, Debug, Default)]
 pub struct MerkleMap {
     root: Option<NodeId>,
-    /// `None` if the map changed after the last `compute_root`.
-    root_hash: Option<Hash>,
+    root_hash: Hash,
+    root_status: HashStatus,
     leaves: Arena<MapLeaf>,
     branches: Arena<Branch>,
     /// Indexed like `branches`.
@@ -34,8 +36,18 @@ struct Branch {
     bit_index: u8,
     child_indexes: [u32; 2],
     is_leaf: [bool; 2],
-    /// Whether the child changed after its hash was stored.
-    is_dirty: [bool; 2],
+    statuses: [HashStatus; 2],
+}
+
+/// The meaning of the 32 bytes that are stored for a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum HashStatus {
+    #[default]
+    Current,
+    /// The node changed after its hash was stored.
+    Dirty,
+    /// The bytes encode the node's slot in a `HashPlan`.
+    Planned,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,10 +56,12 @@ struct ChildHashes([Hash; 2]);
 
 impl Branch {
     /// Returns the side that a lookup of `key` takes.
+    #[inline]
     fn select_side(&self, key: &Hash) -> usize {
         get_bit(key, self.bit_index)
     }
 
+    #[inline]
     fn get_child(&self, side: usize) -> NodeId {
         let index = self.child_indexes[side];
         if self.is_leaf[side] { NodeId::Leaf(index) } else { NodeId::Branch(index) }
@@ -57,7 +71,7 @@ impl Branch {
         let (NodeId::Leaf(index) | NodeId::Branch(index)) = child;
         self.child_indexes[side] = index;
         self.is_leaf[side] = matches!(child, NodeId::Leaf(_));
-        self.is_dirty[side] = true;
+        self.statuses[side] = HashStatus::Dirty;
     }
 }
 
@@ -81,7 +95,7 @@ impl MerkleMap {
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: Hash, value: Hash) {
         let leaf = MapLeaf { key, value };
-        self.root_hash = None;
+        self.root_status = HashStatus::Dirty;
         let prefetch_hashes = |index| prefetch_value(&self.child_hashes[index as usize]);
         let Some(nearest_index) = self.find_leaf(&key, prefetch_hashes) else {
             self.root = Some(NodeId::Leaf(self.leaves.allocate(leaf)));
@@ -110,7 +124,7 @@ impl MerkleMap {
         if leaf.key != *key {
             return None;
         }
-        self.root_hash = None;
+        self.root_status = HashStatus::Dirty;
         self.leaves.free_indexes.push(leaf_index);
         if let Some(parent_index) = parent {
             let branch = self.branches[parent_index];
@@ -125,8 +139,34 @@ impl MerkleMap {
 
     /// Rehashes the changed branches and returns the root, or [`Hash::ZERO`] if the map is empty.
     pub fn compute_root(&mut self) -> Hash {
-        self.root_hash = self.root_hash.or_else(|| Some(self.compute_hash(self.root?)));
-        self.root_hash.unwrap_or(Hash::ZERO)
+        if mem::take(&mut self.root_status) != HashStatus::Current {
+            self.root_hash = self.root.map_or(Hash::ZERO, |root| self.compute_hash(root));
+        }
+        self.root_hash
+    }
+
+    /// Adds the changed branches to `plan` and returns the slot of the current root.
+    ///
+    /// The map may change between calls, so one plan can hold the roots of many versions. Call
+    /// [`Self::finish_plan`] before the map takes part in another plan.
+    pub fn plan_root(&mut self, plan: &mut HashPlan) -> HashSlot {
+        let slot = match (self.root_status, self.root) {
+            (HashStatus::Planned, _) => return HashSlot::decode(&self.root_hash),
+            (HashStatus::Current, _) => return plan.add_hash(&self.root_hash),
+            (HashStatus::Dirty, Some(root)) => self.plan_hash(root, plan),
+            (HashStatus::Dirty, None) => plan.add_hash(&Hash::ZERO),
+        };
+        (self.root_hash, self.root_status) = (slot.encode(), HashStatus::Planned);
+        slot
+    }
+
+    /// Stores the hashes of the plan that [`Self::plan_root`] has extended.
+    pub fn finish_plan(&mut self, results: &PlanResults) {
+        if store_result(&mut self.root_status, &mut self.root_hash, results)
+            && let Some(NodeId::Branch(index)) = self.root
+        {
+            self.store_results_below(index, results);
+        }
     }
 
     /// Builds a proof of the value of `key`, or of its absence.
@@ -194,7 +234,7 @@ impl MerkleMap {
                 break;
             }
             let side = branch.select_side(key);
-            branch.is_dirty[side] = true;
+            branch.statuses[side] = HashStatus::Dirty;
             (parent, node) = (Some(index), branch.get_child(side));
         }
         (parent, node)
@@ -211,18 +251,70 @@ impl MerkleMap {
     /// Recurses through at most 256 branches, because `bit_index` increases along every path.
     fn compute_hash(&mut self, node: NodeId) -> Hash {
         let index = match node {
-            NodeId::Leaf(index) => return hash_leaf(&self.leaves[index]),
+            NodeId::Leaf(index) => return self.leaves[index].hash_with(&mut ImmediateHasher),
             NodeId::Branch(index) => index,
         };
-        while self.branches[index].is_dirty != [false; 2] {
-            let branch = &mut self.branches[index];
-            let side = usize::from(branch.is_dirty[1]);
-            branch.is_dirty[side] = false;
-            let child = branch.get_child(side);
-            self.child_hashes[index as usize].0[side] = self.compute_hash(child);
+        for side in 0..2 {
+            if mem::take(&mut self.branches[index].statuses[side]) != HashStatus::Current {
+                let child = self.branches[index].get_child(side);
+                self.child_hashes[index as usize].0[side] = self.compute_hash(child);
+            }
         }
-        hash_branch(self.branches[index].bit_index, &self.child_hashes[index as usize].0)
+        let kind = NodeKind::MapBranch(self.branches[index].bit_index);
+        ImmediateHasher.add_node(kind, self.child_hashes[index as usize].0)
     }
+
+    fn plan_hash(&mut self, node: NodeId, plan: &mut HashPlan) -> HashSlot {
+        let index = match node {
+            NodeId::Leaf(index) => return self.leaves[index].hash_with(plan),
+            NodeId::Branch(index) => index,
+        };
+        // Usually one random side is dirty. Selecting it as an index avoids a mispredicted branch.
+        let first_side = usize::from(self.branches[index].statuses[1] == HashStatus::Dirty);
+        let mut children = [self.plan_child(index, first_side, plan); 2];
+        children[1 - first_side] = self.plan_child(index, 1 - first_side, plan);
+        plan.add_node(NodeKind::MapBranch(self.branches[index].bit_index), children)
+    }
+
+    #[inline(always)]
+    fn plan_child(&mut self, index: u32, side: usize, plan: &mut HashPlan) -> HashSlot {
+        let (branch, stored) =
+            (&mut self.branches[index], &self.child_hashes[index as usize].0[side]);
+        match branch.statuses[side] {
+            HashStatus::Current => plan.add_hash(stored),
+            HashStatus::Planned => HashSlot::decode(stored),
+            HashStatus::Dirty => {
+                branch.statuses[side] = HashStatus::Planned;
+                let child = branch.get_child(side);
+                let slot = self.plan_hash(child, plan);
+                self.child_hashes[index as usize].0[side] = slot.encode();
+                slot
+            }
+        }
+    }
+
+    fn store_results_below(&mut self, index: u32, results: &PlanResults) {
+        let first_side = usize::from(self.branches[index].statuses[1] != HashStatus::Current);
+        for side in [first_side, 1 - first_side] {
+            let (branch, hashes) =
+                (&mut self.branches[index], &mut self.child_hashes[index as usize]);
+            if store_result(&mut branch.statuses[side], &mut hashes.0[side], results)
+                && let NodeId::Branch(child_index) = branch.get_child(side)
+            {
+                self.store_results_below(child_index, results);
+            }
+        }
+    }
+}
+
+/// Replaces a planned `hash` with its result. Returns whether nodes below it may be planned.
+#[inline(always)]
+fn store_result(status: &mut HashStatus, hash: &mut Hash, results: &PlanResults) -> bool {
+    let was_current = *status == HashStatus::Current;
+    if *status == HashStatus::Planned {
+        (*status, *hash) = (HashStatus::Current, results[HashSlot::decode(hash)]);
+    }
+    !was_current
 }
 
 fn find_first_differing_bit(left: &Hash, right: &Hash) -> Option<u8> {

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{MAP_BRANCH_TAG, MAP_LEAF_TAG, hash_pair};
-use crate::{Hash, hash_tagged};
+use super::node::{ImmediateHasher, NodeHasher, NodeKind};
+use crate::{Hash, HashPlan, HashSlot};
 
 /// A key and its value.
 #[derive(
@@ -69,34 +69,53 @@ impl MapProof {
     /// Returns `None` if the proof is malformed for that claim. The claim is proven only if the
     /// result equals a trusted root.
     pub fn compute_root(&self, key: &Hash, value: Option<&Hash>) -> Option<Hash> {
+        self.hash_path(key, value, &mut ImmediateHasher)
+    }
+
+    /// Like [`Self::compute_root`], as part of `plan`.
+    pub fn plan_root(
+        &self,
+        key: &Hash,
+        value: Option<&Hash>,
+        plan: &mut HashPlan,
+    ) -> Option<HashSlot> {
+        self.hash_path(key, value, plan)
+    }
+
+    fn hash_path<H: NodeHasher>(
+        &self,
+        key: &Hash,
+        value: Option<&Hash>,
+        hasher: &mut H,
+    ) -> Option<H::Node> {
         let leaf = match (value, self.other_leaf) {
             (Some(value), None) => MapLeaf { key: *key, value: *value },
             (None, Some(other_leaf)) if other_leaf.key != *key => other_leaf,
-            (None, None) if self.steps.is_empty() => return Some(Hash::ZERO),
+            (None, None) if self.steps.is_empty() => return Some(hasher.add_hash(&Hash::ZERO)),
             _ => return None,
         };
         if !self.steps.is_sorted_by(|lower, upper| lower.bit_index > upper.bit_index) {
             return None;
         }
-        self.steps.iter().try_fold(hash_leaf(&leaf), |node, step| {
+        self.steps.iter().try_fold(leaf.hash_with(hasher), |node, step| {
             let side = get_bit(key, step.bit_index);
-            let mut children = [step.sibling; 2];
+            let mut children = [hasher.add_hash(&step.sibling); 2];
             children[side] = node;
             (get_bit(&leaf.key, step.bit_index) == side)
-                .then(|| hash_branch(step.bit_index, &children))
+                .then(|| hasher.add_node(NodeKind::MapBranch(step.bit_index), children))
         })
     }
 }
 
-pub(super) fn hash_leaf(leaf: &MapLeaf) -> Hash {
-    hash_pair(MAP_LEAF_TAG, &leaf.key, &leaf.value)
-}
-
-pub(super) fn hash_branch(bit_index: u8, [left, right]: &[Hash; 2]) -> Hash {
-    hash_tagged(MAP_BRANCH_TAG, &(bit_index, left, right))
+impl MapLeaf {
+    pub(super) fn hash_with<H: NodeHasher>(&self, hasher: &mut H) -> H::Node {
+        let children = [hasher.add_hash(&self.key), hasher.add_hash(&self.value)];
+        hasher.add_node(NodeKind::MapLeaf, children)
+    }
 }
 
 /// Returns bit `bit_index` of `key`: 0 selects the left child and 1 the right child.
+#[inline]
 pub(super) fn get_bit(key: &Hash, bit_index: u8) -> usize {
     usize::from(key.0[usize::from(bit_index / 8)] >> (7 - bit_index % 8) & 1)
 }

@@ -4,9 +4,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::{MOUNTAIN_NODE_TAG, compute_path_root, hash_pair};
-use crate::Hash;
+use super::node::{ImmediateHasher, NodeHasher, NodeKind};
+use crate::{Hash, HashPlan, HashSlot, PlanResults};
 
 /// The peaks of a Merkle mountain range. Each leaf must be a hash with a tag above `0x0f`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,10 +18,65 @@ pub struct MountainRange {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Peak {
-    hash: Hash,
+struct Peak<Node = Hash> {
+    hash: Node,
     /// The left fold of all older peaks and this one.
-    prefix_root: Hash,
+    prefix_root: Node,
+}
+
+/// Leaves that will be appended to a [`MountainRange`] once a [`HashPlan`] is evaluated.
+#[derive(Debug)]
+pub struct PlannedRange {
+    leaf_count: u64,
+    /// The number of the range's peaks that precede `peaks`.
+    kept_peak_count: usize,
+    peaks: SmallVec<[Peak<HashSlot>; 2]>,
+}
+
+impl PlannedRange {
+    /// Starts after the last leaf of `range`, which must not change until [`Self::finish`].
+    pub fn new(range: &MountainRange) -> Self {
+        let (leaf_count, kept_peak_count) = (range.leaf_count, range.peaks.len());
+        Self { leaf_count, kept_peak_count, peaks: SmallVec::new() }
+    }
+
+    /// Returns the root over the leaves so far.
+    pub fn plan_root(&self, range: &MountainRange, plan: &mut HashPlan) -> HashSlot {
+        match (self.peaks.last(), range.peaks[..self.kept_peak_count].last()) {
+            (Some(peak), _) => peak.prefix_root,
+            (None, peak) => plan.add_hash(peak.map_or(&Hash::ZERO, |peak| &peak.prefix_root)),
+        }
+    }
+
+    /// Like [`MountainRange::append`], as part of `plan`.
+    pub fn plan_append(&mut self, range: &MountainRange, leaf: &Hash, plan: &mut HashPlan) {
+        let mut hash = plan.add_hash(leaf);
+        for _ in 0..self.leaf_count.trailing_ones() {
+            let left = self.peaks.pop().map(|peak| peak.hash).unwrap_or_else(|| {
+                self.kept_peak_count -= 1;
+                plan.add_hash(&range.peaks[self.kept_peak_count].hash)
+            });
+            hash = plan.add_node(NodeKind::Mountain, [left, hash]);
+        }
+        self.leaf_count += 1;
+        let mut prefix_root = hash;
+        if !self.leaf_count.is_power_of_two() {
+            let older_root = self.plan_root(range, plan);
+            prefix_root = plan.add_node(NodeKind::Mountain, [older_root, hash]);
+        }
+        self.peaks.push(Peak { hash, prefix_root });
+    }
+
+    /// Appends the planned leaves to `range`.
+    pub fn finish(&self, range: &mut MountainRange, results: &PlanResults) {
+        range.leaf_count = self.leaf_count;
+        range.peaks.truncate(self.kept_peak_count);
+        for peak in &self.peaks {
+            range
+                .peaks
+                .push(Peak { hash: results[peak.hash], prefix_root: results[peak.prefix_root] });
+        }
+    }
 }
 
 impl MountainRange {
@@ -55,7 +111,7 @@ impl MountainRange {
         for height in 0..self.leaf_count.trailing_ones() {
             let left = self.peaks.pop().expect("each set bit of leaf_count has a peak").hash;
             on_merge(height, left, node);
-            node = hash_pair(MOUNTAIN_NODE_TAG, &left, &node);
+            node = ImmediateHasher.add_node(NodeKind::Mountain, [left, node]);
         }
         self.push_peak(node);
         self.leaf_count += 1;
@@ -63,7 +119,9 @@ impl MountainRange {
 
     fn push_peak(&mut self, hash: Hash) {
         let prefix_root = match self.peaks.last() {
-            Some(previous) => hash_pair(MOUNTAIN_NODE_TAG, &previous.prefix_root, &hash),
+            Some(previous) => {
+                ImmediateHasher.add_node(NodeKind::Mountain, [previous.prefix_root, hash])
+            }
             None => hash,
         };
         self.peaks.push(Peak { hash, prefix_root });
@@ -146,9 +204,9 @@ impl MountainProof {
     /// Returns the root that this proof implies for `leaf`, or `None` if the proof is too long or
     /// sets an unused direction bit.
     pub fn compute_root(&self, leaf: Hash) -> Option<Hash> {
-        compute_path_root(
-            MOUNTAIN_NODE_TAG,
-            leaf,
+        ImmediateHasher.add_path(
+            NodeKind::Mountain,
+            &leaf,
             self.directions,
             &self.siblings,
             Self::MAX_LENGTH,

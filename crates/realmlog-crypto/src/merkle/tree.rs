@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{TREE_NODE_TAG, compute_path_root, hash_pair};
-use crate::Hash;
+use super::node::{ImmediateHasher, NodeHasher, NodeKind};
+use crate::{Hash, HashPlan, HashSlot};
 
 /// A binary Merkle tree over a fixed list of leaves.
 #[derive(Clone, Debug)]
@@ -19,20 +19,29 @@ impl MerkleTree {
     ///
     /// Paths verify only in trees of at most 2^[`MerklePath::MAX_LENGTH`] leaves.
     pub fn build(leaves: &[Hash]) -> Self {
-        let mut nodes = Vec::with_capacity(2 * leaves.len().next_power_of_two());
-        nodes.extend_from_slice(leaves);
-        let mut level = 0..nodes.len();
-        while level.len() > 1 {
-            for index in level.clone().step_by(2) {
-                nodes.push(if index + 1 < level.end {
-                    hash_pair(TREE_NODE_TAG, &nodes[index], &nodes[index + 1])
-                } else {
-                    nodes[index]
-                });
-            }
-            level = level.end..nodes.len();
+        Self::build_batch([leaves]).swap_remove(0)
+    }
+
+    /// Builds one tree per list of leaves, hashing the nodes of all trees in parallel lanes.
+    pub fn build_batch<'a>(leaf_lists: impl IntoIterator<Item = &'a [Hash]>) -> Vec<Self> {
+        let mut plan = HashPlan::default();
+        let plan_tree = |leaves: &[Hash]| (plan_nodes(leaves, &mut plan), leaves.len());
+        let trees: Vec<_> = leaf_lists.into_iter().map(plan_tree).collect();
+        let results = plan.evaluate();
+        let build_tree = |(slots, leaf_count): (Vec<_>, _)| Self {
+            nodes: slots.into_iter().map(|slot| results[slot]).collect(),
+            leaf_count,
+        };
+        trees.into_iter().map(build_tree).collect()
+    }
+
+    /// Adds the tree over `leaves` to `plan` and returns its [`Self::root`].
+    pub fn plan_root(leaves: &[Hash], plan: &mut HashPlan) -> HashSlot {
+        match leaves {
+            [] => plan.add_hash(&Hash::ZERO),
+            [leaf] => plan.add_hash(leaf),
+            _ => plan_nodes(leaves, plan).pop().expect("there are leaves"),
         }
-        Self { nodes, leaf_count: leaves.len() }
     }
 
     /// Returns the root, or [`Hash::ZERO`] if there are no leaves.
@@ -62,6 +71,24 @@ impl MerkleTree {
     }
 }
 
+/// Returns all levels, concatenated from the leaves to the root.
+fn plan_nodes(leaves: &[Hash], plan: &mut HashPlan) -> Vec<HashSlot> {
+    let mut nodes = Vec::with_capacity(2 * leaves.len().next_power_of_two());
+    nodes.extend(leaves.iter().map(|leaf| plan.add_hash(leaf)));
+    let mut level = 0..nodes.len();
+    while level.len() > 1 {
+        for index in level.clone().step_by(2) {
+            nodes.push(if index + 1 < level.end {
+                plan.add_node(NodeKind::Tree, [nodes[index], nodes[index + 1]])
+            } else {
+                nodes[index]
+            });
+        }
+        level = level.end..nodes.len();
+    }
+    nodes
+}
+
 /// A proof that a leaf is in a [`MerkleTree`].
 #[derive(
     Clone,
@@ -89,7 +116,16 @@ impl MerklePath {
     /// Returns the root that this path implies for `leaf`, or `None` if the path is too long or
     /// sets an unused direction bit.
     pub fn compute_root(&self, leaf: Hash) -> Option<Hash> {
+        self.hash_with(&leaf, &mut ImmediateHasher)
+    }
+
+    /// Like [`Self::compute_root`], as part of `plan`.
+    pub fn plan_root(&self, leaf: &Hash, plan: &mut HashPlan) -> Option<HashSlot> {
+        self.hash_with(leaf, plan)
+    }
+
+    fn hash_with<H: NodeHasher>(&self, leaf: &Hash, hasher: &mut H) -> Option<H::Node> {
         let directions = self.directions.into();
-        compute_path_root(TREE_NODE_TAG, leaf, directions, &self.siblings, Self::MAX_LENGTH)
+        hasher.add_path(NodeKind::Tree, leaf, directions, &self.siblings, Self::MAX_LENGTH)
     }
 }

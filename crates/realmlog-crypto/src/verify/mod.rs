@@ -14,10 +14,10 @@ use curve25519_dalek::EdwardsPoint;
 
 pub(crate) use self::batch::{Backend, Equation, Term};
 use self::portable::Portable;
-pub(crate) use self::scalar::is_less_than;
-#[cfg(target_arch = "x86_64")]
-use crate::ifma::{AffinePoint, IFMA_BACKEND};
+pub(crate) use self::scalar::{ScalarBytes, is_less_than};
 use crate::{Hash, PublicKey, Signature, VerifyingKey};
+#[cfg(target_arch = "x86_64")]
+use crate::{cpu::KERNELS, simd::AffinePoint};
 
 /// One signature to verify.
 #[derive(Clone, Copy, Debug)]
@@ -35,7 +35,23 @@ pub struct BatchItem<'a> {
 pub(crate) enum KeyPoint {
     Portable(Box<EdwardsPoint>),
     #[cfg(target_arch = "x86_64")]
-    Ifma(AffinePoint),
+    Vector(AffinePoint),
+}
+
+/// Evaluates `$body` with `$backend` bound to the fastest backend that this process may use.
+macro_rules! with_backend {
+    (|$backend:ident| $body:expr) => {
+        match () {
+            #[cfg(target_arch = "x86_64")]
+            () if let Some($backend) = KERNELS.ifma => $body,
+            #[cfg(target_arch = "x86_64")]
+            () if let Some($backend) = KERNELS.avx2 => $body,
+            () => {
+                let $backend = Portable;
+                $body
+            }
+        }
+    };
 }
 
 /// Returns whether each item's signature is valid, in the order of `items`.
@@ -44,26 +60,14 @@ pub(crate) enum KeyPoint {
 /// with the batch size, up to a few thousand items.
 #[must_use]
 pub fn verify_batch(items: &[BatchItem<'_>]) -> Vec<bool> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(backend) = *IFMA_BACKEND {
-        return batch::verify_items(backend, items);
-    }
-    batch::verify_items(Portable, items)
+    with_backend!(|backend| batch::verify_items(backend, items))
 }
 
-/// Returns the name of this process's verification backend: `avx512-ifma` or `portable`.
+/// Returns the name of this process's verification backend: `avx512-ifma`, `avx2` or `portable`.
 pub fn get_verifier_backend_name() -> &'static str {
-    #[cfg(target_arch = "x86_64")]
-    if IFMA_BACKEND.is_some() {
-        return "avx512-ifma";
-    }
-    "portable"
+    with_backend!(|backend| backend.get_name())
 }
 
 pub(crate) fn decompress_keys(public_keys: &[PublicKey]) -> Vec<Option<KeyPoint>> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(backend) = *IFMA_BACKEND {
-        return backend.decompress_keys(public_keys);
-    }
-    Portable.decompress_keys(public_keys)
+    with_backend!(|backend| backend.decompress_keys(public_keys))
 }

@@ -1,5 +1,7 @@
 //! Differential tests of every available backend against `ed25519-zebra`, which defines validity.
 
+use std::collections::HashMap;
+
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -96,7 +98,11 @@ fn compare_with_zebra(cases: &[Case], batch_lengths: &[usize]) -> usize {
     let expected: Vec<_> = cases.iter().map(Case::verify_with_zebra).collect();
     assert_verdicts(Portable, cases, batch_lengths, &expected);
     #[cfg(target_arch = "x86_64")]
-    if let Some(backend) = crate::ifma::Ifma::detect() {
+    if let Some(backend) = crate::simd::Ifma::detect() {
+        assert_verdicts(backend, cases, batch_lengths, &expected);
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(backend) = crate::simd::Avx2::detect() {
         assert_verdicts(backend, cases, batch_lengths, &expected);
     }
     expected.iter().filter(|is_valid| **is_valid).count()
@@ -108,17 +114,18 @@ fn assert_verdicts(
     batch_lengths: &[usize],
     expected: &[bool],
 ) {
-    let keys: Vec<_> = cases
-        .iter()
-        .map(|case| {
-            VerifyingKey::parse_with(case.public_key, |key| {
-                backend.decompress_keys(&[*key]).remove(0)
-            })
-            .unwrap()
-        })
+    // Signatures of one key share its object, so that their terms are merged.
+    let public_keys: Vec<_> = cases.iter().map(|case| case.public_key).collect();
+    let keys: HashMap<_, _> = std::iter::zip(&public_keys, backend.decompress_keys(&public_keys))
+        .map(|(key, point)| (*key, VerifyingKey::from_point(*key, point).unwrap()))
         .collect();
-    let items: Vec<_> = std::iter::zip(cases, &keys)
-        .map(|(case, key)| BatchItem { key, message: case.message, signature: &case.signature })
+    let items: Vec<_> = cases
+        .iter()
+        .map(|Case { public_key, message, signature }| BatchItem {
+            key: &keys[public_key],
+            message: *message,
+            signature,
+        })
         .collect();
     for &length in batch_lengths {
         for (batch, expected) in items.chunks(length).zip(expected.chunks(length)) {
@@ -216,5 +223,26 @@ fn scalar_arithmetic_matches_dalek_at_the_maximum_operands() {
     let mut sum = ProductSum::default();
     (0..MAX_BATCH_LENGTH).for_each(|_| sum.add_product(u128::MAX, &[0xff; 64]));
     let product = Scalar::from(u128::MAX) * Scalar::from_bytes_mod_order_wide(&[0xff; 64]);
-    assert_eq!(sum.reduce(), product * Scalar::from(MAX_BATCH_LENGTH as u64));
+    assert_eq!(sum.reduce(), (product * Scalar::from(MAX_BATCH_LENGTH as u64)).to_bytes());
+}
+
+#[test]
+fn scalar_reduction_matches_dalek_for_sparse_and_random_operands() {
+    let rng = &mut StdRng::seed_from_u64(5);
+    let powers_of_two = (0..512).map(|bit| {
+        let mut bytes = [0; 64];
+        bytes[bit / 8] = 1 << (bit % 8);
+        bytes
+    });
+    let mut scalars: Vec<[u8; 64]> = powers_of_two.collect();
+    scalars.push(bytemuck::must_cast([GROUP_ORDER, [0; 32]]));
+    scalars.extend((0..2000).map(|_| rng.random::<[u8; 64]>()));
+    for scalar in scalars {
+        for coefficient in [0, 1, 2, u128::MAX, rng.random()] {
+            let mut sum = ProductSum::default();
+            sum.add_product(coefficient, &scalar);
+            let expected = Scalar::from(coefficient) * Scalar::from_bytes_mod_order_wide(&scalar);
+            assert_eq!(sum.reduce(), expected.to_bytes());
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Tagged hashing and the text form of hashes.
 
-use realmlog_crypto::{Hash, hash_tagged, hash_tagged_batch, sha256};
+use realmlog_crypto::{Hash, append_tagged_hashes, hash_tagged, sha256};
 
 #[test]
 fn tagged_hash_matches_plain_sha256_at_every_length() {
@@ -33,10 +33,12 @@ fn batch_hashes_match_single_hashes_for_mixed_lengths() {
     let bytes: Vec<u8> = (0..1300).map(|index| (index % 251 + 1) as u8).collect();
     let values: Vec<_> =
         (0..bytes.len()).map(|index| &bytes[index * 137 % bytes.len()..]).collect();
-    for batch_length in [1, 7, 8, 16, 17, 25, 1300] {
+    for batch_length in [1, 2, 3, 7, 8, 16, 17, 25, 1300] {
         for batch in values.chunks(batch_length) {
             let expected: Vec<_> = batch.iter().map(|value| hash_tagged(0x42, value)).collect();
-            assert_eq!(hash_tagged_batch(0x42, batch.iter()), expected);
+            let mut digests = Vec::new();
+            append_tagged_hashes(0x42, batch.iter(), &mut digests);
+            assert_eq!(digests, expected);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Tests of the public API. The reference hashes follow `docs/merkle.md` and use only `sha256`.
 
+mod hash_plans;
 mod hashes;
 mod keys;
 mod merkle_map;

@@ -38,7 +38,6 @@ pub(super) struct Route {
 }
 
 /// An event that is leaving. Each variant keeps the verified event for a retry.
-#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each event")]
 pub(super) enum Outbound {
     Admitted(VerifiedEntry),
     Lookup(VerifiedEvent, Lookup),

@@ -35,6 +35,7 @@ pub(crate) fn estimate_job_bytes<'a, Stage: 'a>(
 }
 
 /// One event, at the stage in which it enters a cycle.
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each event")]
 pub(crate) enum Work {
     /// From a client, or relayed by another organization.
     Bare(SignedEvent),

@@ -3,17 +3,16 @@
 //! Adding 2^(WIDTH - 1) to every window of the scalar, with carries, and subtracting it from each
 //! window of the sum gives digits in `-2^(WIDTH - 1)..2^(WIDTH - 1)` with the same value.
 
-use curve25519_dalek::Scalar;
-
-use super::vector::{LANE_COUNT, Mask, Vector};
+use super::vector::{LANE_COUNT, Mask, Simd, Vector};
+use crate::verify::ScalarBytes;
 
 /// The number of groups at the smallest width, 4.
 const MAX_GROUP_COUNT: usize = 8;
 
 /// One signed digit per lane.
 #[derive(Clone, Copy)]
-pub struct Digits {
-    pub magnitudes: Vector,
+pub struct Digits<S: Simd> {
+    pub magnitudes: Vector<S>,
     pub negative: Mask,
 }
 
@@ -33,11 +32,14 @@ impl<const WIDTH: usize> RecodedScalar<WIDTH> {
     /// `DIGIT_BIAS` in all eight windows: the group whose digits are all zero.
     const GROUP_BIAS: u64 = Self::GROUP_MASK / Self::DIGIT_MASK * Self::DIGIT_BIAS;
 
-    pub fn new(scalar: &Scalar) -> Self {
+    pub const ZERO: Self = Self { groups: [Self::GROUP_BIAS; MAX_GROUP_COUNT] };
+
+    #[inline(always)]
+    pub fn new(scalar: &ScalarBytes) -> Self {
         const { assert!(WIDTH >= 4 && WIDTH <= 8) };
-        let mut groups = [Self::GROUP_BIAS; MAX_GROUP_COUNT];
+        let mut groups = Self::ZERO.groups;
         let mut carry = 0;
-        for (group, bytes) in groups.iter_mut().zip(scalar.as_bytes().chunks(WIDTH)) {
+        for (group, bytes) in groups.iter_mut().zip(scalar.chunks(WIDTH)) {
             let mut word = [0; 8];
             word[..bytes.len()].copy_from_slice(bytes);
             let sum = u128::from(u64::from_le_bytes(word)) + u128::from(Self::GROUP_BIAS) + carry;
@@ -46,25 +48,27 @@ impl<const WIDTH: usize> RecodedScalar<WIDTH> {
         Self { groups }
     }
 
+    /// Returns whether all digits from the group `group_index` on are zero.
+    pub fn is_zero_from(&self, group_index: usize) -> bool {
+        self.groups[group_index..].iter().all(|group| *group == Self::GROUP_BIAS)
+    }
+
     /// Returns the eight digits of a group, or `None` if all are zero.
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn get_digits(&self, group_index: usize) -> Option<Digits> {
+    #[inline(always)]
+    pub fn get_digits<S: Simd>(&self, simd: S, group_index: usize) -> Option<Digits<S>> {
         let group = self.groups[group_index];
         if group == Self::GROUP_BIAS {
             return None;
         }
-        Some(Self::extract_digits(
-            Vector::splat(group),
-            Vector::from_lanes([0, 1, 2, 3, 4, 5, 6, 7]),
-        ))
+        let shifts = simd.load_lanes(std::array::from_fn(|lane| (lane * WIDTH) as u64));
+        Some(Self::extract_digits(simd.splat(group) >> shifts))
     }
 
-    /// Returns, in each lane, the digit of `groups` that `digit_indexes` selects.
+    /// Returns the digit in the lowest `WIDTH` bits of each lane.
     #[inline(always)]
-    pub fn extract_digits(groups: Vector, digit_indexes: Vector) -> Digits {
-        let biased = (groups >> (digit_indexes * WIDTH as u64)) & Self::DIGIT_MASK;
-        let (magnitudes, negative) = (biased - Self::DIGIT_BIAS).split_sign();
-        Digits { magnitudes, negative }
+    pub fn extract_digits<S: Simd>(shifted_groups: Vector<S>) -> Digits<S> {
+        let digits = (shifted_groups & Self::DIGIT_MASK) - Self::DIGIT_BIAS;
+        let negative = S::find_negative(digits);
+        Digits { magnitudes: S::blend(digits, negative, digits.simd.splat(0) - digits), negative }
     }
 }

@@ -1,6 +1,7 @@
 //! SHA-512 (FIPS 180-4) of eight 96-byte inputs, each of which pads to a single block.
 
-use super::vector::{LANE_COUNT, Vector, gather_lanes, transpose};
+use super::vector::{LANE_COUNT, Simd, Vector};
+use crate::unroll::unroll;
 
 const INPUT_WORD_COUNT: usize = 12;
 
@@ -37,49 +38,64 @@ pub const ROUND_CONSTANTS: [u64; 80] = [
 ];
 
 /// Hashes one to eight `inputs`. Unused lanes repeat the last digest.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn hash_lanes(inputs: &[[[u8; 32]; 3]]) -> [[u8; 64]; LANE_COUNT] {
-    let mut schedule = [Vector::splat(0); 16];
-    for (index, word) in schedule[..INPUT_WORD_COUNT].iter_mut().enumerate() {
-        *word = gather_lanes(inputs, |input| {
-            u64::from_be_bytes(input.as_flattened().as_chunks().0[index])
-        });
-    }
-    schedule[INPUT_WORD_COUNT] = Vector::splat(1 << 63);
-    schedule[15] = Vector::splat(64 * INPUT_WORD_COUNT as u64);
+pub fn hash_lanes<S: Simd>(simd: S, inputs: &[[[u8; 32]; 3]]) -> [[u8; 64]; LANE_COUNT] {
+    simd.run(
+        #[inline(always)]
+        || {
+            let mut schedule = [simd.splat(0); 16];
+            for (index, word) in schedule[..INPUT_WORD_COUNT].iter_mut().enumerate() {
+                *word = simd.gather_lanes(inputs, |input| {
+                    u64::from_be_bytes(input.as_flattened().as_chunks().0[index])
+                });
+            }
+            schedule[INPUT_WORD_COUNT] = simd.splat(1 << 63);
+            schedule[15] = simd.splat(64 * INPUT_WORD_COUNT as u64);
 
-    let mut digests = [[0; 64]; LANE_COUNT];
-    for (digest, state) in digests.iter_mut().zip(transpose(run_rounds(schedule))) {
-        let words = (state + Vector::from_lanes(INITIAL_STATE)).to_lanes();
-        digest.copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
-    }
-    digests
+            let mut state = unroll!(8, |index| simd.splat(INITIAL_STATE[index]));
+            for constants in ROUND_CONSTANTS.as_chunks::<16>().0 {
+                let _ = unroll!(16, |index| run_round(
+                    &mut state,
+                    &mut schedule,
+                    index,
+                    constants[index]
+                ));
+            }
+
+            let mut digests = [[0; 64]; LANE_COUNT];
+            for (digest, state) in digests.iter_mut().zip(&S::transpose(&state)) {
+                let words = *(*state + simd.load_lanes(INITIAL_STATE)).as_lanes();
+                digest.copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
+            }
+            digests
+        },
+    )
 }
 
-/// Returns the working variables after 80 rounds. `schedule` is a ring buffer of 16 words.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn run_rounds(mut schedule: [Vector; 16]) -> [Vector; 8] {
-    let mut state = INITIAL_STATE.map(|word| Vector::splat(word));
-    for (round, constant) in ROUND_CONSTANTS.iter().enumerate() {
-        let [a, b, c, d, e, f, g, h] = state;
-        let word = schedule[round % 16];
-        let choice = g ^ (e & (f ^ g));
-        let majority = (a & b) | (c & (a | b));
-        let first = h + word + *constant + choice + (rotate(e, 14) ^ rotate(e, 18) ^ rotate(e, 41));
-        let second = majority + (rotate(a, 28) ^ rotate(a, 34) ^ rotate(a, 39));
-        state = [first + second, a, b, c, d + first, e, f, g];
+/// `schedule` is a ring buffer of 16 words, and `index` the round number modulo 16.
+#[inline(always)]
+fn run_round<S: Simd>(
+    state: &mut [Vector<S>; 8],
+    schedule: &mut [Vector<S>; 16],
+    index: usize,
+    constant: u64,
+) {
+    let [a, b, c, d, e, f, g, h] = *state;
+    let word = schedule[index];
+    let choice = g ^ (e & (f ^ g));
+    let majority = (a & b) | (c & (a | b));
+    let first = h + word + constant + choice + (rotate(e, 14) ^ rotate(e, 18) ^ rotate(e, 41));
+    let second = majority + (rotate(a, 28) ^ rotate(a, 34) ^ rotate(a, 39));
+    *state = [first + second, a, b, c, d + first, e, f, g];
 
-        let (early, late) = (schedule[(round + 1) % 16], schedule[(round + 14) % 16]);
-        schedule[round % 16] = word
-            + schedule[(round + 9) % 16]
-            + (rotate(early, 1) ^ rotate(early, 8) ^ (early >> 7))
-            + (rotate(late, 19) ^ rotate(late, 61) ^ (late >> 6));
-    }
-    state
+    let (early, late) = (schedule[(index + 1) % 16], schedule[(index + 14) % 16]);
+    schedule[index] = word
+        + schedule[(index + 9) % 16]
+        + (rotate(early, 1) ^ rotate(early, 8) ^ (early >> 7))
+        + (rotate(late, 19) ^ rotate(late, 61) ^ (late >> 6));
 }
 
 /// Rotates each lane right by `count` bits.
 #[inline(always)]
-fn rotate(vector: Vector, count: u64) -> Vector {
+fn rotate<S: Simd>(vector: Vector<S>, count: u64) -> Vector<S> {
     vector >> count | vector << (64 - count)
 }

@@ -1,0 +1,38 @@
+//! Resolves the checkpoints of many admissions. An organization's admissions repeat one checkpoint
+//! until its next revocation, so they share one [`VerifiedCheckpoint`].
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::{RwLock, RwLockReadGuard};
+use realmlog_protocol::{AuthorityCheckpoint, OrganizationId};
+
+use super::{EvidenceCache, VerifiedCheckpoint};
+use crate::CheckError;
+
+/// The last valid checkpoint of each organization that has a station certificate in the cache.
+pub(super) type CheckpointMemo = RwLock<HashMap<OrganizationId, Arc<VerifiedCheckpoint>>>;
+
+type Resolution = Result<Arc<VerifiedCheckpoint>, Box<CheckError>>;
+
+impl EvidenceCache {
+    /// Returns [`Self::resolve_checkpoint`] of each of `checkpoints`.
+    pub(crate) fn resolve_checkpoints<'a>(
+        &self,
+        checkpoints: impl Iterator<Item = &'a AuthorityCheckpoint>,
+    ) -> Vec<Resolution> {
+        let mut memo = self.checkpoint_memo.read();
+        let resolve_checkpoint =
+            |checkpoint: &AuthorityCheckpoint| match memo.get(&checkpoint.organization) {
+                Some(known) if known.checkpoint == *checkpoint => Ok(known.clone()),
+                _ => RwLockReadGuard::unlocked(&mut memo, || self.memoize_checkpoint(checkpoint)),
+            };
+        checkpoints.map(resolve_checkpoint).collect()
+    }
+
+    fn memoize_checkpoint(&self, checkpoint: &AuthorityCheckpoint) -> Resolution {
+        let verified = Arc::new(self.resolve_checkpoint(checkpoint)?);
+        self.checkpoint_memo.write().insert(checkpoint.organization, verified.clone());
+        Ok(verified)
+    }
+}

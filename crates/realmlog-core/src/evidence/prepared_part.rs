@@ -1,0 +1,61 @@
+//! The hashes and the key of bundle parts, computed for many parts in parallel lanes.
+
+use realmlog_crypto::{Hash, HashPlan, KeyError};
+use realmlog_protocol::{
+    BatchSignature, Domain, Grant, GrantEvidence, GrantId, Signable, StateKey, StateValue,
+    VerifyingKey,
+};
+
+/// What rule V2 derives from one bundle part without any other evidence.
+pub(super) struct PreparedPart {
+    pub grant_id: GrantId,
+    pub subject_key: Result<VerifyingKey, KeyError>,
+    /// Whether the proof shows the grant live in the state that it names.
+    pub is_proven: bool,
+    /// What the proof's certificate must sign, or `None` if its path is malformed.
+    pub certified_message: Option<Hash>,
+}
+
+/// Returns one item per part.
+pub(super) fn prepare_parts(parts: &[&GrantEvidence]) -> Vec<PreparedPart> {
+    let grant_ids = Grant::DOMAIN.hash_batch(parts.iter().map(|part| &part.grant.content));
+    let keys =
+        VerifyingKey::parse_batch(&Vec::from_iter(parts.iter().map(|part| part.grant.subject_key)));
+    let (verdicts, messages) = (check_proofs(parts, &grant_ids), compute_certified_messages(parts));
+    let build_part = |(index, subject_key): (usize, _)| PreparedPart {
+        grant_id: GrantId(grant_ids[index]),
+        subject_key,
+        is_proven: verdicts[index],
+        certified_message: messages[index],
+    };
+    keys.into_iter().enumerate().map(build_part).collect()
+}
+
+fn check_proofs(parts: &[&GrantEvidence], grant_ids: &[Hash]) -> Vec<bool> {
+    let keys =
+        Domain::StateKey.hash_batch(grant_ids.iter().map(|id| StateKey::LiveGrant(GrantId(*id))));
+    let (value, mut plan) = (StateValue::LiveGrant.compute_hash(), HashPlan::default());
+    let roots: Vec<_> = parts
+        .iter()
+        .zip(&keys)
+        .map(|(part, key)| part.proof.map_proof.plan_root(key, Some(&value), &mut plan))
+        .collect();
+    let results = plan.evaluate();
+    let inputs = parts.iter().zip(roots);
+    inputs
+        .map(|(part, root)| root.is_some_and(|root| results[root] == part.proof.summary.map_root))
+        .collect()
+}
+
+fn compute_certified_messages(parts: &[&GrantEvidence]) -> Vec<Option<Hash>> {
+    let proofs = parts.iter().map(|part| &part.proof);
+    let digests = Domain::StateDigest.hash_batch(proofs.clone().map(|proof| &proof.summary));
+    let headers = proofs
+        .clone()
+        .zip(digests)
+        .map(|(proof, digest)| proof.summary.build_header(proof.previous_hash, digest));
+    let commit_hashes = Domain::Commit.hash_batch(headers);
+    BatchSignature::compute_messages(
+        proofs.map(|proof| &proof.certificate.batch).zip(&commit_hashes),
+    )
+}

@@ -1,0 +1,234 @@
+//! Builds commits at a station. The hashes of all realms in one call share the SHA-256 lanes.
+
+use realmlog_crypto::{HashPlan, PlannedRange};
+use realmlog_protocol::{
+    Action, CommitCertificate, Domain, EntriesSummary, Genesis, OrganizationId, Rejection,
+    StateSummary, Timestamp, reject, require,
+};
+
+use super::{
+    History, RealmState,
+    open_commit::{NewEventIds, is_supported},
+};
+use crate::{CheckError, Head, Pending, VerifiedCommit, VerifiedEntry};
+
+/// The candidates for the next commit of one realm. See [`RealmState::build_commit`].
+pub struct BuildJob<'a, H> {
+    pub state: &'a mut RealmState,
+    pub handoff: Option<&'a CommitCertificate>,
+    pub entries: &'a mut Vec<VerifiedEntry>,
+    pub history: &'a H,
+}
+
+/// The result of [`RealmState::build_commit`].
+#[derive(Debug)]
+pub struct BuiltCommit {
+    /// For each input entry, its index in the commit or the reason why it is not there.
+    pub verdicts: Vec<Result<u32, Rejection>>,
+    /// `None` if no entry passed.
+    pub commit: Option<VerifiedCommit>,
+}
+
+/// A commit whose entries are applied and whose hashes are not computed yet.
+struct UnhashedCommit<'a> {
+    job_index: usize,
+    state: &'a mut RealmState,
+    handoff: Option<&'a CommitCertificate>,
+    entries: Vec<VerifiedEntry>,
+}
+
+impl RealmState {
+    /// Applies the valid ones of `entries` as the next commit of `station`.
+    ///
+    /// `timestamp` is raised to the head's if it is lower. `handoff` is used only in the first
+    /// commit after a transfer, and must be the former station's certificate for the head. Entries
+    /// refused with `entry_after_final` or `invalid_entry_count` may pass in the next commit.
+    /// On an error the state is unchanged, and `entries` keeps its contents; otherwise it is drained.
+    pub fn build_commit(
+        &mut self,
+        station: &OrganizationId,
+        timestamp: Timestamp,
+        handoff: Option<&CommitCertificate>,
+        entries: &mut Vec<VerifiedEntry>,
+        history: &impl History,
+    ) -> Result<BuiltCommit, Pending> {
+        let job = BuildJob { state: self, handoff, entries, history };
+        Self::build_commits(station, timestamp, &mut [job]).swap_remove(0)
+    }
+
+    /// Returns [`Self::build_commit`] of each job. A call is fastest with 32 to 256 entries in total.
+    pub fn build_commits(
+        station: &OrganizationId,
+        timestamp: Timestamp,
+        jobs: &mut [BuildJob<'_, impl History>],
+    ) -> Vec<Result<BuiltCommit, Pending>> {
+        let mut items = Vec::with_capacity(jobs.iter().map(|job| job.entries.len()).sum());
+        jobs.iter()
+            .for_each(|job| items.extend(job.entries.iter().map(|entry| (&*job.state, entry))));
+        Self::prefetch_entries(&items);
+
+        let (mut results, mut commits) =
+            (Vec::with_capacity(jobs.len()), Vec::with_capacity(jobs.len()));
+        for (job_index, job) in jobs.iter_mut().enumerate() {
+            let handoff = job.handoff.filter(|_| job.state.needs_handoff());
+            let verdicts = job.apply_valid_entries(station, timestamp, handoff.is_some());
+            if verdicts.is_ok() && !job.entries.is_empty() {
+                let entries = std::mem::take(job.entries);
+                commits.push(UnhashedCommit { job_index, state: job.state, handoff, entries });
+            }
+            results.push(verdicts.map(|verdicts| BuiltCommit { verdicts, commit: None }));
+        }
+        let heads = compute_heads(&mut commits, timestamp);
+        append_commit_hashes(&mut commits, &heads);
+        for (commit, head) in commits.into_iter().zip(&heads) {
+            if let Ok(built) = &mut results[commit.job_index] {
+                built.commit = Some(commit.finish(head));
+            }
+        }
+        results
+    }
+
+    fn check_builder(
+        &self,
+        builder: &OrganizationId,
+        genesis: Option<&Genesis>,
+        has_handoff: bool,
+    ) -> Result<(), Rejection> {
+        let realm = self.log.realm;
+        let (station, rules_version) = self
+            .find_governance(genesis)
+            .ok_or_else(|| reject!(UnknownRealm, "realm {realm} has no genesis"))?;
+        require!(
+            station == *builder,
+            WrongStation,
+            "the station of realm {realm} is organization {station}"
+        );
+        require!(
+            is_supported(rules_version),
+            UpgradeRequired,
+            "{}",
+            Pending::UnsupportedRulesVersion(rules_version)
+        );
+        require!(
+            has_handoff == self.needs_handoff(),
+            InvalidHandoff,
+            "the former station's certificate for realm {realm} is missing"
+        );
+        Ok(())
+    }
+}
+
+impl<H: History> BuildJob<'_, H> {
+    /// Returns the verdicts and keeps only the valid entries, or changes nothing.
+    fn apply_valid_entries(
+        &mut self,
+        station: &OrganizationId,
+        timestamp: Timestamp,
+        has_handoff: bool,
+    ) -> Result<Vec<Result<u32, Rejection>>, Pending> {
+        let Self { state, entries, history, .. } = self;
+        let genesis = entries.iter().find_map(|entry| match &entry.get_event().action {
+            Action::RealmCreate(genesis) if entry.facts.id.0 == state.log.realm.0 => {
+                Some(&**genesis)
+            }
+            _ => None,
+        });
+        if let Err(rejection) = state.check_builder(station, genesis, has_handoff) {
+            return Ok(entries.drain(..).map(|_| Err(rejection.clone())).collect());
+        }
+        let mut new_ids = NewEventIds::new(entries.len());
+        let mut open =
+            state.open_commit(timestamp.max(state.log.get_head_timestamp()), &mut new_ids);
+        let mut verdicts = Vec::with_capacity(entries.len());
+        for entry in entries.iter() {
+            let entry_index = open.cursor.entry_index;
+            verdicts.push(match state.apply_entry(entry, &mut open, *history) {
+                Ok(()) => Ok(entry_index),
+                Err(CheckError::Invalid(rejection)) => Err(rejection),
+                Err(CheckError::Pending(pending)) => {
+                    state.map.roll_back();
+                    return Err(pending);
+                }
+            });
+        }
+        let mut remaining_verdicts = verdicts.iter();
+        entries.retain(|_| remaining_verdicts.next().is_some_and(Result::is_ok));
+        Ok(verdicts)
+    }
+}
+
+impl UnhashedCommit<'_> {
+    fn finish(self, head: &Head) -> VerifiedCommit {
+        let commit = VerifiedCommit {
+            header: head.header,
+            hash: head.hash,
+            certifier: None,
+            handoff: self.handoff.cloned().map(Box::new),
+            handoff_certifier: None,
+            genesis: None,
+            entry_count: self.entries.len(),
+            entries: self.entries.into(),
+            defect: None,
+        };
+        self.state.map.commit();
+        self.state.advance_head(*head, commit.has_authority_change());
+        commit
+    }
+}
+
+fn compute_heads(commits: &mut [UnhashedCommit<'_>], timestamp: Timestamp) -> Vec<Head> {
+    let summaries = compute_summaries(commits, timestamp);
+    let digests = Domain::StateDigest.hash_batch(summaries.iter());
+    let build_header = |index: usize| {
+        summaries[index].build_header(commits[index].state.log.get_head_hash(), digests[index])
+    };
+    let hashes = Domain::Commit.hash_batch((0..commits.len()).map(build_header));
+    let build_head = |(index, commit): (usize, &UnhashedCommit<'_>)| Head {
+        header: build_header(index),
+        hash: hashes[index],
+        history_root: summaries[index].history_root,
+        map_root: summaries[index].map_root,
+        event_count: commit.state.log.get_event_count() + commit.entries.len() as u64,
+    };
+    commits.iter().enumerate().map(build_head).collect()
+}
+
+fn compute_summaries(
+    commits: &mut [UnhashedCommit<'_>],
+    timestamp: Timestamp,
+) -> Vec<StateSummary> {
+    let entries_hashes = EntriesSummary::compute_hashes(
+        commits
+            .iter()
+            .map(|commit| (commit.handoff, commit.entries.iter().map(VerifiedEntry::get_hashes))),
+    );
+    let mut plan = HashPlan::with_capacity(4 * (commits.len() + 4));
+    let map_roots: Vec<_> =
+        commits.iter_mut().map(|commit| commit.state.map.plan_root(&mut plan)).collect();
+    let results = plan.evaluate();
+    let build_summary =
+        |(index, UnhashedCommit { state, .. }): (usize, &mut UnhashedCommit<'_>)| {
+            state.map.finish_plan(&results);
+            let timestamp = timestamp.max(state.log.get_head_timestamp());
+            state.log.build_next_summary(
+                timestamp,
+                entries_hashes[index],
+                results[map_roots[index]],
+            )
+        };
+    commits.iter_mut().enumerate().map(build_summary).collect()
+}
+
+fn append_commit_hashes(commits: &mut [UnhashedCommit<'_>], heads: &[Head]) {
+    let mut plan = HashPlan::with_capacity(2 * (commits.len() + 2));
+    let plan_append = |(commit, head): (&UnhashedCommit<'_>, &Head)| {
+        let mut planned = PlannedRange::new(&commit.state.log.commit_hashes);
+        planned.plan_append(&commit.state.log.commit_hashes, &head.hash, &mut plan);
+        planned
+    };
+    let ranges: Vec<_> = commits.iter().zip(heads).map(plan_append).collect();
+    let results = plan.evaluate();
+    for (commit, range) in commits.iter_mut().zip(&ranges) {
+        range.finish(&mut commit.state.log.commit_hashes, &results);
+    }
+}

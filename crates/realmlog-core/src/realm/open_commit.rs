@@ -1,0 +1,167 @@
+//! The steps that applying a certified commit and building a new one share.
+
+use std::sync::Arc;
+
+use foldhash::{HashSet, HashSetExt};
+use realmlog_protocol::{
+    Cursor, Event, EventId, Genesis, OrganizationId, RULES_VERSION, StateKey, StateValue,
+    Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
+};
+
+use super::{Candidate, History, RealmState};
+use crate::{
+    CheckError, Head, VerifiedBundle, VerifiedEntry,
+    verify::{EventFacts, check_target_realm},
+};
+
+/// The commit whose entries are being applied.
+pub(super) struct OpenCommit<'a> {
+    /// The position of the next entry.
+    pub cursor: Cursor,
+    pub timestamp: Timestamp,
+    pub has_authority_change: bool,
+    has_final_entry: bool,
+    new_ids: &'a mut NewEventIds,
+}
+
+/// The applied events that the [`History`] does not hold yet. A sole entry needs no set.
+pub(super) struct NewEventIds(Option<HashSet<EventId>>);
+
+impl NewEventIds {
+    /// At most `entry_count` entries will be checked.
+    pub fn new(entry_count: usize) -> Self {
+        Self((entry_count > 1).then(|| HashSet::with_capacity(entry_count)))
+    }
+
+    #[inline]
+    pub fn contains(&self, id: &EventId) -> bool {
+        self.0.as_ref().is_some_and(|ids| ids.contains(id))
+    }
+}
+
+impl RealmState {
+    /// A dry run of rules V1 and V6 to V9 for `event` as the first entry of the next commit.
+    ///
+    /// No signature is checked, not even a transfer's acceptance.
+    pub fn check_event(
+        &self,
+        event: &Event,
+        bundle: &Arc<VerifiedBundle>,
+        timestamp: Timestamp,
+        history: &impl History,
+    ) -> Result<(), CheckError> {
+        let facts = EventFacts {
+            id: event.compute_id(),
+            bundle: bundle.clone(),
+            is_accepted_transfer: true,
+        };
+        event.check_structure()?;
+        check_target_realm(event, facts.id, &self.log.realm)?;
+        let mut new_ids = NewEventIds::new(1);
+        let open = self.open_commit(timestamp.max(self.log.get_head_timestamp()), &mut new_ids);
+        let candidate =
+            Candidate { event, facts: &facts, cursor: open.cursor, timestamp: open.timestamp };
+        self.check_candidate(candidate, &open, history)
+    }
+
+    /// Returns whether the next commit is the first after a transfer.
+    pub fn needs_handoff(&self) -> bool {
+        self.get_settings()
+            .is_some_and(|settings| settings.tenure_start == self.log.get_next_number())
+    }
+
+    /// Returns the station and rules version of the next commit.
+    pub(super) fn find_governance(
+        &self,
+        genesis: Option<&Genesis>,
+    ) -> Option<(OrganizationId, u32)> {
+        let current =
+            self.get_settings().map(|settings| (settings.station, settings.rules_version));
+        current.or(genesis.map(|genesis| (genesis.station, genesis.rules_version)))
+    }
+
+    /// Checks rules V4 to V9 and applies the entry. A failed entry changes nothing.
+    pub(super) fn apply_entry(
+        &mut self,
+        entry: &VerifiedEntry,
+        open: &mut OpenCommit<'_>,
+        history: &impl History,
+    ) -> Result<(), CheckError> {
+        let (VerifiedEntry { facts, checkpoint, .. }, entry) = (entry, entry.get_entry());
+        require!(
+            (open.cursor.entry_index as usize) < MAX_ENTRIES_PER_COMMIT,
+            InvalidEntryCount,
+            "the commit already has {MAX_ENTRIES_PER_COMMIT} entries"
+        );
+        check_target_realm(&entry.event, facts.id, &self.log.realm)?;
+        let organization = checkpoint.get_checkpoint().organization;
+        let new_frontier = checkpoint.check_against_frontier(
+            self.get_frontier(&organization),
+            &facts.bundle,
+            entry.admission.time,
+        )?;
+        let candidate = Candidate {
+            event: &entry.event,
+            facts,
+            cursor: open.cursor,
+            timestamp: open.timestamp,
+        };
+        self.check_candidate(candidate, open, history)?;
+
+        if let Some(frontier) = new_frontier {
+            self.map.write(StateKey::Frontier(organization), Some(StateValue::Frontier(frontier)));
+        }
+        self.apply_action(candidate);
+        if let Some(ids) = &mut open.new_ids.0 {
+            ids.insert(facts.id);
+        }
+        open.cursor.entry_index += 1;
+        open.has_final_entry |= entry.event.action.is_final();
+        open.has_authority_change |= !entry.event.action.is_content();
+        Ok(())
+    }
+
+    fn check_candidate(
+        &self,
+        candidate: Candidate<'_>,
+        open: &OpenCommit<'_>,
+        history: &impl History,
+    ) -> Result<(), CheckError> {
+        self.check_position(candidate, open.new_ids, history)?;
+        self.check_authorization(candidate)?;
+        Ok(self.check_preconditions(candidate, open.has_final_entry)?)
+    }
+
+    pub(super) fn open_commit<'a>(
+        &self,
+        timestamp: Timestamp,
+        new_ids: &'a mut NewEventIds,
+    ) -> OpenCommit<'a> {
+        OpenCommit {
+            cursor: Cursor { commit_number: self.log.get_next_number(), entry_index: 0 },
+            timestamp,
+            new_ids,
+            has_final_entry: false,
+            has_authority_change: false,
+        }
+    }
+
+    /// Updates everything but the map and the mountain range.
+    #[inline]
+    pub(super) fn advance_head(&mut self, head: Head, has_authority_change: bool) {
+        self.log.head = Some(head);
+        if !has_authority_change {
+            return;
+        }
+        self.last_authority_change = head.header.number;
+        if let Some(settings) = self.map.get_settings()
+            && settings.tenure as usize == self.tenures.len()
+        {
+            self.tenures.push((settings.tenure_start, settings.station));
+        }
+    }
+}
+
+pub(super) fn is_supported(rules_version: u32) -> bool {
+    (1..=RULES_VERSION).contains(&rules_version)
+}

@@ -1,0 +1,160 @@
+//! Rules V1 to V3 and the stateless part of V4, for admitted entries.
+//!
+//! Each entry passes through three steps, so that signatures are verified together while errors
+//! are still reported in rule order: resolve its evidence, queue its signatures, and conclude.
+
+use std::sync::Arc;
+
+use realmlog_crypto::prefetch_value;
+use realmlog_protocol::{BatchSignature, Domain, Entry, EventId, Hash, RealmId, reject};
+
+use super::{
+    Unverified, VerifiedEntry, Verifier,
+    events::{ResolvedEvent, UNUSED_SLOT},
+    verified::BoxedEntry,
+};
+use crate::{
+    CheckError, SignaturePolicy, VerifiedCheckpoint,
+    signature_batch::{SignatureBatch, SignatureResults, SignatureSlot},
+};
+
+/// Entries are hashed in groups, which fill the SHA-256 lanes and stay in the CPU's cache.
+const GROUP_LENGTH: usize = 64;
+
+/// The hashes and evidence of an entry whose signatures are not verified yet.
+pub(super) struct ResolvedEntry {
+    event: ResolvedEvent,
+    attestation_hash: Hash,
+    /// What the admission's signature must cover; zero if it is trusted. `None` if its path is
+    /// malformed or it names another organization than the signer's.
+    admission_message: Option<Hash>,
+    checkpoint: Result<Arc<VerifiedCheckpoint>, Box<CheckError>>,
+}
+
+/// The producer signature and the admission signature of one entry.
+pub(super) type EntrySlots = [SignatureSlot; 2];
+
+/// An entry and the realm in whose log it appears, if any.
+pub(super) type LoggedEntry<'a> = (&'a Entry, Option<&'a RealmId>);
+
+impl Verifier<'_> {
+    /// Checks rules V1 to V3 and the stateless part of V4, and returns one result per entry.
+    pub fn verify_entries(
+        &self,
+        entries: Vec<Entry>,
+    ) -> Vec<Result<VerifiedEntry, Box<Unverified<Entry>>>> {
+        let resolved =
+            self.resolve_entries(&Vec::from_iter(entries.iter().map(|entry| (entry, None))));
+        let mut batch = SignatureBatch::with_capacity(self.policy, entries.len());
+        let slots: Vec<_> = entries
+            .iter()
+            .zip(&resolved)
+            .map(|(entry, resolved)| resolved.queue_signatures(entry, &mut batch))
+            .collect();
+        let results = batch.verify();
+        let inputs = entries.into_iter().map(|entry| Box::new([entry])).zip(resolved).zip(slots);
+        inputs.map(|((entry, resolved), slots)| resolved.conclude(entry, slots, &results)).collect()
+    }
+
+    pub(super) fn resolve_entries(&self, entries: &[LoggedEntry<'_>]) -> Vec<ResolvedEntry> {
+        let mut resolved = Vec::with_capacity(entries.len());
+        entries.chunks(GROUP_LENGTH).for_each(|group| self.resolve_group(group, &mut resolved));
+        resolved
+    }
+
+    fn resolve_group(&self, group: &[LoggedEntry<'_>], resolved: &mut Vec<ResolvedEntry>) {
+        let entries = group.iter().map(|(entry, _)| *entry);
+        entries.clone().for_each(prefetch_value);
+        let events =
+            self.resolve_events(group.iter().map(|(entry, realm)| (&*entry.event, *realm)));
+        let checkpoints = self
+            .evidence
+            .resolve_checkpoints(entries.clone().map(|entry| &entry.admission.checkpoint));
+        let attestation_hashes = Entry::compute_attestation_hashes(entries);
+        let messages = self.compute_admission_messages(group, &events);
+        resolved.extend(events.into_iter().zip(checkpoints).enumerate().map(
+            |(index, (event, checkpoint))| {
+                let organization = &group[index].0.admission.checkpoint.organization;
+                let admission_message = messages[index].filter(|_| event.is_from(organization));
+                ResolvedEntry {
+                    event,
+                    attestation_hash: attestation_hashes[index],
+                    admission_message,
+                    checkpoint,
+                }
+            },
+        ));
+    }
+
+    fn compute_admission_messages(
+        &self,
+        group: &[LoggedEntry<'_>],
+        events: &[ResolvedEvent],
+    ) -> Vec<Option<Hash>> {
+        if self.policy == SignaturePolicy::Trusted {
+            return vec![Some(Hash::ZERO); group.len()];
+        }
+        let admissions = group.iter().map(|(entry, _)| &entry.admission);
+        let preimages = admissions
+            .clone()
+            .zip(events)
+            .map(|(admission, event)| admission.get_leaf_preimage(event.id));
+        let leaves = Domain::Admission.hash_batch(preimages);
+        BatchSignature::compute_messages(admissions.map(|admission| &admission.batch).zip(&leaves))
+    }
+}
+
+impl ResolvedEntry {
+    /// Returns the event id and the attestation hash.
+    pub fn get_hashes(&self) -> (EventId, Hash) {
+        (self.event.id, self.attestation_hash)
+    }
+
+    /// Returns the errors that are known before any signature is verified.
+    pub fn list_errors(&self) -> impl Iterator<Item = &CheckError> {
+        let errors =
+            self.event.facts.as_ref().err().into_iter().chain(self.checkpoint.as_ref().err());
+        errors.map(Box::as_ref)
+    }
+
+    pub fn queue_signatures<'a>(
+        &'a self,
+        entry: &'a Entry,
+        batch: &mut SignatureBatch<'a>,
+    ) -> EntrySlots {
+        let producer_slot = self.event.queue_signature(&entry.event, batch);
+        let admission_slot = match (self.admission_message, &self.checkpoint) {
+            (Some(message), Ok(checkpoint)) => {
+                let key = &checkpoint.get_station().station_key;
+                batch.add_batch_signature(key, Some(message), &entry.admission.batch)
+            }
+            _ => UNUSED_SLOT,
+        };
+        [producer_slot, admission_slot]
+    }
+
+    /// Returns the verified entry or its first failure. It succeeds if both `slots` are valid.
+    #[inline]
+    pub fn conclude(
+        self,
+        entry: BoxedEntry,
+        [producer_slot, admission_slot]: EntrySlots,
+        results: &SignatureResults,
+    ) -> Result<VerifiedEntry, Box<Unverified<Entry>>> {
+        let Self { event, attestation_hash, checkpoint, .. } = self;
+        let error = match (event.conclude(producer_slot, results), checkpoint) {
+            (Ok(facts), Ok(checkpoint)) if results.is_valid(admission_slot) => {
+                return Ok(VerifiedEntry { entry, facts, attestation_hash, checkpoint });
+            }
+            (Err(error), _) | (_, Err(error)) => *error,
+            (Ok(facts), Ok(_)) => CheckError::Invalid(reject!(
+                InvalidAdmission,
+                "the admission of event {} is not signed by organization {}",
+                facts.id,
+                facts.bundle.get_organization()
+            )),
+        };
+        let [input] = *entry;
+        Err(Box::new(Unverified { input, error }))
+    }
+}
