@@ -83,7 +83,7 @@ impl Store {
 
     /// Makes every byte appended so far durable, as the tail after the last checkpoint.
     pub fn sync(&self) -> Result<()> {
-        self.write_back_gradually()?;
+        self.write_back_gradually(0..crate::store::LOG_COUNT)?;
         let mut files = Vec::new();
         {
             let mut state = self.state.lock();

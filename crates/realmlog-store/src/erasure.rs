@@ -39,7 +39,7 @@ impl Store {
         drop(manifest);
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
             let log = bodies[0].log;
-            self.write_back_gradually()?;
+            self.write_back_gradually([log as usize])?;
             // With the markers durable first, no crash leaves a body that fails its checksum.
             let markers = bodies.iter().map(|body| body.location..body.location + 1);
             self.modify_ranges(log, markers, |file, range| {

@@ -7,33 +7,27 @@ use std::time::Duration;
 
 use crate::error::Result;
 use crate::segment_log::LogSlice;
-use crate::store::{LOG_COUNT, Store};
+use crate::store::Store;
 
 /// The dirty bytes that one step, or the fsync itself, may write beyond new appends.
 const MIN_STEP_BYTES: u64 = 1 << 20;
-const STEP_INTERVAL: Duration = Duration::from_millis(40);
-/// Limits the delay of an fsync to about 2.5 s.
-const MAX_STEP_COUNT: u64 = 64;
+const STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Limits the delay of an fsync to 5 s.
+const MAX_STEP_COUNT: u64 = 50;
 
 impl Store {
-    /// Returns the bytes appended since the last write-back. The kernel may have written some.
-    fn count_dirty_bytes(&self) -> u64 {
-        let state = self.state.lock();
-        state.get_ends().get_total_bytes().saturating_sub(state.write_back_ends.get_total_bytes())
-    }
-
-    /// Starts the write-back of every written byte in steps, and blocks between them. The backlog
-    /// shrinks linearly however fast appends continue.
-    pub(crate) fn write_back_gradually(&self) -> Result<()> {
-        let step_count = (self.count_dirty_bytes() / MIN_STEP_BYTES).clamp(1, MAX_STEP_COUNT);
-        let backlogs: [u64; LOG_COUNT] = {
+    /// Starts the write-back of every written byte of `logs` in steps, and blocks between them. The
+    /// backlog shrinks linearly however fast appends continue.
+    pub(crate) fn write_back_gradually(&self, logs: impl IntoIterator<Item = usize>) -> Result<()> {
+        let measure_backlog = |log: usize| {
             let state = self.state.lock();
-            std::array::from_fn(|log| {
-                state.logs[log].get_end().saturating_sub(state.write_back_ends.0[log])
-            })
+            (log, state.logs[log].get_end().saturating_sub(state.write_back_ends.0[log]))
         };
+        let backlogs: Vec<_> = logs.into_iter().map(measure_backlog).collect();
+        let total_backlog: u64 = backlogs.iter().map(|(_, backlog)| backlog).sum();
+        let step_count = (total_backlog / MIN_STEP_BYTES).clamp(1, MAX_STEP_COUNT);
         for remaining_step_count in (0..step_count).rev() {
-            for (log, backlog) in backlogs.into_iter().enumerate() {
+            for &(log, backlog) in &backlogs {
                 self.write_back_log(log, backlog * remaining_step_count / step_count)?;
             }
             if remaining_step_count > 0 {
