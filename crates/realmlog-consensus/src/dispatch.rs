@@ -6,7 +6,7 @@ use crate::message::{Body, Message, Response};
 use crate::node::Node;
 use crate::replica::{Requester, RunningReplica};
 use crate::snapshot::IncomingStep;
-use crate::{NodeIndex, barrier, commands};
+use crate::{NodeIndex, barrier, commands, failover};
 
 pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]) {
     let message = match Message::decode(bytes) {
@@ -52,6 +52,9 @@ fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, b
         Body::ConfirmLeader(ballot) => barrier::handle_confirm_leader(replica, requester, ballot),
         Body::ReadIndex(ballot) => barrier::handle_read_index(replica, requester, ballot),
         Body::Response(response) => replica.node.responses.deliver_response(request_id, response),
+        Body::LeaderDisconnected { vote, last } => {
+            failover::handle_leader_disconnected(running, requester, vote, last)
+        }
         Body::Report { .. } | Body::Command(_) => {}
     }
 }

@@ -11,6 +11,7 @@ mod compaction;
 mod config;
 mod dispatch;
 mod error;
+mod failover;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;

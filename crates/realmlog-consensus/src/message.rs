@@ -55,6 +55,11 @@ pub(crate) enum Body {
     /// Asks the leader for a read barrier, and confirms its ballot.
     ReadIndex(Ballot),
     Response(Response),
+    /// The sender has no connection to the leader of `vote`, and its log ends at `last`.
+    LeaderDisconnected {
+        vote: Vote,
+        last: Option<LogId>,
+    },
 }
 
 /// An operator's request, forwarded to the node that can execute it.

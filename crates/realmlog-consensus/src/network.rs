@@ -22,6 +22,9 @@ pub trait Network: Send + Sync + 'static {
     /// Loss, delay and reordering cost time, never safety.
     fn send_message(&self, target: NodeIndex, class: MessageClass, message: Bytes) -> bool;
 
+    /// Returns whether a connection to `target` is open.
+    fn is_connected(&self, target: NodeIndex) -> bool;
+
     /// Lists the other nodes of this organization that have a known address.
     fn list_siblings(&self) -> Vec<NodeIndex>;
 }

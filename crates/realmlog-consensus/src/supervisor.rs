@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
 
+use crate::failover::LeaderLinkMonitor;
 use crate::node::{Node, Phase, run_blocking};
 use crate::records::{Lineage, RaftId, get_node_index};
 use crate::recovery::{self, Decision, Doubt, Inspection, Report, SeedPlan, StationView};
@@ -237,6 +238,7 @@ async fn run_replica(node: &Arc<Node>, log: LoadedLog) -> io::Result<Transition>
     let monitor = Monitor {
         running: Arc::clone(&running),
         ticker: Ticker::new(),
+        leader_link: LeaderLinkMonitor::default(),
         maintenance: JoinSet::new(),
         needs_first_election: running.replica.get_membership().is_seed()
             && running.replica.wal.read_state(|state| state.committed.is_none()),
@@ -253,6 +255,7 @@ async fn run_replica(node: &Arc<Node>, log: LoadedLog) -> io::Result<Transition>
 struct Monitor {
     running: Arc<RunningReplica>,
     ticker: Ticker,
+    leader_link: LeaderLinkMonitor,
     /// At most one membership change or leadership transfer.
     maintenance: JoinSet<()>,
     needs_first_election: bool,
@@ -279,6 +282,9 @@ impl Monitor {
             if is_tick {
                 node.measure_disk_space(replica.wal.is_out_of_space());
                 request_reports(&replica, health);
+                if self.leader_link.report_disconnection(&replica) && health.leader.is_some() {
+                    self.ticker.next_tick_at = Instant::now() + INITIAL_TICK_INTERVAL;
+                }
             }
             if replica.is_leading_quorum() {
                 self.start_maintenance();

@@ -24,6 +24,10 @@ impl Network for SiblingLinks {
         self.0.send(Link::Sibling(target), CHANNEL.with_priority(priority), &message).is_ok()
     }
 
+    fn is_connected(&self, target: NodeIndex) -> bool {
+        self.0.get_session(Link::Sibling(target)).is_some()
+    }
+
     fn list_siblings(&self) -> Vec<NodeIndex> {
         let local = self.0.local_node();
         let nodes = self.0.directory().list_nodes(&local.organization);

@@ -63,6 +63,8 @@ pub(crate) fn create_raft_config(
         election_timeout_min: heartbeat_ms.saturating_add(1),
         election_timeout_max: config.leader_timeout.as_millis() as u64 / 2,
         enable_pre_vote: Some(true),
+        // A restarted leader would campaign without a pre-vote, and depose its successor.
+        enable_leader_restore: Some(false),
         // The `compaction` module decides when to checkpoint and purge.
         snapshot_policy: openraft::SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,

@@ -222,3 +222,31 @@ async fn invalid_messages_are_ignored() {
     }
     assert_eq!(station.commit_payload("write").await, 0);
 }
+
+#[tokio::test]
+async fn killed_leader_is_replaced_without_a_timeout_and_deposes_nobody_when_it_returns() {
+    let station =
+        Station::start_with(3, |config| config.leader_timeout = Duration::from_secs(3600)).await;
+    // A returning leader outranks its successor only if its random Raft id is the higher one.
+    for _ in 0..3 {
+        station.commit_payload("before").await;
+        station.wait_until_converged().await;
+        let old_leader = station.wait_for_leader().await;
+
+        // A leader would wait for `leader_timeout` to transfer its role before it stops.
+        station.links.lock().inboxes.remove(&old_leader);
+        station
+            .wait_until("the loss of its role", || {
+                !station.get_status(old_leader).health.is_leader()
+            })
+            .await;
+        station.kill_node(old_leader).await;
+        station.commit_payload("after").await;
+        let new_leader = station.wait_for_leader().await;
+        let health = station.get_status(new_leader).health;
+        station.start_node(old_leader).await;
+        station.wait_until_converged().await;
+
+        assert_eq!(station.get_status(new_leader).health, health);
+    }
+}

@@ -48,6 +48,10 @@ impl Network for Endpoint {
         true
     }
 
+    fn is_connected(&self, target: NodeIndex) -> bool {
+        self.links.lock().inboxes.contains_key(&target)
+    }
+
     fn list_siblings(&self) -> Vec<NodeIndex> {
         self.links
             .lock()

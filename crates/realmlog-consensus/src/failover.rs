@@ -1,0 +1,62 @@
+//! Starts an election without the election timeout when the leader's process has ended.
+//!
+//! Two followers must both have lost their connections to it, so that one broken link deposes no
+//! leader. No read relies on a lease, so an unnecessary election costs only time.
+
+use std::time::{Duration, Instant};
+
+use crate::message::{Body, NO_RESPONSE, RaftRequest};
+use crate::records::{LogId, Vote, get_node_index};
+use crate::replica::{Replica, Requester, RunningReplica};
+
+/// A live leader reconnects within this time.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct LeaderLinkMonitor {
+    disconnected_at: Option<Instant>,
+}
+
+impl LeaderLinkMonitor {
+    /// Tells the other voters if the leader has stayed disconnected. Returns whether it is now.
+    pub fn report_disconnection(&mut self, replica: &Replica) -> bool {
+        let Some((vote, last)) = find_disconnected_leader(replica) else {
+            self.disconnected_at = None;
+            return false;
+        };
+        if self.disconnected_at.get_or_insert_with(Instant::now).elapsed() >= RECONNECT_TIMEOUT {
+            for &id in replica.get_membership().members.iter().filter(|id| **id != replica.raft_id)
+            {
+                replica.send_message(id, NO_RESPONSE, Body::LeaderDisconnected { vote, last });
+            }
+        }
+        true
+    }
+}
+
+/// Of two followers that have lost the same leader, the one with the more current log campaigns.
+pub(crate) fn handle_leader_disconnected(
+    running: &RunningReplica,
+    sender: Requester,
+    sender_vote: Vote,
+    sender_last: Option<LogId>,
+) {
+    let to = running.replica.raft_id;
+    if let Some((from, last)) = find_disconnected_leader(&running.replica)
+        && from == sender_vote
+        && (last, to) > (sender_last, sender.raft_id)
+    {
+        running
+            .raft_requests
+            .enqueue_request(sender, RaftRequest::TransferLeader { from, to, last });
+    }
+}
+
+/// Returns the leader's vote and the last log id of a voter that has no connection to its leader.
+fn find_disconnected_leader(replica: &Replica) -> Option<(Vote, Option<LogId>)> {
+    let (vote, last) = replica.wal.read_state(|state| (state.vote, state.last));
+    let vote = vote.filter(|vote| vote.is_committed && vote.ballot.leader != replica.raft_id)?;
+    let is_disconnected = !replica.node.network.is_connected(get_node_index(vote.ballot.leader));
+    let is_voter = replica.is_confirmed() && replica.get_membership().is_voter(replica.raft_id);
+    (is_disconnected && is_voter).then_some((vote, last))
+}
