@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::RealmId;
-use realmlog_store::{BodyLocation, Result};
+use realmlog_store::{BodyLocation, Record, Result, StoreReader};
 
 use crate::commit_record::{ChunkHeader, decode_chunk};
 use crate::content::Content;
@@ -55,8 +55,10 @@ impl Content {
     /// Erases all redacted bodies and a bounded part of those of dropped realms. One thread at a
     /// time may call it.
     pub fn erase_queued_bodies(&self) -> Result<()> {
-        let bodies = self.state.lock().erasures.redacted_bodies.clone();
-        self.store.erase_bodies(bodies.iter().copied().collect())?;
+        let mut bodies = self.state.lock().erasures.redacted_bodies.clone();
+        for postponed_body in self.store.erase_bodies(bodies.iter().copied().collect())? {
+            bodies.remove(&postponed_body);
+        }
         let mut state = self.state.lock();
         state.erasures.redacted_bodies.retain(|body| !bodies.contains(body));
         state.erasures.recently_erased = bodies;
@@ -73,7 +75,9 @@ impl Content {
                 break;
             };
             let bodies = self.scan_dropped_realm(&mut realm, &mut remaining_bytes)?;
-            self.store.discard_bodies(bodies)?;
+            if !self.store.discard_bodies(bodies)? {
+                break;
+            }
             let unfinished = (!realm.unscanned_locations.is_empty()).then_some(realm);
             self.state.lock().erasures.dropped_realms.splice(..1, unfinished);
         }
@@ -91,19 +95,33 @@ impl Content {
             let record = reader.read_record(realm.unscanned_locations.start)?;
             realm.unscanned_locations.start = record.next_location;
             *remaining_bytes = remaining_bytes.saturating_sub(record.payload.len() as u64);
-            let header = ChunkHeader::parse(&record.payload);
-            if header.is_some_and(|header| header.realm_start == realm.start_location) {
-                let chunk = reader.decode_record(&record, |input, dictionary| {
-                    decode_chunk(realm.id, record.location, input, dictionary)
-                })?;
-                bodies.extend(chunk.entries.iter().filter_map(|entry| entry.body));
-            } else if let Some(SideRecord::LateBody { realm: id, body, .. }) =
-                SideRecord::decode(&mut reader, &record)?
+            let find_realm = |start| (start == realm.start_location).then_some(realm.id);
+            if let Some((id, record_bodies)) = decode_body_locations(&mut reader, &record, find_realm)?
                 && id == realm.id
             {
-                bodies.push(body);
+                bodies.extend(record_bodies);
             }
         }
         Ok(bodies)
     }
+}
+
+/// Returns the bodies that `record` refers to, and their realm. `find_realm` maps the location of
+/// a commit 0 to its realm; the commits of other realms are not decoded.
+pub(crate) fn decode_body_locations(
+    reader: &mut StoreReader,
+    record: &Record,
+    find_realm: impl FnOnce(u64) -> Option<RealmId>,
+) -> Result<Option<(RealmId, Vec<BodyLocation>)>> {
+    let header = ChunkHeader::parse(&record.payload);
+    if let Some(realm) = header.and_then(|header| find_realm(header.realm_start)) {
+        let chunk = reader.decode_record(record, |input, dictionary| {
+            decode_chunk(realm, record.location, input, dictionary)
+        })?;
+        return Ok(Some((realm, chunk.entries.iter().filter_map(|entry| entry.body).collect())));
+    }
+    Ok(match SideRecord::decode(reader, record)? {
+        Some(SideRecord::LateBody { realm, body, .. }) => Some((realm, vec![body])),
+        _ => None,
+    })
 }

@@ -32,6 +32,7 @@ mod realm_writer;
 mod recovery;
 mod revocation_archive;
 mod revocation_log;
+mod scrub;
 mod side_record;
 
 pub use batch::{AppliedBatch, AppliedCommit, AppliedRun, ApplyOutcome, BuildOutcome, LedgerBatch};

@@ -5,10 +5,11 @@ use std::os::unix::fs::MetadataExt;
 
 use crate::disk::DiskFile;
 use crate::error::Result;
+use crate::files::format_file_name;
 use crate::manifest::AgeMark;
 use crate::record::{BodyLocation, ERASED_BODY_MARKER};
 use crate::segment_log::LogSlice;
-use crate::store::{BodyLog, Store};
+use crate::store::{BodyLog, LOG_EXTENSIONS, Store};
 
 /// The coarsest resolution of body ages.
 const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
@@ -16,7 +17,10 @@ const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
 impl Store {
     /// Zeroes `bodies` in place, so that they read as erased, and frees the file blocks that they
     /// cover entirely. This is durable at once for checkpointed bodies, else with the next sync.
-    pub fn erase_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<()> {
+    ///
+    /// Returns the bodies that are only marked, because an export has their file open. The caller
+    /// passes them again later.
+    pub fn erase_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<Vec<BodyLocation>> {
         bodies.sort_unstable();
         // While this lock is held, no checkpoint can make a body durable before its erasure is written.
         let manifest = self.manifest.lock();
@@ -37,31 +41,40 @@ impl Store {
             }
         }
         drop(manifest);
+        // With the markers durable first, no crash leaves a body that fails its checksum.
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
-            let log = bodies[0].log;
-            self.write_back_gradually([log as usize])?;
-            // With the markers durable first, no crash leaves a body that fails its checksum.
+            self.write_back_gradually([bodies[0].log as usize])?;
             let markers = bodies.iter().map(|body| body.location..body.location + 1);
-            self.modify_ranges(log, markers, |file, range| {
+            self.modify_ranges(bodies[0].log, markers, |file, range| {
                 file.write_all_at(&[ERASED_BODY_MARKER], range.start)
             })?;
-            let contents = bodies.iter().map(|body| body.location + 1..body.get_range().end);
-            self.modify_ranges(log, contents, DiskFile::zero_range)?;
         }
-        Ok(())
+        // An open export may have copied the previous marker. A later export copies the new one.
+        let postponed_bodies = self.extract_exported_bodies(&mut bodies)?;
+        for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
+            let contents = bodies.iter().map(|body| body.location + 1..body.get_range().end);
+            self.modify_ranges(bodies[0].log, contents, DiskFile::zero_range)?;
+        }
+        Ok(postponed_bodies)
     }
 
-    /// Durably zeroes checkpointed `bodies` that nothing will read again. No marker stays, so
-    /// adjacent small bodies free their blocks too.
-    pub fn discard_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<()> {
+    /// Durably zeroes `bodies` that the last checkpoint holds and no longer refers to. No marker
+    /// stays, so adjacent small bodies free their blocks too.
+    ///
+    /// Returns `false`, having done nothing, if an export has one of their files open: its
+    /// checkpoint may still refer to them.
+    pub fn discard_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<bool> {
         bodies.sort_unstable();
+        if !self.extract_exported_bodies(&mut bodies)?.is_empty() {
+            return Ok(false);
+        }
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
             let adjacent_ranges = bodies
                 .chunk_by(|left, right| left.get_range().end == right.location)
                 .map(|bodies| bodies[0].location..bodies[bodies.len() - 1].get_range().end);
             self.modify_ranges(bodies[0].log, adjacent_ranges, DiskFile::zero_range)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Notes that the checkpointed message bodies exist at time `now`, and removes those noted at
@@ -112,6 +125,26 @@ impl Store {
         // A file may be removed between the listing and its `stat`.
         let files = names.iter().filter_map(|name| self.get_path().join(name).metadata().ok());
         Ok(files.map(|metadata| metadata.blocks() * 512).sum())
+    }
+
+    /// Removes and returns those of the sorted `bodies` whose file an export has open.
+    fn extract_exported_bodies(&self, bodies: &mut Vec<BodyLocation>) -> Result<Vec<BodyLocation>> {
+        let manifest = self.manifest.lock();
+        let find_segment = |body: &BodyLocation| {
+            let starts = &manifest.logs[body.log as usize].segment_starts;
+            let start = starts[..starts.partition_point(|start| *start <= body.location)].last()?;
+            Some((body.log as usize, *start))
+        };
+        let mut exported_bodies = Vec::new();
+        for group in bodies.chunk_by(|left, right| find_segment(left) == find_segment(right)) {
+            if let Some((log, start)) = find_segment(&group[0])
+                && self.is_file_exported(&format_file_name(start, LOG_EXTENSIONS[log]))?
+            {
+                exported_bodies.extend_from_slice(group);
+            }
+        }
+        bodies.retain(|body| exported_bodies.binary_search(body).is_err());
+        Ok(exported_bodies)
     }
 
     /// Calls `modify` with the file offsets of the ascending `ranges`, and syncs each file once.

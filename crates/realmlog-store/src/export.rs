@@ -33,8 +33,8 @@ impl ExportedFile {
 impl Store {
     /// Opens the files of the last checkpoint. Copied into one directory, they are a store.
     ///
-    /// The bytes stay readable whatever the store does later, except that an erasure also zeroes
-    /// the exported copy of a body. Each file holds a shared lock, which postpones expiry in it.
+    /// The bytes stay readable whatever the store does later, except that a body may be marked as
+    /// erased. Each file holds a shared lock, which postpones all zeroing in it.
     pub fn export_checkpoint(&self) -> Result<Vec<ExportedFile>> {
         let open_file = |name: &str| {
             let path = self.get_path().join(name);

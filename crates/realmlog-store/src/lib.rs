@@ -14,6 +14,7 @@ mod manifest;
 mod prefetch;
 mod reader;
 mod record;
+mod scrub;
 mod segment_log;
 mod snapshots;
 mod store;

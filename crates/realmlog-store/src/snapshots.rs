@@ -4,6 +4,7 @@
 //! files that are mostly superseded, which bounds both wasted space and the file count.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -70,6 +71,12 @@ impl Snapshots {
 
     pub fn read_value(&self, key: &SnapshotKey) -> Result<Option<Vec<u8>>> {
         self.catalog.values.get(key).map(|location| self.read_location(location)).transpose()
+    }
+
+    /// Verifies one value per item, and yields its length.
+    pub fn scrub_values(self: Arc<Self>) -> impl Iterator<Item = Result<u64>> {
+        let locations = Vec::from_iter(self.catalog.values.values().copied());
+        locations.into_iter().map(move |location| Ok(self.read_location(&location)?.len() as u64))
     }
 
     fn read_location(&self, location: &ValueLocation) -> Result<Vec<u8>> {

@@ -45,6 +45,32 @@ fn redaction_hides_a_post_and_its_edits_at_once_and_erases_them_after_a_restart(
 }
 
 #[test]
+fn erasure_that_an_export_postpones_completes_after_it() {
+    let mut fixture = Fixture::new();
+    let exported_post = fixture.commit_action(Action::MessagePost, "exported body");
+    let mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    let files = mirror.export_checkpoint().unwrap();
+    let later_post = fixture.commit_action(Action::MessagePost, "later body");
+    fixture.synchronize(&mirror, true);
+    mirror.sync().unwrap();
+
+    for post in [exported_post.event_id, later_post.event_id] {
+        let message = MessageReference { author: fixture.owner.get_identity(), post };
+        fixture.commit_action(Action::MessageRedact(message), "");
+    }
+    fixture.synchronize(&mirror, true);
+
+    wait_until("the later body is erased", || !mirror.has_text_on_disk("later body"));
+    assert_eq!(mirror.read_body(&exported_post), BodyStatus::Redacted);
+    assert!(mirror.has_text_on_disk("exported body"));
+    drop(files);
+    wait_until("the exported body is erased", || !mirror.has_text_on_disk("exported body"));
+    mirror.scrub_files(drop).unwrap();
+}
+
+#[test]
 fn redaction_that_names_another_author_or_a_non_message_covers_nothing() {
     let mut fixture = Fixture::new();
     let post = fixture.commit_action(Action::MessagePost, "by the owner");
@@ -109,6 +135,8 @@ fn dropped_realm_loses_its_bodies_and_can_be_mirrored_again() {
     fixture.synchronize(&mirror, true);
     mirror.reopen().unwrap();
     fixture.assert_all_entries(&mirror);
+    mirror.write_checkpoint("");
+    mirror.scrub_files(drop).unwrap();
 }
 
 #[test]
@@ -139,4 +167,5 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
     assert!(!put_original_body(&mirror, &posts[0]));
     assert_eq!(mirror.read_body(&circle), circle.body);
     assert_eq!(mirror.read_body(&new_post), new_post.body);
+    mirror.scrub_files(drop).unwrap();
 }

@@ -81,3 +81,25 @@ fn open_or_reset_empties_a_corrupt_directory() {
     assert!(reason.unwrap().contains("manifest"));
     assert_eq!(reopened.list_heads(), []);
 }
+
+#[test]
+fn scrub_finds_a_flipped_bit_in_every_data_file_and_leaves_the_ledger_running() {
+    let mut fixture = Fixture::new();
+    fixture.commit_posts(2, 2);
+    fixture.governed.write_checkpoint("blob");
+    let mut paths = fixture.governed.list_files("");
+    paths.retain(|path| !path.ends_with("manifest"));
+    assert_eq!(paths.len(), 5);
+    for path in paths {
+        let original = fs::read(&path).unwrap();
+        for offset in (0..original.len()).step_by(5) {
+            flip_bit(&path, offset);
+            let result = fixture.governed.scrub_files(drop);
+            assert!(result.is_err_and(|error| error.is_corruption()), "{path:?}: offset {offset}");
+            fs::write(&path, &original).unwrap();
+        }
+    }
+    fixture.governed.scrub_files(drop).unwrap();
+    fixture.commit_posts(1, 1);
+    fixture.assert_all_entries(&fixture.governed);
+}

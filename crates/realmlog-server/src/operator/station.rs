@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -10,6 +11,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use realmlog_protocol::{RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
@@ -19,6 +21,8 @@ use crate::node::Node;
 
 /// Chunks of a backup that wait for a slow client.
 const MAX_BUFFERED_CHUNKS: usize = 4;
+/// A backup postpones erasure, so it fails if its client reads nothing for this long.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn build_routes() -> Router<Arc<Node>> {
     Router::new()
@@ -129,9 +133,8 @@ struct ChunkWriter(mpsc::Sender<io::Result<Bytes>>);
 
 impl Write for ChunkWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0
-            .blocking_send(Ok(Bytes::copy_from_slice(bytes)))
-            .map_err(|_| io::ErrorKind::BrokenPipe)?;
+        let send = self.0.send_timeout(Ok(Bytes::copy_from_slice(bytes)), CHUNK_TIMEOUT);
+        Handle::current().block_on(send).map_err(|_| io::ErrorKind::BrokenPipe)?;
         Ok(bytes.len())
     }
 

@@ -5,6 +5,7 @@
 //! last entry plus one (`u32` each); then the entries (8-byte key, 6-byte location).
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -138,13 +139,26 @@ impl Run {
 
     /// Iterates over all entries in order, with bounded memory.
     pub fn scan(&self) -> impl Iterator<Item = Result<IndexEntry>> {
-        let bucket_count = self.descriptor.get_bucket_count();
-        (0..bucket_count).step_by(SCAN_BUCKET_COUNT as usize).flat_map(move |first| {
+        self.list_scan_ranges().flat_map(move |buckets| {
             let mut entries = Vec::new();
-            let buckets = first..bucket_count.min(first + SCAN_BUCKET_COUNT);
             let error = self.visit_buckets(buckets, |entry| entries.push(entry)).err();
             entries.into_iter().map(Ok).chain(error.map(Err))
         })
+    }
+
+    /// Verifies a range of buckets per item, and yields the bytes of their entries.
+    pub fn scrub_buckets(self: Arc<Self>) -> impl Iterator<Item = Result<u64>> {
+        self.list_scan_ranges().map(move |buckets| {
+            let mut byte_count = 0;
+            self.visit_buckets(buckets, |_| byte_count += ENTRY_BYTES as u64)?;
+            Ok(byte_count)
+        })
+    }
+
+    fn list_scan_ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let bucket_count = self.descriptor.get_bucket_count();
+        let first_buckets = (0..bucket_count).step_by(SCAN_BUCKET_COUNT as usize);
+        first_buckets.map(move |first| first..bucket_count.min(first + SCAN_BUCKET_COUNT))
     }
 
     fn visit_buckets(&self, buckets: Range<u64>, mut visit: impl FnMut(IndexEntry)) -> Result<()> {

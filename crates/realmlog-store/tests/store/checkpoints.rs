@@ -1,5 +1,8 @@
 //! The durability of a loaded checkpoint, and the stability of an exported one.
 
+use std::fs;
+use std::io::Read;
+
 use realmlog_store::disk::{Disk, DiskFaults};
 use realmlog_store::{BodyLog, DEFAULT_SEGMENT_BYTES, Store, StoreError};
 
@@ -33,4 +36,35 @@ fn expiry_does_not_damage_an_open_export() {
     assert_eq!(copy.create_reader().read_body(&body).unwrap().unwrap(), b"message"[..]);
     store.expire_message_bodies(RETENTION_MS, RETENTION_MS).unwrap();
     assert_eq!(store.create_reader().read_body(&body).unwrap(), None);
+}
+
+#[test]
+fn erasure_and_discarding_do_not_damage_a_partly_copied_export() {
+    let (directory, output_directory) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let store = Store::open(directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+    let [erased, discarded] =
+        [(); 2].map(|()| store.lock_writer().append_body(BodyLog::Messages, &[&[b'x'; 100]]));
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    let mut files = store.export_checkpoint().unwrap();
+    let mut segment = files.extract_if(.., |file| file.name.ends_with(".messages")).next().unwrap();
+    files.into_iter().for_each(|file| file.copy_to(output_directory.path()).unwrap());
+
+    let mut bytes = vec![0; 50];
+    segment.file.read_exact(&mut bytes).unwrap();
+    let postponed_bodies = store.erase_bodies(vec![erased]).unwrap();
+    let is_discarded = store.discard_bodies(vec![discarded]).unwrap();
+    segment.file.read_to_end(&mut bytes).unwrap();
+    fs::write(output_directory.path().join(&segment.name), bytes).unwrap();
+    drop(segment.file);
+
+    let copy = Store::open(output_directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+    for body in [erased, discarded] {
+        assert_eq!(copy.create_reader().read_body(&body).unwrap().unwrap(), [b'x'; 100][..]);
+    }
+    assert_eq!(store.create_reader().read_body(&erased).unwrap(), None);
+    assert_eq!((&postponed_bodies[..], is_discarded), (&[erased][..], false));
+    assert_eq!(store.erase_bodies(postponed_bodies).unwrap(), []);
+    assert!(store.discard_bodies(vec![discarded]).unwrap());
+    assert!(!fs::read(directory.path().join(&segment.name)).unwrap().contains(&b'x'));
 }
