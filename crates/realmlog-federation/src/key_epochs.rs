@@ -77,7 +77,7 @@ tracing::debug!(realm = %head.realm, %error, "cannot refresh a certificate");
     }
 
     pub fn observe_directory_key_epochs(&self) {
-        for record in self.transport.directory().list_organizations() {
+        for record in self.transport.directory().list_records() {
             self.observe_key_epoch(record.id, record.key_epoch);
         }
     }

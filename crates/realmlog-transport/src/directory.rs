@@ -82,8 +82,21 @@ impl Directory {
         matches.max_by_key(|record| EntryVersion::from_record(record).membership).cloned()
     }
 
-    /// Lists the organizations in ascending order of id.
+    /// Returns whether the consortium has ended the membership of another organization `id`.
+    pub fn is_peer_withdrawn(&self, id: &OrganizationId) -> bool {
+        *id != self.own_organization
+            && self.state.read().records.get(id).is_some_and(|record| record.is_withdrawn())
+    }
+
+    /// Lists the own organization and the consortium's members, in ascending order of id.
     pub fn list_organizations(&self) -> Vec<Arc<OrganizationRecord>> {
+        let mut records = self.list_records();
+        records.retain(|record| record.id == self.own_organization || !record.is_withdrawn());
+        records
+    }
+
+    /// Like [`Self::list_organizations`], with the withdrawn organizations too.
+    pub fn list_records(&self) -> Vec<Arc<OrganizationRecord>> {
         self.state.read().records.values().cloned().collect()
     }
 
@@ -119,7 +132,7 @@ impl Directory {
             return Ok(stored);
         }
         let record = entry.verify(self.consortium_key.as_ref())?;
-        if record.name.is_none() && record.id != self.own_organization {
+        if record.entry.membership.is_none() && record.id != self.own_organization {
             return Err(DirectoryError::NotAMember(record.id));
         }
         Ok(Arc::new(record))

@@ -17,9 +17,17 @@ const MAX_NODES_PER_ORGANIZATION: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ConsortiumMembership {
     pub organization: OrganizationId,
+    /// Empty in a withdrawal.
     pub name: String,
-    /// A higher version replaces a lower one, which renames the organization.
+    /// A higher version replaces a lower one, which renames, withdraws or readmits the organization.
     pub version: u64,
+}
+
+impl ConsortiumMembership {
+    /// Returns whether this statement ends the membership.
+    pub fn is_withdrawal(&self) -> bool {
+        self.name.is_empty()
+    }
 }
 
 impl Signable for ConsortiumMembership {
@@ -81,6 +89,13 @@ pub struct OrganizationRecord {
     pub entry: DirectoryEntry,
 }
 
+impl OrganizationRecord {
+    /// Returns whether the consortium has ended the organization's membership.
+    pub fn is_withdrawn(&self) -> bool {
+        self.entry.membership.as_ref().is_some_and(|membership| membership.is_withdrawal())
+    }
+}
+
 impl DirectoryEntry {
     /// Checks every signature. A membership that `consortium_key` did not sign is left out.
     pub fn verify(
@@ -99,12 +114,13 @@ impl DirectoryEntry {
         }
         self.membership = self.membership.filter(|membership| {
             membership.content.organization == id
-                && check_organization_name(&membership.content.name).is_ok()
+                && (membership.is_withdrawal() || check_organization_name(&membership.name).is_ok())
                 && consortium_key.is_some_and(|key| membership.is_signed_by(key))
         });
+        let admission = self.membership.as_ref().filter(|membership| !membership.is_withdrawal());
         Ok(OrganizationRecord {
             id,
-            name: self.membership.as_ref().map(|membership| membership.content.name.clone()),
+            name: admission.map(|membership| membership.content.name.clone()),
             key_epoch: station.key_epoch,
             station_key: station.station_key,
             nodes: addresses.nodes.clone(),

@@ -65,7 +65,11 @@ impl LinkState {
     fn is_required(&self, shared: &Shared, link: Link) -> bool {
         match link {
             Link::Sibling(_) => shared.list_sibling_links().contains(&link),
-            Link::Organization(_) => self.is_maintained && shared.is_gateway(),
+            Link::Organization(id) => {
+                self.is_maintained
+                    && shared.is_gateway()
+                    && !shared.directory.is_peer_withdrawn(&id)
+            }
             Link::Bulk(_) => false,
         }
     }

@@ -363,6 +363,8 @@ impl Shared {
             Some("this node is not the gateway")
         } else if self.is_key_epoch_retired(info.peer.organization, info.key_epoch) {
             Some("the key epoch is retired")
+        } else if self.directory.is_peer_withdrawn(&info.peer.organization) {
+            Some("the consortium has withdrawn the organization's membership")
         } else {
             None
         }

@@ -131,7 +131,8 @@ pub(super) fn find_station(
     let realm = event.get_event().get_target_realm(event.get_event_id());
     let station = node.ledgers.get_head(&realm).map(|head| head.station);
     if let (None, Action::RealmCreate(genesis)) = (station, &event.get_event().action) {
-        let is_listed = node.transport.directory().get_organization(&genesis.station).is_some();
+        let record = node.transport.directory().get_organization(&genesis.station);
+        let is_listed = record.is_some_and(|record| !record.is_withdrawn());
         require!(
             is_listed || genesis.station == node.organization,
             NotFound,
