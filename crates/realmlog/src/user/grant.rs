@@ -124,7 +124,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Revoke(arguments) => {
             let grant_ids = resolve_grants(&arguments.grant, session).await?;
-            revoke_grants(&grant_ids, arguments.root_key.as_deref(), arguments.wait, session).await
+            let root_key = load_root_key(arguments.root_key.as_deref())?;
+            let report =
+                revoke_grants(&grant_ids, root_key.as_ref(), arguments.wait, session).await?;
+            report.print_report(session)
         }
     }
 }
@@ -149,8 +152,8 @@ async fn issue_grant(arguments: IssueArguments, session: &Session) -> Result<()>
     {
         request = request.with_lifetime(lifetime);
     }
-    let (grant_id, bundle) =
-        submit_grant(request.clone(), arguments.root_key.as_deref(), session).await?;
+    let root_key = load_root_key(arguments.root_key.as_deref())?;
+    let (grant_id, bundle) = submit_grant(request.clone(), root_key.as_ref(), session).await?;
     match arguments.public_key {
         Some(_) => save_bundle(&arguments.output, &bundle)?,
         None => Credential::new(key, bundle)?.save(&arguments.output)?,
@@ -158,18 +161,20 @@ async fn issue_grant(arguments: IssueArguments, session: &Session) -> Result<()>
     print_issued(grant_id, request.terms.expires_at, &arguments.output, session)
 }
 
-/// Issues one grant with the root key at `root_key_path`, or else with the session's credential.
+/// Loads the file of `--root-key`, which asks for its passphrase.
+pub fn load_root_key(path: Option<&Path>) -> Result<Option<SigningKey>> {
+    path.map(load_offline_key).transpose()
+}
+
+/// Issues one grant with `root_key`, or else with the session's credential.
 pub async fn submit_grant(
     request: GrantRequest,
-    root_key_path: Option<&Path>,
+    root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<(GrantId, EvidenceBundle)> {
-    let mut bundles = match root_key_path {
-        Some(path) => {
-            session
-                .create_connection()?
-                .issue_root_grants(&load_offline_key(path)?, vec![request])
-                .await?
+    let mut bundles = match root_key {
+        Some(root_key) => {
+            session.create_connection()?.issue_root_grants(root_key, vec![request]).await?
         }
         None => session.create_client()?.issue_grants(vec![request]).await?,
     };
@@ -264,12 +269,12 @@ async fn resolve_grants(reference: &str, session: &Session) -> Result<Vec<GrantI
 /// Revokes each grant and returns the last commit.
 pub async fn submit_revocations(
     grant_ids: &[GrantId],
-    root_key_path: Option<&Path>,
+    root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<Option<ControlCommit>> {
-    let (root_key, mut last_commit) = (root_key_path.map(load_offline_key).transpose()?, None);
+    let mut last_commit = None;
     for id in grant_ids {
-        last_commit = Some(match &root_key {
+        last_commit = Some(match root_key {
             Some(root_key) => session.create_connection()?.revoke_with_root(root_key, *id).await?,
             None => session.create_client()?.revoke_grant(*id).await?,
         });
@@ -277,13 +282,36 @@ pub async fn submit_revocations(
     Ok(last_commit)
 }
 
+/// The output of a command that revokes grants, as JSON and as text.
+#[derive(Default)]
+pub struct RevocationReport {
+    pub value: serde_json::Value,
+    pub lines: Vec<String>,
+    unreachable_count: usize,
+}
+
+impl RevocationReport {
+    /// Prints the report, and then fails if a station has not stored the revocation.
+    pub fn print_report(self, session: &Session) -> Result<()> {
+        session.output.print(&self.value, self.lines.join("\n"))?;
+        require!(
+            self.unreachable_count == 0,
+            StationUnavailable,
+            "the revocation is in force, but {} stations have not stored it yet",
+            self.unreachable_count
+        );
+        Ok(())
+    }
+}
+
+/// Revokes each grant. With `wait`, also waits until the other stations have stored that.
 pub async fn revoke_grants(
     grant_ids: &[GrantId],
-    root_key_path: Option<&Path>,
+    root_key: Option<&SigningKey>,
     wait: bool,
     session: &Session,
-) -> Result<()> {
-    let commit = submit_revocations(grant_ids, root_key_path, session)
+) -> Result<RevocationReport> {
+    let commit = submit_revocations(grant_ids, root_key, session)
         .await?
         .context("there is no grant to revoke")?;
     let mut value = json!({ "revoked": grant_ids, "commit_number": commit.commit_number });
@@ -306,13 +334,7 @@ pub async fn revoke_grants(
         }
         (value["delivery"], unreachable_count) = (json!(delivery), delivery.unreachable.len());
     }
-    session.output.print(&value, lines.join("\n"))?;
-    require!(
-        unreachable_count == 0,
-        StationUnavailable,
-        "the revocation is in force, but {unreachable_count} stations have not stored it yet"
-    );
-    Ok(())
+    Ok(RevocationReport { value, lines, unreachable_count })
 }
 
 pub fn format_grants(grants: &[GrantView]) -> String {

@@ -13,6 +13,7 @@ mod key;
 mod mcp;
 mod member;
 mod message;
+mod offboarding;
 mod person;
 mod realm;
 mod record;

@@ -7,26 +7,20 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::files::{load_bundle, save_bundle};
 use realmlog_client::{Client, GrantQuery, GrantRequest, GrantView};
-use realmlog_protocol::{Grant, GrantKind, PublicKey, reject, require};
+use realmlog_protocol::{Grant, GrantKind, PublicKey, SigningKey, reject, require};
 use serde_json::json;
 
-use super::Session;
-use super::grant::{print_issued, revoke_grants, submit_grant, submit_revocations};
+use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
 use super::input::check_new_file;
+use super::{Session, offboarding};
 use crate::output::format_table;
 
 #[derive(Subcommand)]
 pub enum Command {
     /// List your organization's persons with the identities that other organizations invite
     List,
-    /// Revoke all keys of a person and of their agents
-    Offboard {
-        /// The person's name or id
-        person: String,
-        /// Also wait until the other organizations' stations have stored the revocation
-        #[arg(long)]
-        wait: bool,
-    },
+    /// Revoke all keys of a person and of their agents, and remove the person from every realm
+    Offboard(offboarding::Arguments),
     /// Bind a new key to a person, who keeps every membership, and revoke the old keys
     RotateKey(RotateArguments),
 }
@@ -56,10 +50,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     match command {
         Command::List => list_persons(&client, session).await,
-        Command::Offboard { person, wait } => {
-            let grants = list_person_grants(&client, &person).await?;
-            revoke_grants(&Vec::from_iter(grants.iter().map(|view| view.id)), None, wait, session)
-                .await
+        Command::Offboard(arguments) => {
+            offboarding::offboard_person(arguments, &client, session).await
         }
         Command::RotateKey(arguments) => rotate_key(arguments, &client, session).await,
     }
@@ -81,7 +73,7 @@ async fn list_persons(client: &Client, session: &Session) -> Result<()> {
 }
 
 /// Returns the live grants of the person's own keys: at least one.
-async fn list_person_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
+pub async fn list_person_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
     let person = Some(client.resolve_person(reference).await?.person);
     let grants = client
         .list_grants(GrantQuery { kind: Some(GrantKind::Person), person, ..GrantQuery::default() })
@@ -108,9 +100,23 @@ fn load_person_grant(path: &Path, person_id: &str) -> Result<Grant> {
     Ok(grant.clone())
 }
 
+/// Requests `subject_key` for the person of `grant`. Fails without `root_key` unless `client`
+/// enrolled that person.
+pub fn create_renewal(
+    client: &Client,
+    grant: &Grant,
+    subject_key: PublicKey,
+    root_key: Option<&SigningKey>,
+) -> Result<GrantRequest> {
+    Ok(match root_key {
+        Some(_) => GrantRequest::renewal(grant, subject_key),
+        None => client.create_renewal(grant, subject_key)?,
+    })
+}
+
 async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Session) -> Result<()> {
     check_new_file(&arguments.output)?;
-    let root_key_path = arguments.root_key.as_deref();
+    let root_key = load_root_key(arguments.root_key.as_deref())?;
     let (current, old_grant_ids) = match &arguments.previous_bundle {
         Some(path) => (load_person_grant(path, &arguments.person)?, Vec::new()),
         None => {
@@ -118,14 +124,11 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
             (grants[0].grant.clone(), Vec::from_iter(grants.iter().map(|view| view.id)))
         }
     };
-    let request = match root_key_path {
-        Some(_) => GrantRequest::renewal(&current, arguments.public_key),
-        None => client.create_renewal(&current, arguments.public_key)?,
-    };
-    let (grant_id, bundle) = submit_grant(request, root_key_path, session).await?;
+    let request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
+    let (grant_id, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
     save_bundle(&arguments.output, &bundle)?;
     if !arguments.keep_old_keys && !old_grant_ids.is_empty() {
-        submit_revocations(&old_grant_ids, root_key_path, session).await?;
+        submit_revocations(&old_grant_ids, root_key.as_ref(), session).await?;
     }
     print_issued(grant_id, current.expires_at, &arguments.output, session)
 }

@@ -2,13 +2,16 @@
 
 use std::fs;
 
+use anyhow::ensure;
 use realmlog_client::files::save_key;
 use realmlog_client::{EnrolmentCode, EnrolmentOffer};
+use realmlog_protocol::{Identity, RealmId, Role};
+use realmlog_testkit::retry_until_ok;
 use serde_json::json;
 
 use super::Project;
 use super::commands::{assert_exit_status, assert_private_file};
-use crate::support::Cli;
+use crate::support::{Cli, TIMEOUT, create_shared_realm};
 
 /// Returns a command runner with an `admin` context, granted by the root key.
 async fn create_administrator_cli(project: &Project) -> Cli {
@@ -61,6 +64,40 @@ async fn imported_person_redeems_once_and_is_offboarded() {
             .await;
     }
     assert_eq!(import_people(&cli, rows, "1h").await, codes[1..]);
+}
+
+#[tokio::test]
+async fn offboarding_ends_memberships_and_resumes_where_it_could_not() {
+    let project = Project::start(1).await;
+    let Project { alice, bob, realm: owned_realm, .. } = &project;
+    let cli = create_administrator_cli(&project).await;
+    let joined_realm = create_shared_realm(bob, alice).await;
+    let wait_until_only_bob_remains = async |realm: RealmId| {
+        let comparison = retry_until_ok(TIMEOUT, || async {
+            let members = bob.list_members(realm, realm.get_root_circle()).await?.members;
+            ensure!(members.len() == 1 && members[0].role == Role::Owner, "{members:?}");
+            Ok(())
+        });
+        comparison.await.unwrap();
+    };
+
+    // Another administrator enrolled Alice.
+    let report = cli.run_json("person offboard alice -c admin").await;
+    assert_eq!(report["has_left_all_realms"], false);
+    assert_exit_status(&cli, "realm list", 3, "grant_revoked").await;
+
+    let person = alice.credential().identity().person;
+    let offboard = format!("person offboard {person} -c admin --root-key root.json");
+    let report = cli.run_json(&offboard).await;
+    assert_eq!(report["has_left_all_realms"], false);
+    assert!(report["realms"].to_string().contains("last_owner"), "{report}");
+    wait_until_only_bob_remains(joined_realm).await;
+
+    let Identity { organization, person } = bob.credential().identity();
+    let report = cli.run_json(&format!("{offboard} --new-owner {person}@{organization}")).await;
+    assert_eq!(report["has_left_all_realms"], true, "{report}");
+    wait_until_only_bob_remains(*owned_realm).await;
+    assert_exit_status(&cli, &offboard, 4, "not_found").await;
 }
 
 fn create_offer() -> EnrolmentOffer {

@@ -1,0 +1,182 @@
+//! `realmlog person offboard`.
+//!
+//! Only a person or a realm's admin can end a membership. The command therefore binds a temporary
+//! key to the person, which exists only in memory and cannot read, and leaves each realm with it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::{StreamExt, stream};
+use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::{Client, Credential, GrantRequest, GrantView, get_home_directory};
+use realmlog_protocol::{
+    Action, ErrorCode, Identity, Permission, PersonId, RealmId, Rejection, Role, Scope, Selection,
+    SigningKey,
+};
+use serde::Serialize;
+use serde_json::json;
+
+use super::Session;
+use super::grant::{load_root_key, revoke_grants, submit_grant};
+use super::person::{create_renewal, list_person_grants};
+use crate::output::create_progress_bar;
+
+const TEMPORARY_KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
+const TEMPORARY_KEY_ACTIONS: [Permission; 3] =
+    [Permission::MemberAdd, Permission::MemberSetRole, Permission::MemberLeave];
+const MAX_CONCURRENT_REALMS: usize = 64;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The person's name or id
+    person: String,
+    /// Also wait until the other organizations' stations have stored the revocation
+    #[arg(long)]
+    wait: bool,
+    /// Only revoke the keys, so that `person rotate-key` can later restore all access
+    #[arg(long, conflicts_with = "new_owner")]
+    keep_memberships: bool,
+    /// Make this person an owner of each realm that would otherwise have none
+    #[arg(long, value_name = "PERSON")]
+    new_owner: Option<String>,
+    /// Sign with the root key, if you are not the administrator who enrolled the person
+    #[arg(long, value_name = "FILE")]
+    root_key: Option<PathBuf>,
+}
+
+/// The result of leaving one realm.
+#[derive(Serialize)]
+struct RealmOutcome {
+    realm: RealmId,
+    /// Why the person is still a member.
+    error: Option<Rejection>,
+}
+
+/// Succeeds once the keys are revoked. The output names the memberships that remain.
+pub async fn offboard_person(
+    arguments: Arguments,
+    client: &Client,
+    session: &Session,
+) -> Result<()> {
+    let root_key = load_root_key(arguments.root_key.as_deref())?;
+    let grants = find_grants(client, &arguments.person).await?;
+    let new_owner = match &arguments.new_owner {
+        Some(reference) => Some(client.resolve_person(reference).await?),
+        None => None,
+    };
+    let (grant, grant_ids) = (&grants[0].grant, Vec::from_iter(grants.iter().map(|view| view.id)));
+    // Servers do not list revoked grants, and a repetition of this command needs them.
+    let pending_path = get_pending_path(grant.person)?;
+    let write_result = write_json_file(&pending_path, &grants);
+    let mut report = revoke_grants(&grant_ids, root_key.as_ref(), arguments.wait, session).await?;
+    write_result.context("the keys are revoked, but no realm was left")?;
+
+    let (key, mut is_complete) = (SigningKey::generate(), false);
+    match create_renewal(client, grant, key.public_key(), root_key.as_ref()) {
+        _ if arguments.keep_memberships => {}
+        Err(_) => report.lines.push(
+            "memberships remain: leaving realms needs --root-key, or the administrator who enrolled the person".to_owned(),
+        ),
+        Ok(request) => {
+            let outcomes = leave_realms(request, key, new_owner, root_key.as_ref(), session).await;
+            let outcomes = outcomes.with_context(|| {
+                format!("the keys are revoked; {}", format_repetition_hint(grant.person))
+            })?;
+            is_complete = outcomes.iter().all(|outcome| outcome.error.is_none());
+            report.lines.extend(outcomes.iter().map(format_outcome));
+            report.value["realms"] = json!(outcomes);
+        }
+    }
+    if is_complete {
+        fs::remove_file(pending_path)?;
+    } else {
+        report.lines.push(format_repetition_hint(grant.person));
+    }
+    report.value["has_left_all_realms"] = json!(is_complete);
+    report.print_report(session)
+}
+
+/// Returns the person's live grants, or else those of an unfinished offboarding.
+async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
+    let result = list_person_grants(client, reference).await;
+    match reference.parse().ok().map(get_pending_path).transpose()? {
+        Some(path) if result.is_err() && path.exists() => {
+            let grants: Vec<GrantView> = read_json_file(&path)?;
+            if grants.is_empty() { result } else { Ok(grants) }
+        }
+        _ => result,
+    }
+}
+
+fn get_pending_path(person: PersonId) -> Result<PathBuf> {
+    Ok(get_home_directory()?.join(format!("offboarding/{person}.json")))
+}
+
+/// Grants `key` as `request`, leaves every open realm with it and revokes it.
+async fn leave_realms(
+    request: GrantRequest,
+    key: SigningKey,
+    new_owner: Option<Identity>,
+    root_key: Option<&SigningKey>,
+    session: &Session,
+) -> Result<Vec<RealmOutcome>> {
+    let scope = Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY };
+    let mut request = request.with_scope(scope).with_lifetime(TEMPORARY_KEY_LIFETIME);
+    request.terms.delegation_depth = Some(0);
+    let (grant_id, bundle) = submit_grant(request, root_key, session).await?;
+    let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
+    let mut realms = person.list_realms().await?;
+    realms.retain(|view| !view.settings.closed);
+    let progress = create_progress_bar(realms.len());
+    let outcomes = stream::iter(realms).map(|view| async move {
+        let result = leave_realm(person, view.id, new_owner).await;
+        RealmOutcome { realm: view.id, error: result.err().map(|error| error.to_rejection()) }
+    });
+    let outcomes =
+        outcomes.buffered(MAX_CONCURRENT_REALMS).inspect(|_| progress.inc(1)).collect().await;
+    person.revoke_grant(grant_id).await?;
+    Ok(outcomes)
+}
+
+async fn leave_realm(
+    person: &Client,
+    realm: RealmId,
+    new_owner: Option<Identity>,
+) -> realmlog_client::Result<()> {
+    let send_action =
+        async |action| person.send(realm, realm.get_root_circle(), action, "").await.map(drop);
+    match (send_action(Action::MemberLeave).await, new_owner) {
+        (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
+            let role = Role::Owner;
+            match send_action(Action::MemberAdd { member, role }).await {
+                Err(error) if error.code() == ErrorCode::AlreadyMember => {
+                    send_action(Action::MemberSetRole { member, role }).await?
+                }
+                result => result?,
+            }
+            send_action(Action::MemberLeave).await
+        }
+        // The node has not yet applied an earlier removal.
+        (Err(error), _) if error.code() == ErrorCode::NotRealmMember => Ok(()),
+        (result, _) => result,
+    }
+}
+
+fn format_outcome(RealmOutcome { realm, error }: &RealmOutcome) -> String {
+    match error {
+        None => format!("left realm {realm}"),
+        Some(error) if error.code == ErrorCode::LastOwner => {
+            format!("remains the only owner of realm {realm}; add --new-owner PERSON")
+        }
+        Some(error) => format!("remains in realm {realm}: {error}"),
+    }
+}
+
+fn format_repetition_hint(person: PersonId) -> String {
+    format!(
+        "to end the remaining memberships, run on this machine: realmlog person offboard {person}"
+    )
+}
