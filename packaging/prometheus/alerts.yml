@@ -69,3 +69,8 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The data disk is full; only revocations and key rotations can use its reserve.
+      - alert: RealmlogScrubFailed
+        expr: realmlog_disk_scrub_errors > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The last scrub found a damaged or unreadable file; `realmlog doctor` names it.

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use axum::Router;
 use futures::future::BoxFuture;
 use realmlog_ledger::Ledgers;
-use realmlog_protocol::OrganizationId;
+use realmlog_protocol::{OrganizationId, RealmId, Rejection};
 use realmlog_station::Station;
 
 use crate::denials::DenialLog;
@@ -39,6 +39,8 @@ pub trait NodeView: Send + Sync + 'static {
     fn list_organizations(&self) -> Vec<(OrganizationId, String)>;
     /// Returns station health and peer lag. Every authenticated client can read it.
     fn get_status(&self) -> serde_json::Value;
+    /// Fails if the node accepts no more commits of `realm` from its station.
+    fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
     /// Applies the commits that the node has received and deferred. Called before each read.
     fn prepare_for_read(&self) -> BoxFuture<'_, ()>;
 }

@@ -12,12 +12,12 @@ use realmlog_client::MAX_TOKEN_LIFETIME;
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_ledger::Ledger;
 use realmlog_protocol::{
-    GrantKind, ReadToken, RealmId, Rejection, Signed, Timestamp, decode, reject, require,
+    ErrorCode, GrantKind, ReadToken, RealmId, Rejection, Signed, Timestamp, decode, reject, require,
 };
 use realmlog_station::AuthorityView;
 
-use crate::ApiState;
 use crate::error::{ApiError, Result};
+use crate::{ApiState, NodeView};
 
 /// The signer of a request's token. Its grants and the token's expiry are not checked yet.
 pub(crate) struct Reader {
@@ -143,6 +143,25 @@ impl Reader {
         min_commit: Option<u64>,
         read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
+        self.check_mirroring(state, &realm).await?;
+        self.read_stored_realm(state, realm, min_commit, read).await
+    }
+
+    /// Like [`check_mirroring`], but only a reader with live grants learns the reason.
+    pub async fn check_mirroring(&self, state: &ApiState, realm: &RealmId) -> Result<()> {
+        let Err(error) = check_mirroring(&*state.node, realm) else { return Ok(()) };
+        self.authorize(state).await?;
+        Err(error)
+    }
+
+    /// Like [`Self::read_realm`], also for a realm that this node no longer mirrors.
+    pub async fn read_stored_realm<T>(
+        &self,
+        state: &ApiState,
+        realm: RealmId,
+        min_commit: Option<u64>,
+        read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
+    ) -> Result<T> {
         let wait_result = state.hub.wait_for_commit(realm, min_commit).await;
         let count_before_barrier = state.hub.get_commit_count(&realm);
         self.authorize(state).await?;
@@ -158,6 +177,15 @@ impl Reader {
             _ => result.map_err(|error| error.adjust_for_known_realm(&realm)),
         }
     }
+}
+
+/// Fails if `realm` continues without this node, whose copy would give stale answers. A realm whose
+/// station misbehaved stays readable, since its last applied commit is its last valid one.
+pub(crate) fn check_mirroring(node: &dyn NodeView, realm: &RealmId) -> Result<()> {
+    node.check_realm(realm).or_else(|rejection| match rejection.code {
+        ErrorCode::Quarantined | ErrorCode::Diverged => Ok(()),
+        _ => Err(rejection.into()),
+    })
 }
 
 /// A realm and the ledger that holds it.

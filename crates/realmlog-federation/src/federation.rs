@@ -6,8 +6,8 @@ use std::time::Duration;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{
-    CommitCertificate, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, Resume,
-    Signed, reject,
+    CommitCertificate, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
+    Resume, Signed,
 };
 use realmlog_transport::{Link, Transport};
 
@@ -172,19 +172,17 @@ impl Federation {
         self.0.get_realm_condition(realm)
     }
 
-    /// Fails if this node has stopped `realm` because its station misbehaved.
+    /// Fails if this node accepts no more commits of `realm`.
     pub fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
-        match self.0.incidents.get_condition(realm) {
-            Some(RealmCondition::Quarantined { commit_number, reason }) => Err(reject!(
-                Quarantined,
-                "realm {realm} is quarantined at commit {commit_number}: {reason}"
-            )),
-            Some(RealmCondition::Diverged { commit_number }) => Err(reject!(
-                Diverged,
-                "this node's commit {commit_number} of realm {realm} conflicts with its station's"
-            )),
-            _ => Ok(()),
-        }
+        let Some(condition) = self.0.get_stop_condition(realm) else { return Ok(()) };
+        let code = match condition {
+            RealmCondition::Quarantined { .. } => ErrorCode::Quarantined,
+            RealmCondition::Diverged { .. } => ErrorCode::Diverged,
+            RealmCondition::UpgradeRequired { .. } => ErrorCode::UpgradeRequired,
+            RealmCondition::RefusedByPolicy { .. } => ErrorCode::Forbidden,
+            RealmCondition::CatchingUp { .. } => return Ok(()),
+        };
+        Err(Rejection::new(code, format!("realm {realm} {condition}")))
     }
 
     /// Returns the stopped and lagging realms, and the peers.

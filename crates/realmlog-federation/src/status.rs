@@ -1,5 +1,7 @@
 //! What the federation layer reports to operators.
 
+use std::fmt;
+
 use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,42 @@ pub enum RealmCondition {
     Diverged { commit_number: u64 },
     /// The mirror policy or a quota excludes the realm.
     RefusedByPolicy { reason: String },
+}
+
+/// A predicate that follows the realm's id or name.
+impl fmt::Display for RealmCondition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CatchingUp {
+                applied_commit_count,
+                target_commit_count,
+                seconds_left,
+                last_error,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "is catching up: {applied_commit_count} of {target_commit_count} commits"
+                )?;
+                if let Some(seconds) = seconds_left {
+                    write!(formatter, ", {seconds:.0} s left")?;
+                }
+                last_error.iter().try_for_each(|error| write!(formatter, "; last error: {error:?}"))
+            }
+            Self::UpgradeRequired { rules_version } => {
+                write!(formatter, "needs rules_version {rules_version}; the node must be upgraded")
+            }
+            Self::Quarantined { commit_number, reason } => {
+                write!(formatter, "is quarantined at commit {commit_number}: {reason:?}")
+            }
+            Self::Diverged { commit_number } => {
+                write!(formatter, "has diverged from its station at commit {commit_number}")
+            }
+            Self::RefusedByPolicy { reason } => {
+                write!(formatter, "is excluded by the node's mirror_policy: {reason}")
+            }
+        }
+    }
 }
 
 /// A realm that is behind or stopped.

@@ -96,7 +96,8 @@ impl Content {
             realm.unscanned_locations.start = record.next_location;
             *remaining_bytes = remaining_bytes.saturating_sub(record.payload.len() as u64);
             let find_realm = |start| (start == realm.start_location).then_some(realm.id);
-            if let Some((id, record_bodies)) = decode_body_locations(&mut reader, &record, find_realm)?
+            if let Some((id, record_bodies)) =
+                decode_body_locations(&mut reader, &record, find_realm)?
                 && id == realm.id
             {
                 bodies.extend(record_bodies);

@@ -24,7 +24,8 @@ impl Ledger {
         let content = self.shared.lock_content();
         let epoch = content.changes.lock().cursor.epoch;
         let mut locations = 0..content.store.get_checkpoint_ends().get_record_end();
-        let views = content.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
+        let views =
+            content.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         let realms_by_start = views.map(|view| (view.start_location, view.head.realm)).collect();
         let steps = content.store.scrub_immutable_files();
         drop(content);
@@ -34,7 +35,9 @@ impl Ledger {
         while !locations.is_empty() {
             let content = self.shared.lock_content();
             if content.changes.lock().cursor.epoch != epoch {
-                return Err(std::io::Error::other("the ledger was replaced during the scrub").into());
+                return Err(
+                    std::io::Error::other("the ledger was replaced during the scrub").into()
+                );
             }
             let byte_count = content.scrub_records(&mut locations, &realms_by_start)?;
             drop(content);
@@ -57,13 +60,15 @@ impl Content {
             locations.start = record.next_location;
             byte_count += record.next_location - record.location;
             let find_realm = |start| realms_by_start.get(&start).copied();
-            let Some((realm, bodies)) = decode_body_locations(&mut reader, &record, find_realm)? else {
+            let Some((realm, bodies)) = decode_body_locations(&mut reader, &record, find_realm)?
+            else {
                 continue;
             };
             byte_count += bodies.iter().map(|body| u64::from(body.length)).sum::<u64>();
             // The bodies of a dropped realm are zeroed without a marker.
             if let Err(error) = bodies.iter().try_for_each(|body| reader.read_body(body).map(drop))
-                && let Some(start) = self.inspect_realm(&realm, |realm| realm.summary.view.start_location)
+                && let Some(start) =
+                    self.inspect_realm(&realm, |realm| realm.summary.view.start_location)
                 && start <= record.location
             {
                 return Err(error);

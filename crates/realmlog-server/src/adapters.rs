@@ -76,6 +76,13 @@ impl NodeView for Node {
         self.federation.prepare_for_read().boxed()
     }
 
+    fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.federation.check_realm(realm).or_else(|rejection| {
+            let station = self.ledgers.get_head(realm).map(|head| head.station);
+            if station == Some(self.station.get_organization()) { Ok(()) } else { Err(rejection) }
+        })
+    }
+
     fn get_leader_url(&self) -> Option<String> {
         let leader = NodeId { index: self.transport.gateway()?, ..self.transport.local_node() };
         Some(self.transport.directory().get_address(leader)?.client_url)

@@ -96,6 +96,7 @@ pub struct StorageConfig {
     pub checkpoint_interval_seconds: Option<Bounded<1, 86_400>>,
     pub reserved_disk_bytes: Option<u64>,
     pub message_retention: Option<Period>,
+    pub scrub_interval: Option<Period>,
 }
 
 /// A positive duration with a unit, such as `"90d"` or `"12h"`.

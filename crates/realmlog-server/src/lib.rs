@@ -14,6 +14,7 @@ mod node;
 pub mod operator;
 pub mod process;
 pub mod provisioning;
+mod scrub;
 mod status;
 mod tasks;
 

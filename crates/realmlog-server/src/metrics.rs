@@ -45,6 +45,7 @@ impl Metrics {
             "available_bytes": status.disk_available_bytes,
             "size_bytes": status.disk_size_bytes,
             "is_full": node.is_disk_full(&status),
+            "scrub_errors": node.scrubber.get_status().errors.len(),
         });
         let raft_gauges = json!({
             "term": consensus.health.term,

@@ -21,6 +21,7 @@ use crate::data_lock::DataLock;
 use crate::identity::{DirectoryFile, StationSecret};
 use crate::listener::{ClientListener, bind_listener};
 use crate::operator::{self, Faults};
+use crate::scrub::Scrubber;
 use crate::tasks;
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
@@ -60,6 +61,7 @@ pub(crate) struct Node {
     pub ledgers: Ledgers,
     pub station: Station,
     pub federation: Federation,
+    pub scrubber: Arc<Scrubber>,
 }
 
 /// Runs a node until `shutdown` resolves, or fails with the error that stopped it.
@@ -144,6 +146,7 @@ impl Node {
             ledgers,
             station,
             federation,
+            scrubber: Arc::default(),
         }))
     }
 
@@ -155,7 +158,7 @@ impl Node {
     /// Returns the node's current copy of the consortium directory.
     pub fn export_directory(&self) -> DirectoryFile {
         let directory = self.transport.directory();
-        let entries = directory.list_organizations().into_iter().map(|record| record.entry.clone());
+        let entries = directory.list_records().into_iter().map(|record| record.entry.clone());
         DirectoryFile { consortium_key: directory.consortium_key(), entries: entries.collect() }
     }
 

@@ -14,6 +14,8 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(follow_leader(node.clone()));
     tokio::spawn(save_directory_changes(node.clone()));
     tokio::spawn(add_joined_nodes(node.clone()));
+    let scrub_interval = node.config.storage.scrub_interval.map(|period| period.0);
+    tokio::spawn(node.scrubber.clone().run_schedule(node.ledgers.clone(), scrub_interval));
 }
 
 /// Makes the Raft leader the organization's gateway.

@@ -67,7 +67,7 @@ enum Command {
     #[command(subcommand)]
     Station(station::Command),
     /// Check a node's keys, disk, station, peers and clocks
-    Doctor(setup::ConfigArgument),
+    Doctor(setup::doctor::Arguments),
     /// Show a node's disk use by realm
     Disk(disk::Arguments),
     /// Export a realm or prove an event, and verify either offline
@@ -116,6 +116,6 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
         Command::Station(command) => run_until_interrupted(station::run(command, json)),
         Command::Disk(arguments) => run_until_interrupted(disk::run(arguments, json)),
         Command::Audit(command) => audit::run(*command, json),
-        Command::Doctor(config) => run_until_interrupted(setup::doctor::run(config, json)),
+        Command::Doctor(arguments) => run_until_interrupted(setup::doctor::run(arguments, json)),
     }
 }

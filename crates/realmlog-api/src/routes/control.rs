@@ -10,7 +10,8 @@ use realmlog_client::{
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
-    Basis, ControlAction, Grant, GrantId, GrantKind, Hash, Rejection, Timestamp, require,
+    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, Hash, Rejection,
+    SignedControlEvent, StationIdentity, Timestamp, VerifyingKey, require,
 };
 use realmlog_station::ClientId;
 use realmlog_station::ControlReceipt;
@@ -58,7 +59,17 @@ async fn submit_control_events(
     check_batch_length(submissions.len())?;
     submissions.iter().try_for_each(check_name)?;
     let events = submissions.iter().map(|submission| submission.event.clone()).collect();
-    let results = state.station.submit_control(client, events).await;
+    let mut results = state.station.submit_control(client, events).await;
+    // Only the first refusal is examined, which bounds the signature checks of one request.
+    let mut refusals = submissions.iter().zip(&mut results).filter(|(_, result)| result.is_err());
+    if let Some((ControlSubmission { event, .. }, Err(error))) = refusals.next()
+        && (error.code, event.signer) == (ErrorCode::InvalidSignature, None)
+        && let Some(identity) =
+            state.station.read_control_state(|control| control.get_identity().cloned())
+        && let Some(message) = describe_wrong_root_key(&identity, event)
+    {
+        error.message = message;
+    }
     // Names are stored only for committed grants, because this route has no other authentication.
     let committed = submissions.iter().zip(&results).filter(|(_, result)| result.is_ok());
     let names = committed.flat_map(|(submission, _)| list_name_annotations(submission)).collect();
@@ -71,6 +82,29 @@ async fn submit_control_events(
         Err(error) => ControlOutcome::Refused { error },
     };
     Ok(Json(results.into_iter().map(build_outcome).collect()))
+}
+
+/// Says which key signed a root's `event`, unless it was the current root key.
+fn describe_wrong_root_key(
+    identity: &StationIdentity,
+    event: &SignedControlEvent,
+) -> Option<String> {
+    let rotated_keys = identity.rotations.iter().map(|rotation| rotation.root_key);
+    let signer_generation = std::iter::once(identity.genesis.root_key)
+        .chain(rotated_keys)
+        .position(|key| VerifyingKey::parse(&key).is_ok_and(|key| event.is_signed_by(&key)));
+    let (organization, current_generation) = (event.organization, identity.rotations.len());
+    match signer_generation {
+        Some(generation) if generation == current_generation => None,
+        Some(generation) => Some(format!(
+            "the root key of generation {generation} was retired by a root rotation; sign with the \
+             current one (generation {current_generation}), the --root-key of the last rotation"
+        )),
+        None => Some(format!(
+            "the signing key is not the current root key of organization {organization}; \
+             a next root key can sign only after a root rotation"
+        )),
+    }
 }
 
 fn check_name(ControlSubmission { event, name }: &ControlSubmission) -> Result<()> {

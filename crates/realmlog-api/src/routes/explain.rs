@@ -42,6 +42,10 @@ async fn explain_action(
         })?
     };
     let result = reader.read_realm(&state, request.realm, request.min_commit, read).await;
+    let stop_reason = state.node.check_realm(&request.realm).err().map(ApiError);
+    let result = result.map(|(commit_number, error)| {
+        (commit_number, stop_reason.filter(|_| request.action.is_some()).or(error))
+    });
     match result.unwrap_or_else(|error| (None, Some(error))) {
         (_, Some(error)) if error.0.code.is_retryable() => Err(error),
         (commit_number, error) => {
@@ -133,6 +137,12 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         VersionConflict | UnknownRecord => "Read the record again and expect its current version.",
         RecordHeld => "Wait until the hold ends, or have an admin override it.",
         LimitExceeded => "Remove items, or use another circle or realm.",
+        Forbidden => "Ask your organization's operator to change the mirror policy or quota.",
+        UpgradeRequired => "Ask your organization's operator to upgrade the nodes.",
+        Quarantined => {
+            "Wait until the station resumes the realm, or continue in a successor realm."
+        }
+        Diverged => "Continue in a successor realm.",
         _ => "Correct the action's parameters as the message describes.",
     }
 }

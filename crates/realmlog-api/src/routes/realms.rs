@@ -51,7 +51,7 @@ async fn get_realm(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<RealmView>> {
     let read = |source: &RealmSource<'_>| build_realm_view(source, &reader.bundle);
-    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+    reader.read_stored_realm(&state, realm, query.min_commit, read).await.map(Json)
 }
 
 fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<RealmView> {
@@ -62,7 +62,8 @@ fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result
     })?;
     let name =
         source.get_descriptor(id.get_root_circle())?.ok().map(|descriptor| descriptor.name.clone());
-    Ok(RealmView { id, name, role, head, settings })
+    let stop_reason = source.api.node.check_realm(&id).err();
+    Ok(RealmView { id, name, role, head, settings, stop_reason })
 }
 
 /// Returns a realm's newest commit on this node.

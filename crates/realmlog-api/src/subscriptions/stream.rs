@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::hub::{FeedHandle, Release};
 use super::messages::{Chunk, render_chunk, write_message};
 use crate::error::{ApiError, Result};
-use crate::reader::{Reader, RealmSource};
+use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::scan::{find_cursor_before, find_start};
 use crate::{ApiState, access};
 
@@ -43,6 +43,7 @@ pub(crate) async fn open_subscription(
     query: EventQuery,
 ) -> Result<Body> {
     let position = find_start(query.after)?;
+    reader.check_mirroring(&api, &realm).await?;
     let wait_result = api.hub.wait_for_commit(realm, query.get_required_commit()).await;
     let (handle, releases) = api.hub.subscribe(realm)?;
     let end_commit = api.hub.get_commit_count(&realm);
@@ -122,6 +123,7 @@ impl Subscriber {
     /// Judges membership at the head, which is at or after every commit that the stream will read.
     fn check_access(&mut self) -> Result<()> {
         self.reader.check_liveness(self.release.authority.as_ref().map_err(Clone::clone)?)?;
+        check_mirroring(&*self.api.node, &self.realm)?;
         RealmSource::open(&self.api, self.realm)?.read_state(|state| {
             if state.get_head().map_or(0, |head| head.header.number + 1) < self.release.end_commit {
                 return Err(ApiError::from_lost_realm(&self.realm));

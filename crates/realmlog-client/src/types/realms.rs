@@ -1,8 +1,8 @@
 //! Realms, circles and members.
 
 use realmlog_protocol::{
-    Basis, CircleId, CircleSecret, Cursor, Hash, OrganizationId, RealmId, RealmSettings, Role,
-    Timestamp, limits::MAX_ENTRIES_PER_COMMIT,
+    Basis, CircleId, CircleSecret, Cursor, Hash, OrganizationId, RealmId, RealmSettings, Rejection,
+    Role, Timestamp, limits::MAX_ENTRIES_PER_COMMIT,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -62,6 +62,9 @@ pub struct RealmView {
     /// The fields of the protocol's `RealmSettings`.
     #[schema(value_type = Object)]
     pub settings: RealmSettings,
+    /// Why the node accepts no more commits of the realm, so that `head` may be stale.
+    #[schema(value_type = Option<super::RejectionSchema>)]
+    pub stop_reason: Option<Rejection>,
 }
 
 /// A circle of which the caller's person is a member.

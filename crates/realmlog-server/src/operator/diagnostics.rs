@@ -35,6 +35,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     let status = node.build_status();
     let mut findings =
         vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
+    findings.extend(check_files(&node));
     findings.extend(check_realms(&node));
     findings.extend(check_peers(&node).await);
     Json(findings)
@@ -93,6 +94,17 @@ fn check_disk(node: &Node, status: &NodeStatus) -> Finding {
     )
 }
 
+/// Reports the last scrub, if one has finished.
+fn check_files(node: &Node) -> Option<Finding> {
+    let status = node.scrubber.get_status();
+    let (severity, message) = if status.errors.is_empty() {
+        (Severity::Ok, "the last scrub found no damage".to_owned())
+    } else {
+        (Failure, format!("{}; see \"Scrub\" in storage.md", status.errors.join("; ")))
+    };
+    (status.finished_count > 0).then(|| Finding::new("files", severity, message))
+}
+
 fn check_realms(node: &Node) -> Vec<Finding> {
     let realms = node.federation.get_status().realms;
     if realms.is_empty() {
@@ -103,31 +115,13 @@ fn check_realms(node: &Node) -> Vec<Finding> {
         )];
     }
     let findings = realms.into_iter().map(|status| {
-        let (severity, description) = describe_condition(status.condition);
-        Finding::new("realms", severity, format!("{} {description}", status.realm))
+        let severity = match status.condition {
+            RealmCondition::CatchingUp { .. } | RealmCondition::RefusedByPolicy { .. } => Warning,
+            _ => Failure,
+        };
+        Finding::new("realms", severity, format!("{} {}", status.realm, status.condition))
     });
     findings.collect()
-}
-
-fn describe_condition(condition: RealmCondition) -> (Severity, String) {
-    match condition {
-        RealmCondition::CatchingUp { applied_commit_count, target_commit_count, .. } => (
-            Warning,
-            format!("is catching up: {applied_commit_count} of {target_commit_count} commits"),
-        ),
-        RealmCondition::RefusedByPolicy { reason } => {
-            (Warning, format!("is not mirrored: {reason}"))
-        }
-        RealmCondition::UpgradeRequired { rules_version } => {
-            (Failure, format!("needs rules_version {rules_version}; upgrade realmlog"))
-        }
-        RealmCondition::Quarantined { commit_number, reason } => {
-            (Failure, format!("is quarantined at commit {commit_number}: {reason:?}"))
-        }
-        RealmCondition::Diverged { commit_number } => {
-            (Failure, format!("diverged at commit {commit_number}"))
-        }
-    }
 }
 
 /// Connects to every node of the directory and compares its clock with this node's.

@@ -26,12 +26,13 @@ const MAX_INVITATIONS: usize = 64;
 pub(super) struct Invitations(Mutex<HashMap<Hash, (InvitationRequest, Instant)>>);
 
 pub(super) async fn list_members(State(node): NodeState) -> Json<Vec<MemberView>> {
-    let records = node.transport.directory().list_organizations();
+    let records = node.transport.directory().list_records();
     let mut members: Vec<_> = records
         .iter()
         .map(|record| MemberView {
             id: record.id,
             name: record.name.clone(),
+            is_withdrawn: record.is_withdrawn(),
             key_epoch: record.key_epoch,
             nodes: record.nodes.clone(),
         })

@@ -15,3 +15,5 @@ pub use disk::{DiskUsage, RealmDiskUsage};
 pub use realmlog_station::StationStatus;
 pub(crate) use routes::build_router;
 pub use types::*;
+
+pub use crate::scrub::ScrubStatus;

@@ -38,6 +38,8 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/audit/pages", post(audit::read_page))
         .route("/audit/proofs", post(audit::prove_event))
         .route("/disk", get(disk::get_disk_usage))
+        .route("/scrub", get(async |State(node): NodeState| Json(node.scrubber.get_status())))
+        .route("/scrub", post(async |State(node): NodeState| Json(node.scrubber.request_scrub())))
         .route("/diagnostics", get(diagnostics::run_diagnostics))
         .route("/directory", get(membership::list_members).post(membership::import_directory))
         .route("/invitations", post(membership::create_invitation).layer(invitations.clone()))

@@ -102,6 +102,8 @@ impl FeedRecord {
 pub struct MemberView {
     pub id: OrganizationId,
     pub name: Option<String>,
+    #[serde(default)]
+    pub is_withdrawn: bool,
     pub key_epoch: KeyEpoch,
     pub nodes: Vec<NodeAddress>,
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::get_current_time;
-use realmlog_protocol::{Signable, SigningKey};
+use realmlog_protocol::{Signable, SigningKey, reject};
 use realmlog_server::identity::DirectoryFile;
 use realmlog_server::operator::MemberView;
 use realmlog_transport::{ConsortiumMembership, DirectoryEntry, check_organization_name};
@@ -30,7 +30,15 @@ pub enum Command {
         #[command(flatten)]
         files: ConsortiumFiles,
     },
-    /// Give a running node the directory file that admits its organization
+    /// End an organization's membership in the directory file
+    Withdraw {
+        /// The organization's name or id
+        organization: String,
+        #[command(flatten)]
+        files: ConsortiumFiles,
+    },
+    /// Give a running node the directory file that admits its organization, or a later one
+    #[command(visible_alias = "update")]
     Join {
         directory_file: PathBuf,
         #[command(flatten)]
@@ -56,6 +64,9 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         Command::Admit { request_file, name, files } => {
             return admit_organization(&request_file, name, &files, json);
         }
+        Command::Withdraw { organization, files } => {
+            return withdraw_organization(&organization, &files, json);
+        }
         Command::Join { directory_file, config } => {
             let directory: DirectoryFile = read_json_file(&directory_file)?;
             config.connect()?.post("/operator/directory", &directory).await?
@@ -65,7 +76,8 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
     let format_member = |member: &MemberView| {
         let addresses: Vec<_> =
             member.nodes.iter().map(|node| node.peer_address.as_str()).collect();
-        let name = member.name.as_deref().unwrap_or("(not admitted)");
+        let label = if member.is_withdrawn { "(withdrawn)" } else { "(not admitted)" };
+        let name = member.name.as_deref().unwrap_or(label);
         format!("{name:20} {}  {}", member.id, addresses.join(" "))
     };
     Output { json }
@@ -95,27 +107,57 @@ fn admit_organization(
     let request = read_json_file::<DirectoryEntry>(request_file)?.verify(None);
     let record = request.with_context(|| format!("invalid request {}", request_file.display()))?;
     let organization = record.id;
-    let mut directory: DirectoryFile = read_json_file(&files.directory_file)?;
+    let directory: DirectoryFile = read_json_file(&files.directory_file)?;
     let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
-    for other in memberships.clone().filter(|membership| membership.organization != organization) {
+    for other in memberships.filter(|membership| membership.organization != organization) {
         ensure!(other.name != name, "name {name} belongs to organization {}", other.organization);
     }
+    save_membership(directory, record.entry, name.clone(), files)?;
+    let text = format!(
+        "Admitted {organization} as {name}.\nSend it {} for `realmlog consortium join`.",
+        files.directory_file.display()
+    );
+    Output { json }.print(&json!({ "organization": organization, "name": name }), text)
+}
+
+fn withdraw_organization(reference: &str, files: &ConsortiumFiles, json: bool) -> Result<()> {
+    let directory: DirectoryFile = read_json_file(&files.directory_file)?;
+    let directory_path = files.directory_file.display();
+    let member = directory.entries.iter().find_map(|entry| {
+        let membership = entry.membership.as_ref().filter(|signed| !signed.is_withdrawal())?;
+        (membership.name == reference || membership.organization.to_string() == reference)
+            .then(|| (membership.organization, entry.clone()))
+    });
+    let (organization, entry) = member.ok_or_else(|| {
+        reject!(NotFound, "{directory_path} has no member with the name or id {reference:?}")
+    })?;
+    save_membership(directory, entry, String::new(), files)?;
+    let text = format!(
+        "Withdrew {organization}.\nSend {directory_path} to any other member for `realmlog consortium update`."
+    );
+    Output { json }.print(&json!({ "organization": organization }), text)
+}
+
+/// Signs the newest membership of `entry`'s organization and writes the directory file.
+fn save_membership(
+    mut directory: DirectoryFile,
+    entry: DirectoryEntry,
+    name: String,
+    files: &ConsortiumFiles,
+) -> Result<()> {
+    let key = load_offline_key(&files.key_file)?;
+    ensure!(
+        directory.consortium_key == Some(key.public_key()),
+        "{} belongs to another consortium key",
+        files.directory_file.display()
+    );
+    let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
     let version = memberships
         .map(|membership| membership.version.saturating_add(1))
         .fold(get_current_time(), u64::max);
-
-    let key = load_offline_key(&files.key_file)?;
-    let directory_path = files.directory_file.display();
-    ensure!(
-        directory.consortium_key == Some(key.public_key()),
-        "{directory_path} belongs to another consortium key"
-    );
-    let membership = ConsortiumMembership { organization, name: name.clone(), version }.sign(&key);
+    let organization = entry.addresses.identity.genesis.compute_id();
+    let membership = ConsortiumMembership { organization, name, version }.sign(&key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
-    directory.entries.push(DirectoryEntry { membership: Some(membership), ..record.entry });
-    write_json_file(&files.directory_file, &directory)?;
-    let text = format!(
-        "Admitted {organization} as {name}.\nSend it {directory_path} for `realmlog consortium join`."
-    );
-    Output { json }.print(&json!({ "organization": organization, "name": name }), text)
+    directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });
+    Ok(write_json_file(&files.directory_file, &directory)?)
 }

@@ -2,21 +2,33 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use realmlog_server::config::NodeConfig;
-use realmlog_server::operator::{Finding, OperatorClient, Severity};
+use realmlog_server::operator::{Finding, OperatorClient, ScrubStatus, Severity};
 
 use super::ConfigArgument;
-use crate::output::Output;
+use crate::output::{Output, create_progress_bar};
 
-pub async fn run(config: ConfigArgument, json: bool) -> Result<()> {
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// First verify every checksum in the node's ledgers
+    #[arg(long)]
+    scrub: bool,
+    #[command(flatten)]
+    config: ConfigArgument,
+}
+
+pub async fn run(Arguments { scrub, config }: Arguments, json: bool) -> Result<()> {
     let config = config.load()?;
     let mut findings = vec![match check_key_files(&config) {
         Ok(()) => Finding::new("keys", Severity::Ok, "the key files are valid and private"),
         Err(error) => Finding::new("keys", Severity::Failure, format!("{error:#}")),
     }];
-    match fetch_findings(&config).await {
+    match fetch_findings(&config, scrub).await {
         Ok(node_findings) => findings.extend(node_findings),
         Err(error) => findings.push(Finding::new("node", Severity::Failure, format!("{error:#}"))),
     }
@@ -35,8 +47,27 @@ pub async fn run(config: ConfigArgument, json: bool) -> Result<()> {
     Ok(())
 }
 
-async fn fetch_findings(config: &NodeConfig) -> Result<Vec<Finding>> {
-    OperatorClient::from_config(config)?.get("/operator/diagnostics").await
+async fn fetch_findings(config: &NodeConfig, scrub: bool) -> Result<Vec<Finding>> {
+    let node = OperatorClient::from_config(config)?;
+    if scrub {
+        scrub_ledgers(&node).await?;
+    }
+    node.get("/operator/diagnostics").await
+}
+
+async fn scrub_ledgers(node: &OperatorClient) -> Result<()> {
+    let ScrubStatus { requested_count, .. } = node.post("/operator/scrub", &()).await?;
+    let progress = create_progress_bar(0);
+    loop {
+        let status: ScrubStatus = node.get("/operator/scrub").await?;
+        ensure!(status.requested_count >= requested_count, "the node restarted during the scrub");
+        if status.finished_count >= requested_count {
+            return Ok(());
+        }
+        progress.set_length(status.total_bytes >> 20);
+        progress.set_position(status.verified_bytes >> 20);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn check_key_files(config: &NodeConfig) -> Result<()> {

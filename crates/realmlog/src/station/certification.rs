@@ -14,7 +14,7 @@ use realmlog_server::operator::HeadView;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::nodes::get_station_status;
+use super::nodes::{get_station_status, is_recovery_needed};
 use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
 use crate::output::Output;
 use crate::setup::ConfigArgument;
@@ -54,6 +54,8 @@ struct KeyRequest {
     identity: StationIdentity,
     checkpoint: AuthorityCheckpoint,
     resumed_heads: Vec<HeadView>,
+    /// Whether the key must go to `station recover` instead of `station install-key`, if known.
+    needs_recovery: Option<bool>,
 }
 
 /// The file that `station certify` writes.
@@ -72,6 +74,7 @@ impl CertifiedKey {
 pub async fn write_request(arguments: RequestArguments, output: Output) -> Result<()> {
     let node = arguments.config.connect()?;
     let checkpoint = get_station_status(&node).await?.checkpoint;
+    let needs_recovery = is_recovery_needed(&node).await?;
     let mut resumed_heads = Vec::new();
     for realm in arguments.resume {
         let head =
@@ -84,6 +87,7 @@ pub async fn write_request(arguments: RequestArguments, output: Output) -> Resul
         identity: node.get("/operator/station/identity").await?,
         checkpoint,
         resumed_heads,
+        needs_recovery,
     };
     write_json_file(&arguments.output, &request)?;
     let path = arguments.output.display();
@@ -96,7 +100,7 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         arguments.rotate_root.as_ref() != Some(&arguments.output),
         "--rotate-root and --output name the same file"
     );
-    let KeyRequest { mut identity, checkpoint, resumed_heads } =
+    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery } =
         read_json_file(&arguments.request)?;
     let previous = identity.verify()?;
     let root_key = load_offline_key(&arguments.root_key)?;
@@ -146,9 +150,16 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         .iter()
         .map(|head| format!("resumes realm {} after commit {}\n", head.realm, head.commit_number))
         .collect();
+    let command = match needs_recovery {
+        Some(true) => format!("recover {path}"),
+        Some(false) => format!("install-key {path}"),
+        None => format!(
+            "install-key {path}\nor, if the station has lost data: realmlog station recover {path}"
+        ),
+    };
     output.print(
         &json!({ "organization": organization, "key_epoch": key_epoch, "revocation_count": revocation_count, "resumed_heads": resumed_heads }),
-        format!("certified key epoch {key_epoch} of organization {organization} with {revocation_count} revocations\n{resumed}on a node, run: realmlog station install-key {path}"),
+        format!("certified key epoch {key_epoch} of organization {organization} with {revocation_count} revocations\n{resumed}on a node, run: realmlog station {command}"),
     )
 }
 
@@ -182,6 +193,11 @@ fn select_root(
         }
         Some(_) if is_current => {
             bail!("{path} is the current root key; --rotate-root needs the next one")
+        }
+        _ if identity.genesis.root_key == public_key
+            || identity.rotations.iter().any(|rotation| rotation.root_key == public_key) =>
+        {
+            bail!("{path} was retired by a root rotation; use the --root-key of the last rotation")
         }
         _ => bail!(
             "{path} is neither the current nor the next root key of organization {}",

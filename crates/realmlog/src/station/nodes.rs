@@ -16,6 +16,14 @@ pub async fn get_station_status(node: &OperatorClient) -> Result<StationStatus> 
     node.get("/operator/station/status").await
 }
 
+/// Returns whether the station may have lost data, and signs nothing until `station recover`.
+/// Returns `None` while the node has neither a leader nor the reports of its siblings.
+pub async fn is_recovery_needed(node: &OperatorClient) -> Result<Option<bool>> {
+    let consensus = node.get_status().await?.consensus;
+    let is_needed = consensus.needs_forced_recovery || get_station_status(node).await?.is_halted;
+    Ok((is_needed || consensus.health.leader.is_some()).then_some(is_needed))
+}
+
 /// All nodes of a station, each with its status at the time of connection. The leader is last.
 pub struct StationNodes(Vec<(NodeIndex, OperatorClient, StationStatus)>);
 

@@ -103,7 +103,7 @@ async fn create_realm(
         None => client.create_realm(name, station).await?,
         Some(reference) => {
             let realm = client.resolve_realm(reference).await?;
-            let head = client.get_head(realm).await?;
+            let head = client.get_realm(realm).await?.head;
             let predecessor = Predecessor {
                 realm,
                 commit_number: head.commit_number,
@@ -117,8 +117,12 @@ async fn create_realm(
 
 async fn list_realms(client: &Client, session: &Session) -> Result<()> {
     let (realms, directory) = tokio::try_join!(client.list_realms(), client.list_organizations())?;
-    let rows = realms.iter().map(|RealmView { id, name, role, head, settings }| {
-        let state = if settings.closed { "closed" } else { "open" };
+    let rows = realms.iter().map(|RealmView { id, name, role, head, settings, stop_reason }| {
+        let state = match stop_reason {
+            Some(_) => "stopped",
+            None if settings.closed => "closed",
+            None => "open",
+        };
         let station = format_organization(&directory, head.station);
         [
             name.clone().unwrap_or_default(),
@@ -151,7 +155,9 @@ async fn show_realm(reference: &str, client: &Client, session: &Session) -> Resu
     let predecessor = settings.predecessor.map(|Predecessor { realm, commit_number, .. }| {
         ("continues", format!("{realm} at commit {commit_number}"))
     });
-    session.output.print(&view, format_fields(fields.into_iter().chain(predecessor)))
+    let stop_reason = view.stop_reason.as_ref().map(|reason| ("stopped", reason.message.clone()));
+    let fields = fields.into_iter().chain(predecessor).chain(stop_reason);
+    session.output.print(&view, format_fields(fields))
 }
 
 pub fn format_organization(directory: &[OrganizationView], id: OrganizationId) -> String {

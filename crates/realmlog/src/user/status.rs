@@ -34,10 +34,7 @@ pub async fn print_status(session: &Session) -> Result<()> {
         fields.push((label, format!("{prefix}{} commits to apply", peer.lag_commit_count)));
     }
     for realm in &federation.realms {
-        fields.push((
-            format!("realm {}", shorten_id(realm.realm)),
-            json!(realm.condition).to_string(),
-        ));
+        fields.push((format!("realm {}", shorten_id(realm.realm)), realm.condition.to_string()));
     }
     fields.push(("credential expires".to_owned(), format_expiry(expires_at)));
     session.output.print(

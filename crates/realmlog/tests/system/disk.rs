@@ -1,6 +1,7 @@
 //! Erasure, retention, disk reports and full disks on a running federation.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -116,4 +117,33 @@ async fn revocation_commits_on_full_disks_and_survives_a_power_loss() {
     }
     organization.start().await.unwrap();
     assert_revoked().await;
+}
+
+#[tokio::test]
+async fn scheduled_and_requested_scrubs_report_a_damaged_body() {
+    let federation = start_with_storage_config(1, "scrub_interval = \"1s\"").await;
+    let (organization, cli) = (federation.organization(0), Cli::new());
+    let (node, owner) = (organization.node(0), organization.enroll_person("alice").await.unwrap());
+    let realm = owner.create_realm("notes", organization.id()).await.unwrap();
+    owner.post_message(realm, realm.get_root_circle(), "unread body").await.unwrap();
+    let config = node.directory().display();
+    // A backup forces a checkpoint.
+    cli.run_json(&format!("station backup backup.bin --config {config}")).await;
+    let path = node.data_directory().join("governed/0000000000000000.messages");
+    let (original, file) =
+        (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+
+    file.write_all_at(b"?", original.len() as u64 - 1).unwrap();
+
+    let detection = retry_until_ok(TIMEOUT, || async {
+        ensure!(node.operator().get_counters().await?["disk_scrub_errors"] == 1);
+        Ok(())
+    });
+    detection.await.unwrap();
+    cli.assert_failure(&format!("doctor --config {config}"), "messages log fails its checksum")
+        .await;
+    owner.post_message(realm, realm.get_root_circle(), "later").await.unwrap();
+    file.write_all_at(&original, 0).unwrap();
+    let report = cli.run_json(&format!("doctor --scrub --config {config}")).await;
+    assert!(report.to_string().contains("found no damage"), "{report}");
 }

@@ -43,6 +43,14 @@ async fn rotations_fail_no_write_and_the_history_still_verifies_from_the_start()
             partners.run_station_command(index, &format!("install-key second{index}.json")).await;
         assert_eq!(installed["key_epoch"], json!({ "root_generation": 1, "counter": 0 }));
         writer.wait_for_progress().await;
+        partners.run_station_command(index, "request-key --output request.json").await;
+        let endpoint = organization.wait_for_leader().await.unwrap().client_url().to_owned();
+        for command in
+            ["station certify request.json", &format!("grant issue admin --endpoint {endpoint}")]
+        {
+            let command = format!("{command} --output unused.json --root-key root{index}.key");
+            cli.assert_failure(&command, "was retired by a root rotation").await;
+        }
         organization.enroll_person("newcomer").await.unwrap().list_realms().await.unwrap();
     }
     cli.assert_failure(

@@ -175,6 +175,49 @@ async fn station_grows_replaces_and_removes_nodes_under_load() {
 }
 
 #[tokio::test]
+async fn withdrawn_organization_receives_nothing_until_it_is_admitted_again() {
+    let mut deployment = Deployment::create().await;
+    for name in ["alpha", "beta", "gamma"] {
+        deployment.add_organization(name).await;
+    }
+    let (alice, bob) =
+        (deployment.enroll_person("alpha").await, deployment.enroll_person("beta").await);
+    let realm = create_shared_realm(&alice, &bob).await;
+
+    deployment.cli.run_json("consortium withdraw beta").await;
+    deployment.cli.assert_failure("consortium withdraw beta", "has no member").await;
+    deployment.cli.run_json("consortium update consortium.json --config gamma-0").await;
+    let persistence = retry_until_ok(TIMEOUT, || async {
+        let directory = deployment.load_config("alpha-0").identity().load_directory()?;
+        let membership = &directory.find_entry(bob.credential().organization_id())?.membership;
+        ensure!(membership.as_ref().unwrap().is_withdrawal(), "alpha has stored {membership:?}");
+        Ok(())
+    });
+    persistence.await.unwrap();
+    for is_restarted in [false, true] {
+        if is_restarted {
+            for node in ["alpha-0", "beta-0"] {
+                deployment.kill_server(node).await;
+                deployment.start_server(node).await;
+            }
+        }
+        let post = alice.post_message(realm, realm.get_root_circle(), "text").await.unwrap();
+        let refusal = retry_until_ok(TIMEOUT, || async {
+            let links = deployment.connect_operator("beta-0").get_status().await?.links;
+            ensure!(format!("{links:?}").contains("has withdrawn"), "beta's links are {links:?}");
+            Ok(())
+        });
+        refusal.await.unwrap();
+        assert!(bob.get_head(realm).await.unwrap().commit_number < post.commit_number);
+    }
+
+    deployment.cli.run_json("consortium admit beta/membership-request.json --name beta").await;
+    deployment.cli.run_json("consortium join consortium.json --config beta-0").await;
+    let post = bob.post_message(realm, realm.get_root_circle(), "text").await.unwrap();
+    bob.wait_for_commit(realm, post.commit_number).await.unwrap();
+}
+
+#[tokio::test]
 async fn offline_keys_are_protected_and_never_replaced() {
     let mut deployment = Deployment::create().await;
     let init_arguments = deployment.initialize_organization("alpha").await;

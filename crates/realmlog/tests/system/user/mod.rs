@@ -8,6 +8,7 @@ mod enrolment;
 mod example;
 mod http;
 mod mcp;
+mod mirror_policy;
 mod pipelining;
 mod sdk;
 mod subscriptions;
