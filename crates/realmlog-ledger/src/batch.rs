@@ -1,4 +1,4 @@
-//! The write interface, and what listeners learn from it.
+//! The write interface.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,45 +9,16 @@ use realmlog_protocol::{
     Body, CommitCertificate, Cursor, OrganizationId, RealmId, Rejection, Timestamp,
 };
 
-use crate::changes::ChangeCursor;
+use crate::applied::{AppliedBatch, AppliedCommit, AppliedRun, CommitNotice};
+use crate::content::Content;
+use crate::copies::{FrameWriter, is_copyable};
 use crate::error::{LedgerError, Result};
 use crate::ledger::{Ledger, LedgerKind};
-use crate::realm::{Realm, RealmHead};
+use crate::realm::Realm;
 use crate::side_record::SideRecord;
 
 /// A busy mirror writes its buffers at most this often. A crash loses only what it can fetch again.
 const MIRROR_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
-
-/// A commit that a ledger has applied or built.
-#[derive(Debug)]
-pub struct AppliedCommit {
-    /// The commit.
-    pub commit: VerifiedCommit,
-    /// One item per entry.
-    pub bodies: Vec<Option<Body>>,
-}
-
-/// Consecutive commits of one realm.
-#[derive(Clone, Debug)]
-pub struct AppliedRun {
-    /// The realm's head after the last commit.
-    pub head: RealmHead,
-    /// At least one commit.
-    pub commits: Vec<Arc<AppliedCommit>>,
-    /// The certificate of the last commit, if one was stored with it.
-    pub certificate: Option<CommitCertificate>,
-    /// Whether a commit changed members, circles or settings such as the station.
-    pub membership_changed: bool,
-}
-
-/// The commits of one [`LedgerBatch`].
-#[derive(Debug)]
-pub struct AppliedBatch {
-    /// In the order applied. A realm may appear more than once.
-    pub runs: Vec<AppliedRun>,
-    /// The ledger's change cursor when the batch finished.
-    pub change_cursor: ChangeCursor,
-}
 
 /// The result of [`LedgerBatch::apply_commits`].
 #[derive(Debug)]
@@ -76,7 +47,10 @@ pub struct BuildOutcome {
 #[must_use = "listeners are called by `finish`"]
 pub struct LedgerBatch<'a> {
     pub(crate) ledger: &'a Ledger,
-    runs: Vec<AppliedRun>,
+    pub(crate) runs: Vec<AppliedRun>,
+    pub(crate) copied_commits: Vec<CommitNotice>,
+    is_copying: bool,
+    copy_frame_bytes: usize,
     /// Whether the batch wrote something that cannot be fetched again.
     needs_flush: bool,
 }
@@ -84,11 +58,29 @@ pub struct LedgerBatch<'a> {
 impl Ledger {
     /// Starts a batch of writes.
     pub fn begin_batch(&self) -> LedgerBatch<'_> {
-        LedgerBatch { ledger: self, runs: Vec::new(), needs_flush: false }
+        LedgerBatch {
+            ledger: self,
+            runs: Vec::new(),
+            copied_commits: Vec::new(),
+            is_copying: false,
+            copy_frame_bytes: 0,
+            needs_flush: false,
+        }
     }
 }
 
 impl LedgerBatch<'_> {
+    /// Sets whether [`Self::apply_commits`] also writes short runs to the copy stream.
+    pub fn set_copying(&mut self, is_copying: bool) {
+        self.is_copying = is_copying;
+    }
+
+    /// Returns the size of the copy stream's frame after this batch's last run. The caller bounds it
+    /// with [`Ledger::take_copy_frame`].
+    pub fn get_copy_frame_bytes(&self) -> usize {
+        self.copy_frame_bytes
+    }
+
     /// Checks and applies consecutive `commits` of `realm`, up to the first that fails. Commit 0
     /// creates the realm. Commits up to the head are skipped without being compared.
     ///
@@ -101,32 +93,28 @@ impl LedgerBatch<'_> {
         bodies: Vec<Option<Body>>,
         certificate: Option<CommitCertificate>,
     ) -> Result<ApplyOutcome> {
+        let is_copied = self.is_copying && certificate.is_some() && is_copyable(&commits, &bodies);
         self.ledger.shared.write(|content| {
             content.extend_realm(realm, |realm| {
-                let mut applied = Vec::with_capacity(commits.len());
-                let (mut commits, mut bodies) = (commits.into_iter(), bodies.into_iter());
-                let (mut failure, mut unapplied) = (Ok(None), Vec::new());
-                while let Some(commit) = commits.next() {
-                    content.prefetch_run(realm, commits.as_slice(), bodies.as_slice());
-                    let entries = commit.get_entries().iter();
-                    let bodies: Vec<_> = entries.map(|_| bodies.next().flatten()).collect();
-                    if commit.get_header().number < realm.get_commit_count() {
-                        continue;
-                    }
-                    failure = content
-                        .reduce_state(realm, |state, history| state.apply_commit(&commit, history))
-                        .map(Result::err);
-                    if !matches!(failure, Ok(None)) {
-                        unapplied = [commit].into_iter().chain(commits).collect();
-                        break;
-                    }
-                    let certificate = certificate.as_ref().filter(|_| commits.len() == 0);
-                    content.store_commit(realm, &commit, &bodies, certificate)?;
-                    applied.push(Arc::new(AppliedCommit { commit, bodies }));
-                }
-                let applied_count = applied.len();
-                self.push_run(realm, applied, certificate.filter(|_| unapplied.is_empty()));
-                Ok(ApplyOutcome { applied_count, failure: failure?, unapplied })
+                content.load_state(realm)?;
+                let mut encoder = is_copied.then(|| content.copy_encoder.lock());
+                let mut frame = encoder.as_mut().map(|encoder| encoder.open_frame(&content.store));
+                let mut run =
+                    AppliedRun { is_in_copy_stream: is_copied, ..AppliedRun::begin(realm) };
+                let outcome = content.apply_run(
+                    realm,
+                    commits,
+                    bodies,
+                    certificate,
+                    frame.as_deref_mut(),
+                    &mut run,
+                );
+                self.copy_frame_bytes = frame.map_or(0, |frame| {
+                    frame.finish_run(run.certificate.is_some());
+                    frame.count_bytes()
+                });
+                self.push_run(realm, run);
+                outcome
             })
         })
     }
@@ -144,6 +132,7 @@ impl LedgerBatch<'_> {
         let (mut entries, mut bodies): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         self.ledger.shared.write(|content| {
             content.extend_realm(realm, |realm| {
+                content.load_state(realm)?;
                 let built = content.reduce_state(realm, |state, history| {
                     state.build_commit(station, timestamp, handoff, &mut entries, history)
                 })??;
@@ -153,10 +142,17 @@ impl LedgerBatch<'_> {
                 let mut verdicts = built.verdicts.iter();
                 bodies.retain(|_| verdicts.next().is_some_and(Result::is_ok));
                 realm.summary.builder = Some(*station);
-                content.store_commit(realm, &commit, &bodies, None)?;
-                let commit = Arc::new(AppliedCommit { commit, bodies });
-                self.push_run(realm, vec![Arc::clone(&commit)], None);
-                Ok(BuildOutcome { verdicts: built.verdicts, commit: Some(commit) })
+                let mut run = AppliedRun::begin(realm);
+                content.store_checked_commit(
+                    realm,
+                    AppliedCommit { commit, bodies },
+                    None,
+                    None,
+                    &mut run,
+                )?;
+                let commit = run.commits.first().cloned();
+                self.push_run(realm, run);
+                Ok(BuildOutcome { verdicts: built.verdicts, commit })
             })
         })
     }
@@ -215,7 +211,11 @@ impl LedgerBatch<'_> {
         let shared = &self.ledger.shared;
         let is_flush_due = shared.kind == LedgerKind::Mirror && self.claim_flush();
         let change_cursor = self.ledger.get_change_cursor();
-        let batch = Arc::new(AppliedBatch { runs: self.runs, change_cursor });
+        let batch = Arc::new(AppliedBatch {
+            runs: self.runs,
+            change_cursor,
+            copied_commits: self.copied_commits,
+        });
         if !batch.runs.is_empty() {
             let listeners = Arc::clone(&self.ledger.listeners.read());
             listeners.iter().for_each(|listener| listener(&batch));
@@ -248,16 +248,50 @@ impl LedgerBatch<'_> {
         })
     }
 
-    fn push_run(
-        &mut self,
-        realm: &Realm,
-        commits: Vec<Arc<AppliedCommit>>,
-        certificate: Option<CommitCertificate>,
-    ) {
-        let Some((first, state)) = commits.first().zip(realm.get_loaded_state()) else { return };
-        let membership_changed =
-            state.get_last_authority_change() >= first.commit.get_header().number;
-        let head = *realm.get_head();
-        self.runs.push(AppliedRun { head, commits, certificate, membership_changed });
+    pub(crate) fn push_run(&mut self, realm: &Realm, run: AppliedRun) {
+        if realm.get_commit_count() > run.first_number {
+            self.runs.push(AppliedRun { head: *realm.get_head(), ..run });
+        }
+    }
+}
+
+impl Content {
+    /// Does the work of [`LedgerBatch::apply_commits`] on a loaded realm, and describes it in `run`.
+    fn apply_run(
+        &self,
+        realm: &mut Realm,
+        commits: Vec<VerifiedCommit>,
+        bodies: Vec<Option<Body>>,
+        mut certificate: Option<CommitCertificate>,
+        mut frame: Option<&mut FrameWriter>,
+        run: &mut AppliedRun,
+    ) -> Result<ApplyOutcome> {
+        run.commits.reserve_exact(commits.len());
+        let (mut commits, mut bodies) = (commits.into_iter(), bodies.into_iter());
+        while let Some(commit) = commits.next() {
+            self.prefetch_run(realm, commits.as_slice(), bodies.as_slice());
+            let bodies = commit.get_entries().iter().map(|_| bodies.next().flatten()).collect();
+            if commit.get_header().number < realm.get_commit_count() {
+                continue;
+            }
+            let verdict = self.reduce_state(realm, |state, history| match &mut frame {
+                Some(frame) => {
+                    state.apply_commit_recording_writes(&commit, history, &mut frame.state_writes)
+                }
+                None => state.apply_commit(&commit, history),
+            })?;
+            if let Err(failure) = verdict {
+                let unapplied = [commit].into_iter().chain(commits).collect();
+                return Ok(ApplyOutcome {
+                    applied_count: run.commits.len(),
+                    failure: Some(failure),
+                    unapplied,
+                });
+            }
+            let certificate = certificate.take_if(|_| commits.len() == 0);
+            let applied = AppliedCommit { commit, bodies };
+            self.store_checked_commit(realm, applied, certificate, frame.as_deref_mut(), run)?;
+        }
+        Ok(ApplyOutcome { applied_count: run.commits.len(), failure: None, unapplied: Vec::new() })
     }
 }

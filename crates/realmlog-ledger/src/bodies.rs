@@ -1,9 +1,9 @@
 //! Bodies: storing them with or after their commit, reading them, and redacting them.
 
-use realmlog_core::VerifiedCommit;
 use realmlog_protocol::{Action, Body, CircleId, Cursor, Event, MessageReference};
-use realmlog_store::{BodyLocation, Result, StoreWriter};
+use realmlog_store::{BodyLocation, Result};
 
+use crate::commit_facts::{CommitFacts, EntryKind};
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::commit_record::{SALT_BYTES, select_body_log};
 use crate::content::Content;
@@ -21,16 +21,6 @@ pub enum BodyStatus {
     Unavailable,
     /// The event is a post or an edit of a redacted message.
     Redacted,
-}
-
-/// Appends `body`, unless its length differs from the one that `event` declares.
-pub(crate) fn append_body(
-    writer: &mut StoreWriter,
-    event: &Event,
-    body: &Body,
-) -> Option<BodyLocation> {
-    (event.body?.length as usize == body.content.len())
-        .then(|| writer.append_body(select_body_log(event), &[&body.salt, &body.content]))
 }
 
 impl RealmReader<'_> {
@@ -159,19 +149,18 @@ impl Content {
     pub fn apply_redactions(
         &self,
         realm: &mut Realm,
-        commit: &VerifiedCommit,
+        commit: &CommitFacts,
         commit_location: u64,
     ) -> Result<()> {
-        for (entry_index, entry) in commit.get_entries().iter().enumerate() {
-            let (event, id) = (entry.get_event(), entry.get_event_id());
-            let (Action::MessageRedact(message) | Action::MessageEdit(message)) = &event.action
-            else {
+        for (entry_index, entry) in commit.entries.iter().enumerate() {
+            let (EntryKind::Redaction(target) | EntryKind::Edit(target)) = &entry.kind else {
                 continue;
             };
-            let is_redaction = matches!(event.action, Action::MessageRedact(_));
+            let (id, &(circle, ref message)) = (entry.event_id, &**target);
+            let is_redaction = matches!(entry.kind, EntryKind::Redaction(_));
             realm.summary.view.has_redactions |= is_redaction;
             let mut reader = RealmReader::new(self, &realm.summary.view);
-            if !is_redaction && !reader.is_redacted(event)? {
+            if !is_redaction && !reader.is_message_redacted(circle, message)? {
                 continue;
             }
             let mut find_stored = || {
@@ -183,7 +172,7 @@ impl Content {
                 let is_in_first_chunk = entry_index < MAX_CHUNK_ENTRIES;
                 let location =
                     if is_in_first_chunk { commit_location } else { find_stored()?.chunk_location };
-                reader.redact_message(event.circle, message, location)?
+                reader.redact_message(circle, message, location)?
             } else {
                 vec![find_stored()?]
             };
@@ -213,7 +202,7 @@ impl Content {
             return Ok(false);
         }
         let mut writer = self.store.lock_writer();
-        let Some(body) = append_body(&mut writer, event, body) else { return Ok(false) };
+        let body = writer.append_body(select_body_log(event), &[&body.salt, &body.content]);
         let record = SideRecord::LateBody { realm: realm.get_head().realm, position, body };
         let location = record.append(&mut writer);
         drop(writer);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RecursiveRwLockWriteGuard};
 use realmlog_protocol::{Hash, RealmId, encode};
 use realmlog_store::{CheckpointPosition, ExportedFile, SnapshotWriter, StoreError};
 
@@ -28,7 +28,7 @@ pub(crate) struct RealmSnapshot {
 }
 
 /// Receives a realm's snapshot from a writer that is about to change the realm.
-pub(crate) type RealmCapture = Mutex<Option<RealmSnapshot>>;
+pub(crate) type RealmCapture = Mutex<Option<Result<RealmSnapshot, StoreError>>>;
 
 /// The content of a checkpoint that has begun.
 pub(crate) struct CheckpointPlan {
@@ -167,7 +167,8 @@ impl Content {
     pub fn complete_captures(&self, realm: &mut Realm) {
         while let Some(capture) = realm.pending_captures.pop() {
             if let Some(capture) = capture.upgrade() {
-                *capture.lock() = Some(self.serialize_realm(realm));
+                let result = self.apply_state_delta(realm);
+                *capture.lock() = Some(result.map(|()| self.serialize_realm(realm)));
             }
         }
     }
@@ -178,13 +179,21 @@ impl Content {
         realm: &SharedRealm,
         capture: Arc<RealmCapture>,
     ) -> Result<(), StoreError> {
-        let realm = realm.read();
+        let mut exclusive = realm.write();
+        if capture.lock().is_none() {
+            self.apply_state_delta(&mut exclusive)?;
+        }
+        let realm = RecursiveRwLockWriteGuard::downgrade(exclusive);
         let id = *realm.get_head().realm.as_bytes();
-        let snapshot = capture.lock().take().unwrap_or_else(|| self.serialize_realm(&realm));
+        let snapshot = capture.lock().take().unwrap_or_else(|| Ok(self.serialize_realm(&realm)))?;
         // In this order, so that the next writer finds no capture to complete.
         drop((capture, realm));
         writer.put_value((REALM_SUMMARY_NAMESPACE, id), &snapshot.summary)?;
         snapshot.state.map_or(Ok(()), |state| writer.put_value((REALM_STATE_NAMESPACE, id), &state))
+    }
+
+    fn apply_state_delta(&self, realm: &mut Realm) -> Result<(), StoreError> {
+        if realm.has_state_delta() { self.update_state(realm) } else { Ok(()) }
     }
 
     fn serialize_realm(&self, realm: &Realm) -> RealmSnapshot {

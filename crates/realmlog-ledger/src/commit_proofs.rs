@@ -39,13 +39,18 @@ impl Ledger {
     }
 }
 
+/// Returns whether the mountain range that ends with commit `number` is stored.
+pub(crate) fn is_range_stored_after(number: u64) -> bool {
+    (number + 2).is_multiple_of(STORED_RANGE_INTERVAL)
+}
+
 impl Content {
-    pub fn store_commit_hashes_if_due(&self, realm: &Realm) {
-        if let Some(state) = realm.get_loaded_state()
-            && let range = state.get_commit_hashes()
-            && (range.len() + 1).is_multiple_of(STORED_RANGE_INTERVAL)
+    /// If the range is due, the realm's state must be that after commit `number`.
+    pub fn store_commit_hashes_if_due(&self, realm: &Realm, number: u64) {
+        if is_range_stored_after(number)
+            && let Some(state) = realm.get_loaded_state()
         {
-            let (realm, range) = (state.get_realm(), range.clone());
+            let (realm, range) = (state.get_realm(), state.get_commit_hashes().clone());
             self.write_side_record(SideRecord::CommitHashes { realm, range });
         }
     }

@@ -1,14 +1,21 @@
 //! The stored form of a commit: consecutive records, each holding a chunk of its entries, so that
 //! reading one entry of a large commit decodes only its chunk.
 
-use realmlog_protocol::{Action, CommitCertificate, Cursor, Entry, Event, Hash, RealmId};
-use realmlog_store::codec::{
-    self, CodecError, EntryContext, ValueClass, read_array, read_borsh, read_varint,
-    read_varint_u32, write_borsh, write_varint,
+use realmlog_core::{CommitSummary, VerifiedCommit};
+use realmlog_protocol::{
+    Action, Basis, CommitCertificate, Cursor, Entry, Event, EvidenceId, Hash, RealmId,
 };
-use realmlog_store::{BodyLocation, BodyLog, RecordDecoder, RecordEncoder};
+use realmlog_store::codec::{
+    self, CodecError, EncodeDictionary, EntryContext, ValueClass, read_array, read_borsh,
+    read_varint, read_varint_u32, write_varint,
+};
+use realmlog_store::{
+    BodyLocation, BodyLog, KeyHasher, RECORD_HEADER_BYTES, RecordDecoder, RecordEncoder,
+};
 
-use realmlog_core::CommitSummary;
+use crate::commit_facts::{EntryFacts, EntryKind};
+use crate::keys::hash_identity;
+use crate::realm::{Realm, RecentCommit};
 
 pub(crate) const MAX_CHUNK_ENTRIES: usize = 16;
 pub(crate) const SALT_BYTES: usize = 16;
@@ -33,16 +40,15 @@ pub(crate) struct ChunkHeader {
 }
 
 /// The fields that only a commit's first chunk holds.
-#[derive(Default)]
-pub(crate) struct CommitLinks<Certificate> {
+pub(crate) struct CommitLinks {
     /// The hash of the previous commit, or the realm id in commit 0.
     pub predecessor: Hash,
-    pub handoff: Option<Certificate>,
-    pub certificate: Option<Certificate>,
+    pub handoff: Option<CommitCertificate>,
+    pub certificate: Option<CommitCertificate>,
 }
 
-pub(crate) struct ChunkEntry<E = Entry> {
-    pub entry: E,
+pub(crate) struct ChunkEntry {
+    pub entry: Entry,
     pub body: Option<BodyLocation>,
     /// For a post, the truncated `hash_identity` of its author. Otherwise zero.
     pub author_fingerprint: u32,
@@ -51,7 +57,7 @@ pub(crate) struct ChunkEntry<E = Entry> {
 pub(crate) struct Chunk {
     pub location: u64,
     pub header: ChunkHeader,
-    pub links: Option<CommitLinks<CommitCertificate>>,
+    pub links: Option<CommitLinks>,
     pub entries: Vec<ChunkEntry>,
 }
 
@@ -93,6 +99,12 @@ impl ChunkHeader {
         ))
     }
 
+    /// Returns the varints between a chunk's flags and its state digest.
+    fn list_integers(&self) -> [u64; 4] {
+        let CommitSummary { timestamp, event_count, .. } = self.summary;
+        [self.realm_start, self.commit_number, timestamp, event_count - self.commit_number]
+    }
+
     fn get_entry_context(&self, realm: RealmId) -> EntryContext {
         EntryContext { realm, commit_number: self.commit_number, timestamp: self.summary.timestamp }
     }
@@ -112,44 +124,125 @@ pub(crate) fn select_body_log(event: &Event) -> BodyLog {
     }
 }
 
-/// Encodes one chunk. `links` is written only if `header.first_entry_index` is zero.
-pub(crate) fn encode_chunk<'a>(
-    realm: RealmId,
-    header: &ChunkHeader,
-    links: &CommitLinks<&CommitCertificate>,
-    entries: impl ExactSizeIterator<Item = ChunkEntry<&'a Entry>>,
+/// The parts of a chunk that each node writes for itself, mostly because they depend on its store.
+pub(crate) struct LocalFields<'a> {
+    pub header: ChunkHeader,
+    /// See [`CommitLinks::predecessor`].
+    pub predecessor: &'a Hash,
+    pub entries: &'a [EntryFacts<'a>],
+    pub bodies: &'a [Option<BodyLocation>],
+    /// The realm before the commit.
+    pub realm: &'a Realm,
+    pub key_hasher: KeyHasher,
+}
+
+impl LocalFields<'_> {
+    /// A tag is one of these, plus `FIELD_COUNT` times the entry's offset in the chunk.
+    const HEADER: u16 = 0;
+    const BASIS_DIGEST: u16 = 1;
+    const ENTRY_SUFFIX: u16 = 2;
+    const FIELD_COUNT: u16 = 4;
+
+    #[inline]
+    pub fn write_field(&self, tag: u16, encoder: &mut RecordEncoder, output: &mut Vec<u8>) {
+        let offset = usize::from(tag / Self::FIELD_COUNT);
+        let Some(entry) = self.entries.get(offset) else { return };
+        match tag % Self::FIELD_COUNT {
+            Self::HEADER => self.write_header(output),
+            Self::BASIS_DIGEST => {
+                let location = self.locate_digest(&entry.basis);
+                encoder.write_located_value(&entry.basis.state_digest.0, location, output);
+            }
+            _ => {
+                write_varint(self.bodies[offset].map_or(0, |body| body.location + 1), output);
+                if let EntryKind::Post { author } = &entry.kind {
+                    let fingerprint = hash_identity(self.key_hasher, author) as u32;
+                    output.extend_from_slice(&fingerprint.to_le_bytes());
+                }
+            }
+        }
+    }
+
+    fn write_header(&self, output: &mut Vec<u8>) {
+        self.header.list_integers().into_iter().for_each(|integer| write_varint(integer, output));
+        output.extend_from_slice(&self.header.summary.state_digest.0);
+        match self.header.first_entry_index {
+            0 => output.extend_from_slice(&self.predecessor.0),
+            index => write_varint(index.into(), output),
+        }
+    }
+
+    /// Returns the location of the digest in the record of commit `basis`, if that is recent.
+    fn locate_digest(&self, basis: &Basis) -> Option<u64> {
+        let RecentCommit { summary, location } =
+            *self.realm.get_recent_commit(basis.commit_number)?;
+        let header = ChunkHeader { commit_number: basis.commit_number, summary, ..self.header };
+        let varint_lengths = header.list_integers().map(|integer| (integer | 1).ilog2() / 7 + 1);
+        let offset = RECORD_HEADER_BYTES as u32 + 1 + varint_lengths.iter().sum::<u32>();
+        (summary.state_digest == basis.state_digest).then_some(location + u64::from(offset))
+    }
+}
+
+/// Passes the local fields of a chunk to the record's encoder as such.
+struct ChunkEncoder<'a, 'r> {
+    encoder: &'a mut RecordEncoder<'r>,
+    fields: &'a LocalFields<'a>,
+    entry_offset: u16,
+}
+
+impl ChunkEncoder<'_, '_> {
+    #[inline]
+    fn write_local_field(&mut self, field: u16, output: &mut Vec<u8>) {
+        let tag = field + LocalFields::FIELD_COUNT * self.entry_offset;
+        self.encoder.write_local_field(tag, output, |tag, encoder, output| {
+            self.fields.write_field(tag, encoder, output);
+        });
+    }
+}
+
+impl EncodeDictionary for ChunkEncoder<'_, '_> {
+    fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
+        self.encoder.encode_value(class, value, output);
+    }
+
+    fn encode_evidence_id(&mut self, id: &EvidenceId, output: &mut Vec<u8>) {
+        self.encoder.encode_evidence_id(id, output);
+    }
+
+    fn encode_basis_digest(&mut self, _: &[u8; 32], output: &mut Vec<u8>) {
+        self.write_local_field(LocalFields::BASIS_DIGEST, output);
+    }
+}
+
+/// Encodes the chunk of `commit` that `fields` describes.
+pub(crate) fn encode_chunk(
+    commit: &VerifiedCommit,
+    certificate: Option<&CommitCertificate>,
+    fields: &LocalFields,
     encoder: &mut RecordEncoder,
     output: &mut Vec<u8>,
 ) {
-    let is_first = header.first_entry_index == 0;
+    let first_index = fields.header.first_entry_index as usize;
+    let [handoff, certificate] =
+        if first_index == 0 { [commit.get_handoff(), certificate] } else { [None; 2] };
     output.push(
         IS_CHUNK
-            + u8::from(is_first && links.certificate.is_some()) * HAS_CERTIFICATE
-            + u8::from(is_first && links.handoff.is_some()) * HAS_HANDOFF
-            + u8::from(!is_first) * IS_CONTINUATION
-            + u8::from(header.has_continuation) * HAS_CONTINUATION,
+            + u8::from(certificate.is_some()) * HAS_CERTIFICATE
+            + u8::from(handoff.is_some()) * HAS_HANDOFF
+            + u8::from(first_index > 0) * IS_CONTINUATION
+            + u8::from(fields.header.has_continuation) * HAS_CONTINUATION,
     );
-    write_varint(header.realm_start, output);
-    write_varint(header.commit_number, output);
-    write_varint(header.summary.timestamp, output);
-    write_varint(header.summary.event_count - header.commit_number, output);
-    encoder.write_referable(ValueClass::Transient, &header.summary.state_digest.0, output);
-    if is_first {
-        write_borsh(&links.predecessor, output);
-        for certificate in [links.handoff, links.certificate].into_iter().flatten() {
-            codec::encode_certificate(certificate, encoder, output);
-        }
-    } else {
-        write_varint(header.first_entry_index.into(), output);
+    let encoder = &mut ChunkEncoder { encoder, fields, entry_offset: 0 };
+    encoder.write_local_field(LocalFields::HEADER, output);
+    for certificate in [handoff, certificate].into_iter().flatten() {
+        codec::encode_certificate(certificate, encoder, output);
     }
-    let context = header.get_entry_context(realm);
-    write_varint(entries.len() as u64, output);
-    for ChunkEntry { entry, body, author_fingerprint } in entries {
-        codec::encode_entry(entry, &context, encoder, output);
-        write_varint(body.map_or(0, |body| body.location + 1), output);
-        if matches!(entry.event.action, Action::MessagePost) {
-            output.extend_from_slice(&author_fingerprint.to_le_bytes());
-        }
+    let context = fields.header.get_entry_context(commit.get_header().realm);
+    write_varint(fields.entries.len() as u64, output);
+    for entry in &commit.get_entries()[first_index..][..fields.entries.len()] {
+        codec::encode_entry(entry.get_entry(), &context, encoder, output);
+        encoder.write_local_field(LocalFields::ENTRY_SUFFIX, output);
+        encoder.entry_offset += 1;
     }
 }
 

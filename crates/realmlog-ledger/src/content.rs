@@ -11,11 +11,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockWriteGuard, RwLock};
-use realmlog_core::RealmState;
+use realmlog_core::{RealmState, StateDelta};
 use realmlog_protocol::RealmId;
 use realmlog_store::{IndexKey, SnapshotKey, Store, StoreError};
 
 use crate::changes::ChangeLog;
+use crate::copies::CopyEncoder;
 use crate::erasure::{DroppedRealm, ErasureQueue};
 use crate::error::{LedgerError, Result};
 use crate::evidence::RecentIdSet;
@@ -34,6 +35,10 @@ pub(crate) struct LedgerState {
 
 pub(crate) struct Content {
     pub store: Store,
+    /// The epoch of the change cursor, which identifies this content.
+    pub epoch: u64,
+    /// Taken after a realm and before the others.
+    pub copy_encoder: Mutex<CopyEncoder>,
     pub realms: RwLock<HashMap<RealmId, SharedRealm>>,
     pub changes: Mutex<ChangeLog>,
     pub state: Mutex<LedgerState>,
@@ -79,16 +84,36 @@ impl Content {
         self.get_realm(id).map(|realm| read(&realm.read()))
     }
 
-    /// Calls `read` with the realm's lock held and its state loaded.
+    /// Calls `read` with the realm's lock held and its state at the head.
     pub fn read_realm<R>(
         &self,
         id: &RealmId,
         read: impl FnOnce(&Realm, &RealmState) -> R,
     ) -> Result<R> {
+        self.read_loaded_realm(id, true, read)
+    }
+
+    /// Like [`Self::read_realm`], but only the state's settings, circles and members are current.
+    pub fn read_membership<R>(
+        &self,
+        id: &RealmId,
+        read: impl FnOnce(&Realm, &RealmState) -> R,
+    ) -> Result<R> {
+        self.read_loaded_realm(id, false, read)
+    }
+
+    fn read_loaded_realm<R>(
+        &self,
+        id: &RealmId,
+        needs_delta: bool,
+        read: impl FnOnce(&Realm, &RealmState) -> R,
+    ) -> Result<R> {
         let shared = self.get_realm(id).ok_or(LedgerError::UnknownRealm(*id))?;
         let mut realm = shared.read();
         loop {
-            if let Some(state) = realm.get_loaded_state() {
+            if let Some(state) = realm.get_loaded_state()
+                && !(needs_delta && realm.has_state_delta())
+            {
                 realm.is_in_use.store(true, Ordering::Relaxed);
                 return Ok(read(&realm, state));
             }
@@ -99,7 +124,7 @@ impl Content {
         }
     }
 
-    /// Calls `write` to add commits to a loaded realm. An unknown realm starts empty, and is kept
+    /// Calls `write` to add commits to a realm. An unknown realm starts empty, and is kept
     /// only if it gains a commit.
     pub fn extend_realm<R>(
         &self,
@@ -114,7 +139,7 @@ impl Content {
         let shared =
             existing.unwrap_or_else(|| Arc::new(RecursiveRwLock::new(Realm::create_empty(*id))));
         let mut realm = shared.write();
-        self.load_state(&mut realm)?;
+        realm.mark_in_use()?;
         self.complete_captures(&mut realm);
         let previous_count = realm.get_commit_count();
         let result = write(&mut realm);
@@ -147,22 +172,35 @@ impl Content {
         self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));
     }
 
-    /// Loads the realm's state from the last checkpoint, unless it is in memory.
+    /// Returns the realm's state at its head.
     pub fn load_state<'a>(&self, realm: &'a mut Realm) -> Result<&'a mut RealmState> {
-        let id = realm.get_head().realm;
-        if realm.is_dropped {
-            return Err(LedgerError::UnknownRealm(id));
-        }
-        *realm.is_in_use.get_mut() = true;
-        if realm.get_loaded_state().is_none() {
-            let state = read_snapshot(&self.store, &(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
-            let build_error = || self.build_corruption_error(format!("realm {id} has no state"));
-            realm.state = ResidentState::Loaded(state.ok_or_else(build_error)?);
+        realm.mark_in_use()?;
+        if realm.get_loaded_state().is_none() || realm.has_state_delta() {
+            self.update_state(realm)?;
         }
         match &mut realm.state {
             ResidentState::Loaded(state) => Ok(state),
             ResidentState::Unloaded(_) => unreachable!("the state was loaded above"),
         }
+    }
+
+    /// Loads the realm's state from the last checkpoint unless it is in memory, and applies its
+    /// delta. A state that then has the wrong digest is discarded.
+    pub fn update_state(&self, realm: &mut Realm) -> Result<(), StoreError> {
+        let id = realm.get_head().realm;
+        if realm.get_loaded_state().is_none() {
+            let state = read_snapshot(&self.store, &(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
+            let build_error = || self.build_corruption_error(format!("realm {id} has no state"));
+            realm.state = ResidentState::Loaded(state.ok_or_else(build_error)?);
+        }
+        if let ResidentState::Loaded(state) = &mut realm.state
+            && let Err(rejection) = state.apply_delta(&realm.state_delta)
+        {
+            realm.state = ResidentState::Unloaded(Vec::new());
+            return Err(self.build_corruption_error(rejection.to_string()));
+        }
+        realm.state_delta = StateDelta::default();
+        Ok(())
     }
 }
 

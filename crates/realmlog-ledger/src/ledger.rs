@@ -9,7 +9,7 @@ use realmlog_core::EvidenceCache;
 use realmlog_store::disk::Disk;
 use realmlog_store::{DEFAULT_SEGMENT_BYTES, StoreError};
 
-use crate::batch::AppliedBatch;
+use crate::applied::AppliedBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::maintenance::MaintenanceThread;

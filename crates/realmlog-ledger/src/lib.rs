@@ -3,14 +3,17 @@
 //! A [`Ledger`] is synchronous and thread-safe. Its methods use only the page cache unless their
 //! documentation says that they block. `docs/storage.md` describes what it keeps and for how long.
 
+mod applied;
 mod batch;
 mod bodies;
 mod changes;
 mod checkpoint;
+mod commit_facts;
 mod commit_proofs;
 mod commit_record;
 mod content;
 mod control_log;
+mod copies;
 mod entry_reads;
 mod erasure;
 mod error;
@@ -35,10 +38,12 @@ mod revocation_log;
 mod scrub;
 mod side_record;
 
-pub use batch::{AppliedBatch, AppliedCommit, AppliedRun, ApplyOutcome, BuildOutcome, LedgerBatch};
+pub use applied::{AppliedBatch, AppliedCommit, AppliedRun, CommitNotice};
+pub use batch::{ApplyOutcome, BuildOutcome, LedgerBatch};
 pub use bodies::BodyStatus;
 pub use changes::ChangeCursor;
 pub use checkpoint::PendingCheckpoint;
+pub use copies::{CopiedRun, CopyDecoder, CopyFrame};
 pub use entry_reads::{
     EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,
 };

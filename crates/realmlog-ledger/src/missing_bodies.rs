@@ -138,6 +138,7 @@ pub struct RepairPlan {
 
 impl Ledger {
     /// Returns `None` if every circle of `realm` for which `includes_circle` holds is complete.
+    /// It gets the state as in [`Ledger::read_membership`].
     pub fn plan_body_repair(
         &self,
         realm: &RealmId,
@@ -147,7 +148,7 @@ impl Ledger {
             if !content.missing_bodies.lock().realms.contains_key(realm) {
                 return Ok(None);
             }
-            content.read_realm(realm, |stored, state| {
+            content.read_membership(realm, |stored, state| {
                 let generation = content.get_generation(stored);
                 let missing = content.missing_bodies.lock();
                 let circles = missing.realms.get(realm)?.iter();

@@ -7,11 +7,11 @@ use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
 use realmlog_crypto::prefetch_value;
 use realmlog_protocol::Body;
 
+use crate::commit_facts::CommitFacts;
 use crate::content::Content;
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::realm::Realm;
-use crate::realm_reader::find_recent_index;
 
 /// The data of this many entries fits a 1 MiB cache several times.
 const GROUP_LENGTH: usize = 64;
@@ -58,6 +58,22 @@ impl Content {
         self.store.prefetch_appends(&keys, entries.map(VerifiedEntry::get_entry));
     }
 
+    /// Speeds up appending copies of `commits` next.
+    pub fn prefetch_copies<'a>(&self, commits: impl Iterator<Item = &'a CommitFacts<'a>>) {
+        let all_realms = self.realms.read();
+        let mut found = Vec::with_capacity(commits.size_hint().0);
+        found.extend(
+            commits.filter_map(|commit| Some((commit, all_realms.get(&commit.header.realm)?))),
+        );
+        found.iter().for_each(|(_, lock)| prefetch_value(&***lock));
+        for (commit, lock) in found {
+            let Some(realm) = lock.try_read() else { continue };
+            prefetch_recent_commits(&realm, commit.entries[0].basis.commit_number);
+            realm.state_delta.commit_hashes.last().into_iter().for_each(prefetch_value);
+            realm.state_delta.writes.last().into_iter().for_each(prefetch_value);
+        }
+    }
+
     fn prefetch_group(&self, entries: &[&VerifiedEntry]) {
         let all_realms = self.realms.read();
         let find_realm = |entry: &&VerifiedEntry| all_realms.get(&entry.get_event().realm);
@@ -90,12 +106,6 @@ impl Content {
 }
 
 fn prefetch_recent_commits(realm: &Realm, basis_number: u64) {
-    let recent_commits = &realm.recent_commits;
-    let basis_index = find_recent_index(recent_commits, realm.get_head().number, basis_number);
-    basis_index
-        .map(|index| &recent_commits[index])
-        .into_iter()
-        .chain(recent_commits.front())
-        .chain(recent_commits.back())
-        .for_each(prefetch_value);
+    let basis = realm.get_recent_commit(basis_number);
+    basis.into_iter().chain(realm.recent_commits.back()).for_each(prefetch_value);
 }

@@ -7,17 +7,20 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RecursiveRwLock;
-use realmlog_core::{CommitSummary, RealmState};
-use realmlog_protocol::{Basis, Hash, OrganizationId, RealmId, Timestamp};
+use realmlog_core::{CommitSummary, RealmState, StateDelta};
+use realmlog_protocol::{Basis, CommitHeader, Hash, OrganizationId, RealmId, Timestamp};
 use realmlog_store::KeyHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::RealmCapture;
+use crate::commit_facts::CommitFacts;
+use crate::error::{LedgerError, Result};
 use crate::keys::hash_identity;
+use crate::realm_reader::find_recent_index;
 
 /// Commits within this much commit time of the head are summarized in memory, for rule V6.
 const RECENT_COMMIT_AGE_MS: u64 = 15_000;
-const MIN_RECENT_COMMITS: usize = 31;
+const MIN_RECENT_COMMITS: usize = 22;
 const MAX_RECENT_COMMITS: usize = 65_535;
 
 /// The last commit of a realm.
@@ -107,10 +110,14 @@ pub(crate) type SharedRealm = Arc<RecursiveRwLock<Realm>>;
 pub(crate) struct Realm {
     pub summary: RealmSummary,
     pub state: ResidentState,
+    /// The copied commits that `state` lacks. None of them changes settings, circles or members.
+    pub state_delta: StateDelta,
     /// Consecutive commits that end at the head.
     pub recent_commits: VecDeque<RecentCommit>,
     /// The realm's position in the change log.
     pub change_sequence: u64,
+    /// The realm's slot in the change log.
+    pub change_index: usize,
     /// Checkpoints that have begun and must capture this realm before it changes.
     pub pending_captures: Vec<Weak<RealmCapture>>,
     /// Set by each use of the state and cleared by maintenance, which unloads idle realms.
@@ -123,8 +130,10 @@ impl Realm {
         Self {
             summary,
             state,
+            state_delta: StateDelta::default(),
             recent_commits: VecDeque::new(),
             change_sequence: 0,
+            change_index: 0,
             pending_captures: Vec::new(),
             is_in_use: AtomicBool::new(false),
             is_dropped: false,
@@ -146,6 +155,25 @@ impl Realm {
         if self.get_head().event_count == 0 { 0 } else { self.get_head().number + 1 }
     }
 
+    /// Fails if the realm has been dropped.
+    pub fn mark_in_use(&mut self) -> Result<()> {
+        *self.is_in_use.get_mut() = true;
+        if self.is_dropped { Err(LedgerError::UnknownRealm(self.get_head().realm)) } else { Ok(()) }
+    }
+
+    pub fn get_recent_commit(&self, number: u64) -> Option<&RecentCommit> {
+        self.recent_commits.get(find_recent_index(
+            &self.recent_commits,
+            self.get_head().number,
+            number,
+        )?)
+    }
+
+    pub fn has_state_delta(&self) -> bool {
+        !self.state_delta.commit_hashes.is_empty()
+    }
+
+    /// Returns the state before `state_delta`, if it is in memory.
     pub fn get_loaded_state(&self) -> Option<&RealmState> {
         match &self.state {
             ResidentState::Loaded(state) => Some(state),
@@ -153,38 +181,44 @@ impl Realm {
         }
     }
 
-    /// Copies the state's new head, whose commit is stored at `location`, into the summary.
-    pub fn advance_head(&mut self, location: u64) {
-        let ResidentState::Loaded(state) = &self.state else {
-            unreachable!("a realm is loaded while it is written")
-        };
-        let (head, settings) =
-            state.get_head().zip(state.get_settings()).expect("a commit has been applied");
-        let number = head.header.number;
-        self.summary.view.head = RealmHead {
-            realm: head.header.realm,
-            station: settings.station,
-            number,
-            commit_hash: head.hash,
-            state_digest: head.header.state_digest,
-            timestamp: head.header.timestamp,
-            event_count: head.event_count,
-        };
+    /// Makes `commit`, which is stored at `location`, the head. If it has an authority change, the
+    /// state must be that after it.
+    pub fn advance_head(&mut self, commit: &CommitFacts, location: u64) {
+        let CommitHeader { number, state_digest, timestamp, .. } = commit.header;
+        let view = &mut self.summary.view;
+        let event_count = view.head.event_count + commit.entries.len() as u64;
+        let commit_hash = commit.hash;
+        view.head =
+            RealmHead { number, commit_hash, state_digest, timestamp, event_count, ..view.head };
         if number == 0 {
-            self.summary.view.start_location = location;
+            view.start_location = location;
         }
-        if state.get_last_authority_change() == number {
+        if commit.has_authority_change
+            && let ResidentState::Loaded(state) = &self.state
+            && let Some(settings) = state.get_settings()
+        {
+            view.head.station = settings.station;
             self.summary.copy_organizations(state);
         }
-
-        let recent = &mut self.recent_commits;
-        recent.push_back(RecentCommit { summary: head.into(), location });
-        let min_timestamp = head.header.timestamp.saturating_sub(RECENT_COMMIT_AGE_MS);
-        while recent.len() > MAX_RECENT_COMMITS
-            || recent.len() > MIN_RECENT_COMMITS && recent[1].summary.timestamp < min_timestamp
-        {
-            recent.pop_front();
+        if self.recent_commits.len() == self.recent_commits.capacity() {
+            self.trim_recent_commits();
         }
+        let summary = CommitSummary { state_digest, timestamp, event_count };
+        self.recent_commits.push_back(RecentCommit { summary, location });
+    }
+
+    /// Removes the commits that are no longer recent, and leaves room for a quarter more.
+    #[cold]
+    fn trim_recent_commits(&mut self) {
+        let min_timestamp = self.get_head().timestamp.saturating_sub(RECENT_COMMIT_AGE_MS);
+        let recent = &mut self.recent_commits;
+        let old_count = recent.partition_point(|commit| commit.summary.timestamp < min_timestamp);
+        let kept_count =
+            (recent.len() + 1 - old_count).clamp(MIN_RECENT_COMMITS, MAX_RECENT_COMMITS);
+        recent.drain(..recent.len().saturating_sub(kept_count));
+        let free_count = recent.len() / 4 + 4;
+        recent.shrink_to(recent.len() + 4 * free_count);
+        recent.reserve_exact(free_count);
     }
 }
 

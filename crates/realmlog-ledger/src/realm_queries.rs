@@ -8,6 +8,7 @@ use realmlog_protocol::{
 };
 
 use crate::changes::ChangeCursor;
+use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::history::LedgerHistory;
 use crate::keys::hash_identity;
@@ -30,12 +31,17 @@ impl Ledger {
     ///
     /// If the state cannot be loaded, the ledger fails and this returns `None`.
     pub fn read_state<R>(&self, realm: &RealmId, read: impl FnOnce(&RealmState) -> R) -> Option<R> {
-        let content = self.shared.lock_content();
-        let result = content.read_realm(realm, |_, state| read(state));
-        if let Err(error @ LedgerError::Store(_)) = &result {
-            self.shared.report_failure(&content, error);
-        }
-        result.ok()
+        self.read_or_fail(|content| content.read_realm(realm, |_, state| read(state)))
+    }
+
+    /// Like [`Ledger::read_state`] for a `read` of only settings, tenures, circles and members. The
+    /// rest of the state may lack the latest copied commits, which saves a follower their hashing.
+    pub fn read_membership<R>(
+        &self,
+        realm: &RealmId,
+        read: impl FnOnce(&RealmState) -> R,
+    ) -> Option<R> {
+        self.read_or_fail(|content| content.read_membership(realm, |_, state| read(state)))
     }
 
     /// Like [`Ledger::read_state`], with the history that a dry run of the check needs.
@@ -147,6 +153,15 @@ impl Ledger {
     pub fn list_realm_metadata(&self, name: &str) -> Vec<(RealmId, Bytes)> {
         let values = self.shared.lock_content().state.lock().metadata.get(name).cloned();
         values.into_iter().flatten().collect()
+    }
+
+    fn read_or_fail<R>(&self, read: impl FnOnce(&Content) -> Result<R>) -> Option<R> {
+        let content = self.shared.lock_content();
+        let result = read(&content);
+        if let Err(error @ LedgerError::Store(_)) = &result {
+            self.shared.report_failure(&content, error);
+        }
+        result.ok()
     }
 
     fn filter_realms(&self, is_match: impl Fn(&Realm) -> bool) -> Vec<RealmId> {

@@ -1,16 +1,19 @@
 //! Storing and indexing a commit that a realm's state has accepted.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use realmlog_core::{CommitSummary, RealmState, VerifiedCommit, VerifiedEntry};
-use realmlog_protocol::{Action, Body, CommitCertificate, Cursor};
-use realmlog_store::{BodyLocation, Result, StoreWriter};
+use realmlog_core::{CommitSummary, RealmState};
+use realmlog_protocol::CommitCertificate;
+use realmlog_store::{BodyLocation, RecordEncoder, Result, StoreWriter, TemplateBuffer};
 
-use crate::bodies::append_body;
-use crate::commit_record::{ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES, encode_chunk};
+use crate::applied::{AppliedCommit, AppliedRun};
+use crate::commit_facts::{CommitFacts, EntryBody, EntryFacts, EntryKind};
+use crate::commit_record::{ChunkHeader, LocalFields, MAX_CHUNK_ENTRIES, encode_chunk};
 use crate::content::Content;
+use crate::copies::FrameWriter;
 use crate::history::LedgerHistory;
-use crate::keys::{Key, hash_identity};
+use crate::keys::Key;
 use crate::realm::{Realm, ResidentState};
 
 impl Content {
@@ -29,54 +32,80 @@ impl Content {
         history.into_result().map(|()| result)
     }
 
-    /// Appends `commit`, which the realm's state has just applied, with one body slot per entry.
+    /// Stores a commit that the realm's state has just accepted, and adds it to `frame` and `run`.
+    pub fn store_checked_commit(
+        &self,
+        realm: &mut Realm,
+        applied: AppliedCommit,
+        certificate: Option<CommitCertificate>,
+        frame: Option<&mut FrameWriter>,
+        run: &mut AppliedRun,
+    ) -> Result<()> {
+        let facts = CommitFacts::new(&applied.commit, &applied.bodies);
+        let templates = frame.map(|frame| {
+            let genesis_state = realm.get_loaded_state().filter(|_| facts.header.number == 0);
+            frame.write_commit(&facts, genesis_state.and_then(|state| state.find_station_at(0)));
+            &mut frame.templates
+        });
+        self.store_commit(realm, &facts, templates, |fields, encoder, output| {
+            encode_chunk(&applied.commit, certificate.as_ref(), fields, encoder, output);
+        })?;
+        run.include_commit(&facts);
+        drop(facts);
+        run.commits.push(Arc::new(applied));
+        run.certificate = certificate;
+        Ok(())
+    }
+
+    /// Appends `commit` as the realm's new head. `encode` writes the payload of each chunk.
     pub fn store_commit(
         &self,
         realm: &mut Realm,
-        commit: &VerifiedCommit,
-        bodies: &[Option<Body>],
-        certificate: Option<&CommitCertificate>,
+        commit: &CommitFacts,
+        mut templates: Option<&mut TemplateBuffer>,
+        mut encode: impl FnMut(&LocalFields, &mut RecordEncoder, &mut Vec<u8>),
     ) -> Result<()> {
-        let (commit_header, all_entries) = (commit.get_header(), commit.get_entries());
         let mut writer = self.store.lock_writer();
-        let commit_location = writer.get_ends().get_record_end();
-        let (realm_start, predecessor) = match commit_header.number {
-            0 => (commit_location, commit_header.realm.0),
-            _ => (realm.summary.view.start_location, commit_header.previous_hash),
+        let commit_location = writer.get_record_end();
+        let (realm_start, predecessor) = match commit.header.number {
+            0 => (commit_location, &commit.header.realm.0),
+            _ => (realm.summary.view.start_location, &commit.header.previous_hash),
         };
-        let links = CommitLinks { predecessor, handoff: commit.get_handoff(), certificate };
         let summary = CommitSummary {
-            state_digest: commit_header.state_digest,
-            timestamp: commit_header.timestamp,
-            event_count: realm.get_head().event_count + all_entries.len() as u64,
+            state_digest: commit.header.state_digest,
+            timestamp: commit.header.timestamp,
+            event_count: realm.get_head().event_count + commit.entries.len() as u64,
         };
-
-        for (chunk_index, entries) in all_entries.chunks(MAX_CHUNK_ENTRIES).enumerate() {
-            let first_index = chunk_index * MAX_CHUNK_ENTRIES;
-            let mut body_locations = [None; MAX_CHUNK_ENTRIES];
-            for (offset, (entry, body)) in entries.iter().zip(&bodies[first_index..]).enumerate() {
-                body_locations[offset] = body
-                    .as_ref()
-                    .and_then(|body| append_body(&mut writer, entry.get_event(), body));
+        let mut bodies = [None; MAX_CHUNK_ENTRIES];
+        for (chunk_index, entries) in commit.entries.chunks(MAX_CHUNK_ENTRIES).enumerate() {
+            for (entry, body) in entries.iter().zip(&mut bodies) {
+                *body = match entry.body {
+                    EntryBody::Present { log, salt, content } => {
+                        Some(writer.append_body(log, &[salt, content]))
+                    }
+                    _ => None,
+                };
             }
+            let first_index = chunk_index * MAX_CHUNK_ENTRIES;
             let header = ChunkHeader {
                 realm_start,
-                commit_number: commit_header.number,
+                commit_number: commit.header.number,
                 summary,
                 first_entry_index: first_index as u32,
-                has_continuation: first_index + entries.len() < all_entries.len(),
+                has_continuation: first_index + entries.len() < commit.entries.len(),
             };
-            let chunk_entries = entries.iter().zip(&body_locations);
-            let chunk_entries =
-                chunk_entries.map(|(entry, body)| self.to_chunk_entry(entry, *body));
-            let location = writer.append_record(|encoder, output| {
-                encode_chunk(commit_header.realm, &header, &links, chunk_entries, encoder, output);
-            });
-            let locations = location..writer.get_ends().get_record_end();
-            self.index_chunk(&mut writer, realm, &header, locations, entries, &body_locations);
+            let key_hasher = self.store.get_key_hasher();
+            let fields =
+                LocalFields { header, predecessor, entries, bodies: &bodies, realm, key_hasher };
+            let location =
+                writer.append_record_with_template(templates.as_deref_mut(), |encoder, output| {
+                    encode(&fields, encoder, output);
+                });
+            let locations = location..writer.get_record_end();
+            self.index_chunk(&mut writer, realm, &header, locations, entries, &bodies);
         }
         drop(writer);
-        self.store_commit_hashes_if_due(realm);
+        self.store_commit_hashes_if_due(realm, commit.header.number);
         self.complete_commit(realm, commit, commit_location)
     }
 
@@ -87,7 +116,7 @@ impl Content {
         realm: &mut Realm,
         header: &ChunkHeader,
         locations: Range<u64>,
-        entries: &[VerifiedEntry],
+        entries: &[EntryFacts],
         bodies: &[Option<BodyLocation>],
     ) {
         let id = realm.get_head().realm;
@@ -97,20 +126,16 @@ impl Content {
         if header.first_entry_index == 0 {
             insert_key(Key::Commit(&id, header.commit_number));
         }
-        for ((entry, body), entry_index) in
-            entries.iter().zip(bodies).zip(header.first_entry_index..)
-        {
-            let event = entry.get_event();
-            insert_key(Key::Event(&entry.get_event_id()));
-            if let Action::MessageEdit(reference) = &event.action {
-                insert_key(Key::Edit(&reference.compute_message_id(id, event.circle)));
+        for (offset, (entry, body)) in entries.iter().zip(bodies).enumerate() {
+            insert_key(Key::Event(&entry.event_id));
+            if let EntryKind::Edit(target) = &entry.kind {
+                let (circle, message) = &**target;
+                insert_key(Key::Edit(&message.compute_message_id(id, *circle)));
             }
             usage.body_bytes += body.map_or(0, |body| u64::from(body.length));
-            if body.is_none() && event.body.is_some() {
+            if let (None, EntryBody::Missing(circle)) = (body, &entry.body) {
                 usage.missing_body_count += 1;
-                let cursor = Cursor { commit_number: header.commit_number, entry_index };
-                let circle = event.get_body_circle(entry.get_event_id());
-                self.missing_bodies.lock().insert_cursor(id, circle, cursor);
+                self.missing_bodies.lock().insert_cursor(id, *circle, header.get_cursor(offset));
             }
         }
     }
@@ -119,23 +144,13 @@ impl Content {
     pub fn complete_commit(
         &self,
         realm: &mut Realm,
-        commit: &VerifiedCommit,
+        commit: &CommitFacts,
         location: u64,
     ) -> Result<()> {
-        realm.advance_head(location);
+        realm.advance_head(commit, location);
         // The commit cannot be undone, so even a passing read error must stop the ledger.
         self.apply_redactions(realm, commit, location).map_err(|error| {
             self.build_corruption_error(format!("a redaction was not carried out: {error}"))
         })
-    }
-
-    fn to_chunk_entry<'a>(
-        &self,
-        entry: &'a VerifiedEntry,
-        body: Option<BodyLocation>,
-    ) -> ChunkEntry<&'a realmlog_protocol::Entry> {
-        let author = entry.get_bundle().get_identity();
-        let author_fingerprint = hash_identity(self.store.get_key_hasher(), &author) as u32;
-        ChunkEntry { entry: entry.get_entry(), body, author_fingerprint }
     }
 }

@@ -11,6 +11,7 @@ use realmlog_store::disk::Disk;
 use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreReader};
 
 use crate::changes::ChangeLog;
+use crate::commit_facts::CommitFacts;
 use crate::commit_record::{ChunkHeader, decode_chunk, parse_predecessor};
 use crate::content::{Content, read_snapshot};
 use crate::error::{LedgerError, Result};
@@ -55,6 +56,8 @@ impl Content {
         Ok(Self {
             state: Mutex::new(read_snapshot(&store, &LEDGER_STATE_KEY)?.unwrap_or_default()),
             store,
+            epoch: changes.cursor.epoch,
+            copy_encoder: Mutex::default(),
             realms: RwLock::new(realms),
             changes: Mutex::new(changes),
             missing_bodies: Mutex::default(),
@@ -216,14 +219,16 @@ impl<'a> TailReplay<'a> {
     fn apply_commit(&self, commit: &VerifiedCommit, chunks: Vec<TailChunk>) -> Result<bool> {
         let content = self.content;
         content.extend_realm(&commit.get_header().realm, |realm| {
+            content.load_state(realm)?;
             if let Err(error) = self.reduce_state(realm, commit)? {
                 tracing::info!(%error, "discarding the mirror's log from a commit that fails");
                 return Ok(false);
             }
+            let commit = &CommitFacts::new(commit, &[]);
             let mut writer = content.store.lock_writer();
             let commit_location = chunks[0].locations.start;
             for TailChunk { header, locations, bodies } in chunks {
-                let entries = &commit.get_entries()[header.first_entry_index as usize..];
+                let entries = &commit.entries[header.first_entry_index as usize..];
                 let entries = &entries[..bodies.len()];
                 content.index_chunk(&mut writer, realm, &header, locations, entries, &bodies);
             }

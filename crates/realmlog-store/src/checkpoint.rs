@@ -20,7 +20,8 @@ impl Store {
     pub fn begin_checkpoint(&self) -> CheckpointPosition {
         let mut state = self.state.lock();
         if state.memtable.location_end > 0 {
-            let memtable = Arc::new(std::mem::take(&mut state.memtable));
+            let successor = state.memtable.create_successor();
+            let memtable = Arc::new(std::mem::replace(&mut state.memtable, successor));
             Arc::make_mut(&mut state.index_levels).frozen_memtables.push(memtable);
         }
         CheckpointPosition { number: self.allocate_file_number(), ends: state.get_ends() }

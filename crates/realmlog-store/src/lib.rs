@@ -18,6 +18,7 @@ mod scrub;
 mod segment_log;
 mod snapshots;
 mod store;
+mod template;
 mod write_back;
 mod writer;
 
@@ -27,7 +28,8 @@ pub use export::{ExportedFile, clear_directory, replace_directory};
 pub use index::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
 pub use manifest::STORAGE_FORMAT_VERSION;
 pub use reader::{RecordDecoder, StoreReader};
-pub use record::{BodyLocation, Record, RecordEncoder};
+pub use record::{BodyLocation, RECORD_HEADER_BYTES, Record, RecordEncoder};
 pub use snapshots::{SnapshotKey, SnapshotWriter};
 pub use store::{BodyLog, DEFAULT_SEGMENT_BYTES, LogEnds, Store};
+pub use template::{TemplateBuffer, TemplateDecoder, Templates};
 pub use writer::StoreWriter;

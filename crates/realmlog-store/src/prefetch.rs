@@ -19,10 +19,10 @@ impl Store {
             for id in [&event.circle.0, &event.evidence_id.0, &checkpoint.revocation_hash.0] {
                 state.literals.prefetch_slot(Identifier, &id.0);
             }
-            for hash in admission.batch.path.siblings.iter().chain([&event.basis.state_digest]) {
+            for hash in admission.batch.path.siblings.iter() {
                 state.literals.prefetch_slot(Transient, &hash.0);
             }
         }
-        std::hint::black_box(keys.iter().filter(|key| state.memtable.contains_key(key.0)).count());
+        keys.iter().for_each(|key| state.memtable.prefetch_slot(key.0));
     }
 }

@@ -11,11 +11,14 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use realmlog_protocol::EvidenceId;
 
 use crate::codec::{EncodeDictionary, ValueClass, hash_value, write_literal, write_varint};
 use crate::store::BodyLog;
+use crate::template::{Operation, TemplateBuffer};
 
-pub(crate) const RECORD_HEADER_BYTES: usize = 12;
+/// The bytes of a record before its payload.
+pub const RECORD_HEADER_BYTES: usize = 12;
 pub(crate) const BODY_HEADER_BYTES: usize = 5;
 pub(crate) const PRESENT_BODY_MARKER: u8 = 0xb7;
 pub(crate) const ERASED_BODY_MARKER: u8 = !PRESENT_BODY_MARKER;
@@ -24,6 +27,9 @@ pub(crate) const ERASED_BODY_MARKER: u8 = !PRESENT_BODY_MARKER;
 const MAX_REFERENCE_DISTANCE: u64 = 64 * 1024 * 1024;
 const IDENTIFIER_SLOT_BITS: u32 = 15;
 const TRANSIENT_SLOT_BITS: u32 = 13;
+pub(crate) const SLOT_COUNT: usize = (1 << IDENTIFIER_SLOT_BITS) + (1 << TRANSIENT_SLOT_BITS);
+/// Set in a slot's location if a template has carried its value.
+const IS_IN_TEMPLATE: u64 = 1 << 63;
 
 /// A record whose checksum has been verified.
 #[derive(Clone, Debug)]
@@ -58,24 +64,33 @@ impl BodyLocation {
 /// Direct-mapped tables, one per [`ValueClass`], of literals with their locations. Location zero,
 /// which is inside a record header, marks an empty slot.
 #[derive(Default)]
-pub(crate) struct LiteralTable([Vec<([u8; 32], u64)>; 2]);
+pub(crate) struct LiteralTable(Vec<([u8; 32], u64)>);
 
 impl LiteralTable {
     pub fn prefetch_slot(&mut self, class: ValueClass, value: &[u8; 32]) {
-        realmlog_crypto::prefetch_value(self.get_slot(class, hash_value(value)));
+        realmlog_crypto::prefetch_value(self.get_slot(get_slot_index(class, hash_value(value))));
     }
 
-    fn get_slot(&mut self, class: ValueClass, hash: u32) -> &mut ([u8; 32], u64) {
-        let slot_bits = match class {
-            ValueClass::Identifier => IDENTIFIER_SLOT_BITS,
-            ValueClass::Transient => TRANSIENT_SLOT_BITS,
-        };
-        let slots = &mut self.0[class as usize];
-        if slots.is_empty() {
-            slots.resize(1 << slot_bits, ([0; 32], 0));
-        }
-        &mut slots[(hash >> (u32::BITS - slot_bits)) as usize]
+    pub fn restart_templates(&mut self) {
+        self.0.iter_mut().for_each(|(_, location)| *location &= !IS_IN_TEMPLATE);
     }
+
+    #[inline]
+    fn get_slot(&mut self, slot_index: u16) -> &mut ([u8; 32], u64) {
+        if self.0.is_empty() {
+            self.0 = vec![([0; 32], 0); SLOT_COUNT];
+        }
+        &mut self.0[usize::from(slot_index)]
+    }
+}
+
+#[inline]
+fn get_slot_index(class: ValueClass, hash: u32) -> u16 {
+    let (first_index, slot_bits) = match class {
+        ValueClass::Identifier => (0, IDENTIFIER_SLOT_BITS),
+        ValueClass::Transient => (1 << IDENTIFIER_SLOT_BITS, TRANSIENT_SLOT_BITS),
+    };
+    first_index + (hash >> (u32::BITS - slot_bits)) as u16
 }
 
 /// Recently read literals by location, which saves readers one system call per reference.
@@ -93,40 +108,112 @@ impl LiteralCache {
     }
 
     fn get_slot(&mut self, class: ValueClass, location: u64) -> &mut ([u8; 32], u64) {
-        self.0.get_slot(class, (location.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32)
+        let hash = (location.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        self.0.get_slot(get_slot_index(class, hash))
     }
 }
 
-/// The dictionary for encoding one record.
+/// The dictionary for encoding one record. It can also write the record's template.
 pub struct RecordEncoder<'a> {
     pub(crate) literals: &'a mut LiteralTable,
     /// The location of the first byte of the output buffer.
     pub(crate) buffer_location: u64,
     pub(crate) reference_checksum: u32,
+    pub(crate) template: Option<&'a mut TemplateBuffer>,
+    /// The output bytes from this offset are not in the template yet.
+    pub(crate) plain_start: usize,
 }
 
 impl RecordEncoder<'_> {
-    /// Appends the plain 32 bytes of `value`, and lets later values refer to them.
-    pub fn write_referable(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
+    /// Appends `value`, as a reference if the log has its plain bytes at `known_location`.
+    pub fn write_located_value(
+        &mut self,
+        value: &[u8; 32],
+        known_location: Option<u64>,
+        output: &mut Vec<u8>,
+    ) {
+        self.write_value(value, hash_value(value), known_location.unwrap_or(0), output);
+    }
+
+    /// Calls `write` for a field whose bytes depend on the store. A template holds only its `tag`.
+    #[inline]
+    pub fn write_local_field(
+        &mut self,
+        tag: u16,
+        output: &mut Vec<u8>,
+        write: impl FnOnce(u16, &mut Self, &mut Vec<u8>),
+    ) {
+        self.push_operation(Operation::LOCAL_FIELD, tag, output);
+        write(tag, self, output);
+        self.plain_start = output.len();
+    }
+
+    /// Appends a reference to `literal_location`, or else a literal. Returns the literal's location.
+    #[inline]
+    pub(crate) fn write_value(
+        &mut self,
+        value: &[u8; 32],
+        hash: u32,
+        literal_location: u64,
+        output: &mut Vec<u8>,
+    ) -> u64 {
         let location = self.buffer_location + output.len() as u64;
-        *self.literals.get_slot(class, hash_value(value)) = (*value, location);
-        output.extend_from_slice(value);
+        let distance = location - literal_location;
+        if literal_location == 0 || distance > MAX_REFERENCE_DISTANCE {
+            write_literal(value, output);
+            return location + 1;
+        }
+        write_varint(distance, output);
+        self.reference_checksum = extend_reference_checksum(self.reference_checksum, hash);
+        literal_location
+    }
+
+    #[inline]
+    pub(crate) fn push_operation(&mut self, kind: u32, argument: u16, output: &[u8]) {
+        if let Some(template) = &mut self.template {
+            template.push_operation(&output[self.plain_start..], kind, argument);
+        }
+    }
+
+    fn encode_with_flags(
+        &mut self,
+        class: ValueClass,
+        value: &[u8; 32],
+        flags: u32,
+        output: &mut Vec<u8>,
+    ) {
+        let hash = hash_value(value);
+        let slot_index = get_slot_index(class, hash);
+        let (literal, location) = self.literals.get_slot(slot_index);
+        let location = if literal == value { *location } else { 0 };
+        let is_new = location & IS_IN_TEMPLATE == 0;
+        let kind = Operation::VALUE + flags + u32::from(is_new) * Operation::IS_NEW;
+        self.push_operation(kind, slot_index, output);
+        if is_new && let Some(template) = &mut self.template {
+            template.bytes.extend_from_slice(value);
+        }
+        let location = self.write_value(value, hash, location & !IS_IN_TEMPLATE, output);
+        self.plain_start = output.len();
+        let is_in_template = !is_new || self.template.is_some();
+        *self.literals.get_slot(slot_index) =
+            (*value, location + u64::from(is_in_template) * IS_IN_TEMPLATE);
     }
 }
 
 impl EncodeDictionary for RecordEncoder<'_> {
+    #[inline]
     fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>) {
-        let hash = hash_value(value);
-        let location = self.buffer_location + output.len() as u64;
-        let (literal, literal_location) = self.literals.get_slot(class, hash);
-        let distance = location - *literal_location;
-        if *literal_location != 0 && literal == value && distance <= MAX_REFERENCE_DISTANCE {
-            write_varint(distance, output);
-            self.reference_checksum = extend_reference_checksum(self.reference_checksum, hash);
-        } else {
-            write_literal(value, output);
-            (*literal, *literal_location) = (*value, location + 1);
-        }
+        self.encode_with_flags(class, value, 0, output);
+    }
+
+    #[inline]
+    fn encode_evidence_id(&mut self, id: &EvidenceId, output: &mut Vec<u8>) {
+        self.encode_with_flags(
+            ValueClass::Identifier,
+            id.as_bytes(),
+            Operation::IS_EVIDENCE_ID,
+            output,
+        );
     }
 }
 

@@ -8,7 +8,8 @@ use crate::index::IndexKey;
 use crate::record::{
     BODY_HEADER_BYTES, BodyLocation, PRESENT_BODY_MARKER, RECORD_HEADER_BYTES, RecordEncoder,
 };
-use crate::store::{BodyLog, LogEnds, RECORD_LOG, Store, StoreState};
+use crate::store::{BodyLog, RECORD_LOG, Store, StoreState};
+use crate::template::{Operation, TemplateBuffer};
 
 /// Buffered bytes at which [`Store::reserve_buffer_space`] writes them.
 const FLUSH_THRESHOLD_BYTES: usize = 256 * 1024;
@@ -53,21 +54,43 @@ impl Store {
 }
 
 impl StoreWriter<'_> {
-    /// Returns the locations of the next appends.
-    pub fn get_ends(&self) -> LogEnds {
-        self.state.get_ends()
+    /// Returns the location of the next record.
+    #[inline]
+    pub fn get_record_end(&self) -> u64 {
+        self.state.logs[RECORD_LOG].get_end()
     }
 
     /// Appends the record whose payload `encode` appends to its buffer, and returns its location.
     pub fn append_record(&mut self, encode: impl FnOnce(&mut RecordEncoder, &mut Vec<u8>)) -> u64 {
+        self.append_record_with_template(None, encode)
+    }
+
+    /// Makes the next templates independent of all earlier ones.
+    pub fn restart_templates(&mut self) {
+        self.state.literals.restart_templates();
+    }
+
+    /// Like [`Self::append_record`], and appends the record's template to `template`.
+    pub fn append_record_with_template(
+        &mut self,
+        template: Option<&mut TemplateBuffer>,
+        encode: impl FnOnce(&mut RecordEncoder, &mut Vec<u8>),
+    ) -> u64 {
         let StoreState { logs, literals, .. } = &mut *self.state;
         let location = logs[RECORD_LOG].get_end();
         let buffer = &mut logs[RECORD_LOG].buffer;
         let start = buffer.len();
         let buffer_location = location - start as u64;
-        let mut encoder = RecordEncoder { literals, buffer_location, reference_checksum: 0 };
+        let mut encoder = RecordEncoder {
+            literals,
+            buffer_location,
+            reference_checksum: 0,
+            template,
+            plain_start: start + RECORD_HEADER_BYTES,
+        };
         buffer.extend_from_slice(&[0; RECORD_HEADER_BYTES]);
         encode(&mut encoder, buffer);
+        encoder.push_operation(Operation::END, 0, buffer);
 
         let record = &mut buffer[start..];
         let payload_length = u32::try_from(record.len() - RECORD_HEADER_BYTES)

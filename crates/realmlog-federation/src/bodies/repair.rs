@@ -39,17 +39,10 @@ impl Context {
     }
 
     fn lacks_entitled_body(&self, run: &AppliedRun) -> bool {
-        let entries = run
-            .commits
-            .iter()
-            .flat_map(|applied| applied.commit.get_entries().iter().zip(&applied.bodies));
-        let mut circles = entries
-            .filter(|(entry, body)| body.is_none() && entry.get_event().body.is_some())
-            .map(|(entry, _)| entry.get_event().get_body_circle(entry.get_event_id()))
-            .peekable();
-        circles.peek().is_some()
-            && self.ledgers.mirror.read_state(&run.head.realm, |state| {
-                circles.any(|circle| is_entitled_to_circle(state, &self.organization, &circle))
+        let mut circles = run.missing_body_circles.iter();
+        circles.len() > 0
+            && self.ledgers.mirror.read_membership(&run.head.realm, |state| {
+                circles.any(|circle| is_entitled_to_circle(state, &self.organization, circle))
             }) == Some(true)
     }
 

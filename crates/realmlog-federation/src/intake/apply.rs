@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use realmlog_core::{CommitError, Pending, SignaturePolicy, VerifiedCommit};
-use realmlog_ledger::{AppliedBatch, LedgerBatch};
+use realmlog_ledger::LedgerBatch;
 use realmlog_protocol::{Action, OrganizationId, RealmId};
 
 use super::{MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
@@ -33,11 +33,12 @@ impl Context {
         self: &Arc<Self>,
         deliveries: Vec<VerifiedDelivery>,
     ) -> Vec<VerifiedDelivery> {
-        // Runs from a sibling are not copied back. They rarely share a batch with others.
+        // Runs from a sibling are not copied back.
         let is_foreign = |delivery: &VerifiedDelivery| {
             self.select_signature_policy(delivery.origin) == SignaturePolicy::Verify
         };
         let has_foreign_run = deliveries.iter().any(is_foreign);
+        let has_siblings = !self.list_sibling_links().is_empty();
         let mut early = Vec::new();
         let mut batch = self.ledgers.mirror.begin_batch();
         for delivery in deliveries {
@@ -48,7 +49,9 @@ impl Context {
                 early.push(delivery);
                 continue;
             }
+            batch.set_copying(has_siblings && is_foreign(&delivery));
             let result = self.apply_delivery(&mut batch, delivery, next_number);
+            self.send_copy_frame_if_full(&batch);
             let is_applied =
                 result.inspect_err(|error| tracing::warn!(%realm, %error, "cannot apply a run"));
             if !is_applied.unwrap_or(false) {
@@ -56,10 +59,7 @@ impl Context {
                 self.record_claim(realm, link, last_number);
             }
         }
-        match batch.finish() {
-            Ok(applied) => self.handle_applied_batch(applied, has_foreign_run),
-            Err(error) => tracing::error!(%error, "cannot write to the mirror ledger"),
-        }
+        self.finish_mirror_batch(batch, has_foreign_run);
         early
     }
 
@@ -174,12 +174,19 @@ impl Context {
         Ok(())
     }
 
-    fn handle_applied_batch(self: &Arc<Self>, applied: Arc<AppliedBatch>, has_foreign_run: bool) {
-        let commits = applied.runs.iter().flat_map(|run| &run.commits);
-        let event_count = commits.map(|applied| applied.commit.get_entries().len()).sum();
+    pub(super) fn finish_mirror_batch(
+        self: &Arc<Self>,
+        batch: LedgerBatch<'_>,
+        has_foreign_run: bool,
+    ) {
+        let applied = match batch.finish() {
+            Ok(applied) => applied,
+            Err(error) => return tracing::error!(%error, "cannot write to the mirror ledger"),
+        };
+        let event_count = applied.list_commits().map(|commit| commit.entry_count).sum();
         self.counters.events_applied.add(event_count);
         for run in applied.runs.iter().filter(|run| run.membership_changed) {
-            if run.commits.first().is_some_and(|first| first.commit.get_header().number == 0) {
+            if run.first_number == 0 {
                 self.policy.count_new_realm(run.head.station);
                 self.request_sync_of_new_realm();
             }
@@ -187,7 +194,7 @@ impl Context {
         }
         if has_foreign_run {
             self.forward_relayed_runs(&applied);
-            self.copy_runs_to_siblings(&applied);
+            self.announce_uncopied_runs(&applied);
         }
         if event_count > MAX_INLINE_ENTRIES * applied.runs.len() {
             // Applying is the serial stage of a replay.

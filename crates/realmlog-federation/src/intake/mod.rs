@@ -2,9 +2,10 @@
 //!
 //! [`verify`] runs stage 1 on any thread, [`reorder`] gives each realm one writer and holds runs
 //! that arrive early, and [`apply`] runs stage 2. Pushed runs get there through [`queue`],
-//! [`thread`] and [`live`].
+//! [`thread`] and [`live`]. Only [`copies`] of what a sibling has applied skip both stages.
 
 mod apply;
+mod copies;
 mod live;
 mod queue;
 mod reorder;

@@ -76,6 +76,18 @@ pub(crate) struct ReorderBuffer {
 }
 
 impl ReorderBuffer {
+    /// Makes the caller the writer of those of `realms` that have none, and returns them.
+    pub(super) fn acquire_free_realms(
+        &self,
+        realms: impl Iterator<Item = RealmId>,
+    ) -> HashSet<RealmId> {
+        let mut acquired =
+            HashSet::with_capacity_and_hasher(realms.size_hint().0, Default::default());
+        let mut state = self.state.lock();
+        acquired.extend(realms.filter(|realm| state.realms_with_writer.insert(*realm)));
+        acquired
+    }
+
     /// Returns the last commit of the realm's most recent run that was not pushed.
     pub fn get_last_pulled_number(&self, realm: &RealmId) -> Option<u64> {
         self.last_pulled_numbers.lock().get(realm).copied()
@@ -140,12 +152,12 @@ impl Context {
     }
 
     /// The caller is the writer of `realms`.
-    fn write_and_release(
+    pub(super) fn write_and_release(
         self: &Arc<Self>,
         mut ready: Vec<VerifiedDelivery>,
         mut realms: HashSet<RealmId>,
     ) {
-        while !ready.is_empty() {
+        while !realms.is_empty() {
             let early = self.apply_deliveries(std::mem::take(&mut ready));
             let mut state = self.reorder_buffer.state.lock();
             self.buffer_runs(&mut state, early);

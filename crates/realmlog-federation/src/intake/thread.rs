@@ -4,17 +4,15 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_core::SignaturePolicy;
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use realmlog_store::codec::CodecError;
 use realmlog_transport::{Link, Session, SessionId};
 
 use super::Delivery;
+use super::copies::CopyDecoders;
 use super::queue::{Backlog, PushedData};
 use crate::context::Context;
-use crate::wire::{
-    RunWithBodies, StreamDecoder, decode_compact_run, decode_copied_run, split_copied_run,
-};
+use crate::wire::{RunWithBodies, StreamDecoder, decode_compact_run};
 
 /// Gives signature batches of about 300, and about 300 KiB of decoded entries.
 const ENTRIES_PER_CHUNK: usize = 160;
@@ -43,8 +41,9 @@ impl Context {
         let run = move || {
             lower_thread_priority(ThreadPriority::Delivery);
             let _runtime = context.runtime.enter();
+            let mut copy_decoders = CopyDecoders::default();
             context.intake_queue.run_ticks(|copies, pushes| {
-                thread.process_copies(copies);
+                context.process_copies(&mut copy_decoders, copies);
                 thread.process_pushes(pushes);
             });
         };
@@ -53,41 +52,6 @@ impl Context {
 }
 
 impl IntakeThread {
-    /// Applies evidence, then runs realm by realm, then late bodies.
-    fn process_copies(&mut self, backlog: Backlog) {
-        let (mut evidence, mut payloads, mut late_bodies) = (Vec::new(), Vec::new(), Vec::new());
-        for (session, data) in backlog.frames {
-            match data {
-                PushedData::Evidence(objects) => evidence.extend(objects),
-                PushedData::CopiedRuns(payload) => payloads.push((session, payload)),
-                PushedData::Bodies(realm, bodies) => {
-                    late_bodies.push((session.link(), realm, bodies))
-                }
-                PushedData::Runs(_) | PushedData::CompactRuns(_) => {}
-            }
-        }
-        self.context.store_pushed_evidence(&evidence, SignaturePolicy::Trusted);
-        let mut runs = Vec::new();
-        for (session, payload) in &payloads {
-            let mut input = &payload[..];
-            runs.extend(
-                std::iter::from_fn(|| split_copied_run(&mut input))
-                    .map(|(realm_key, run)| (realm_key, run, session)),
-            );
-        }
-        runs.sort_by_key(|(realm_key, ..)| *realm_key);
-        for (_, run, session) in runs {
-            match decode_copied_run(run) {
-                Ok(run) => self.add_run(session.link(), run),
-                Err(error) => self.context.close_malformed_session(session, &error),
-            }
-        }
-        self.finish_chunk();
-        for (link, realm, bodies) in late_bodies {
-            self.context.receive_bodies(link, realm, bodies);
-        }
-    }
-
     fn process_pushes(&mut self, backlog: Backlog) {
         self.context.store_pooled_evidence();
         for (session, data) in backlog.frames {
@@ -140,20 +104,13 @@ impl IntakeThread {
         } else if context.get_stop_condition(&realm).is_none()
             && !context.has_applied_run(&delivery.run.certified.run)
         {
-            self.add_run(link, delivery.run);
+            self.add_delivery(delivery);
         }
     }
 
-    fn add_run(&mut self, link: Link, run: RunWithBodies) {
-        self.chunk_entry_count += run.count_entries().max(1);
-        match self.chunk.last_mut() {
-            Some(last) if is_continued_by_copy(last, link, &run) => {
-                last.run.certified.run.commits.extend(run.certified.run.commits);
-                last.run.certified.certificate = run.certified.certificate;
-                last.run.bodies.extend(run.bodies);
-            }
-            _ => self.chunk.push(Delivery::new(link.into(), run)),
-        }
+    fn add_delivery(&mut self, delivery: Delivery) {
+        self.chunk_entry_count += delivery.run.count_entries().max(1);
+        self.chunk.push(delivery);
         if self.chunk_entry_count >= ENTRIES_PER_CHUNK {
             self.finish_chunk();
         }
@@ -168,12 +125,4 @@ impl IntakeThread {
             ));
         }
     }
-}
-
-/// One sibling's consecutive runs form one hash chain, which the last certificate covers.
-fn is_continued_by_copy(last: &Delivery, link: Link, run: &RunWithBodies) -> bool {
-    let run = &run.certified.run;
-    matches!(link, Link::Sibling(_))
-        && (last.origin.link, last.get_realm(), last.get_last_number() + 1)
-            == (link, run.realm, run.first_number)
 }

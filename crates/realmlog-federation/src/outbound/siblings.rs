@@ -4,19 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use realmlog_ledger::AppliedBatch;
+use realmlog_ledger::{AppliedBatch, LedgerBatch};
 use realmlog_protocol::encode;
 
-use super::fan_out::{count_events, is_too_large_to_push};
-use super::streams::MESSAGE_TARGET_BYTES;
 use crate::context::Context;
 use crate::evidence::SharedObject;
-use crate::wire::{
-    AnnouncedHead, ByteMessage, HeadsKind, Message, MessageBuffer, encode_copied_run,
-};
+use crate::wire::{AnnouncedHead, ByteMessage, HeadsKind, Message, MessageBuffer};
 
-/// A longer run is part of a replay. Siblings pull it, at their own speed and at low priority.
-const MAX_COPIED_RUN_EVENTS: usize = 512;
+/// A frame of this size stays in the CPU's cache until it is encrypted.
+const FRAME_TARGET_BYTES: usize = 192 << 10;
 const MAX_OBJECTS_PER_MESSAGE: usize = 512;
 
 #[derive(Default)]
@@ -38,25 +34,18 @@ impl Context {
         self.siblings.pending.lock().evidence.extend(objects);
     }
 
-    pub fn copy_runs_to_siblings(self: &Arc<Self>, batch: &AppliedBatch) {
-        if batch.runs.is_empty() || self.list_sibling_links().is_empty() {
-            return;
+    pub fn send_copy_frame_if_full(self: &Arc<Self>, batch: &LedgerBatch<'_>) {
+        if batch.get_copy_frame_bytes() >= FRAME_TARGET_BYTES {
+            self.flush_sibling_outbox();
         }
-        let pending = &mut *self.siblings.pending.lock();
-        for run in batch.runs.iter().filter(|run| !run.commits.is_empty()) {
-            // A run without a certificate ends before an invalid commit, and travels in its proof.
-            let Some(certificate) = &run.certificate else { continue };
-            if count_events(&run.commits) > MAX_COPIED_RUN_EVENTS
-                || is_too_large_to_push(&run.commits)
-            {
-                pending.heads.push((&run.head).into());
-                continue;
-            }
-            encode_copied_run(&run.commits, certificate, pending.runs.get_output());
-            if pending.runs.get_content_length() >= MESSAGE_TARGET_BYTES {
-                self.send_copies(pending);
-            }
-        }
+    }
+
+    /// Makes the siblings pull the runs of `batch` that are not in the mirror's copy stream.
+    pub fn announce_uncopied_runs(&self, batch: &AppliedBatch) {
+        // A run without a certificate ends before an invalid commit, and travels in its proof.
+        let runs =
+            batch.runs.iter().filter(|run| !run.is_in_copy_stream && run.certificate.is_some());
+        runs.for_each(|run| self.siblings.pending.lock().heads.push((&run.head).into()));
     }
 
     /// Sends what other threads than the intake thread have applied, on the next flush tick.
@@ -80,6 +69,7 @@ impl Context {
         for chunk in std::mem::take(&mut pending.evidence).chunks(MAX_OBJECTS_PER_MESSAGE) {
             self.send_to_siblings(&encode(&Message::Evidence(chunk.to_vec())));
         }
+        self.ledgers.mirror.take_copy_frame(pending.runs.get_output());
         if pending.runs.get_content_length() > 0 {
             self.send_to_siblings(pending.runs.finish_payload(ByteMessage::CopiedRuns));
             pending.runs.clear();

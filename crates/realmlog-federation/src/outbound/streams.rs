@@ -100,6 +100,14 @@ impl Context {
 
     /// Sends the heads that changed since `cursor`: governed ones to a peer, mirrored to a sibling.
     pub fn answer_subscription(&self, link: Link, cursor: ChangeCursor) {
+        self.resume_stream(link, cursor);
+        if let Link::Sibling(_) = link {
+            // Only now, since an overflowed stream would drop the frame that depends on no other.
+            self.ledgers.mirror.restart_copy_stream();
+        }
+    }
+
+    fn resume_stream(&self, link: Link, cursor: ChangeCursor) {
         // Locked throughout, so that no run is dropped between the listing and the end of overflow.
         let mut state = self.outbound.state.lock();
         let Some(stream) = state.streams.get_mut(&link) else { return };

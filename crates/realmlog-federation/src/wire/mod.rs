@@ -4,7 +4,6 @@
 
 mod byte_message;
 mod compact;
-mod copies;
 
 use std::sync::Arc;
 
@@ -12,7 +11,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use byte_message::{ByteMessage, MessageBuffer};
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
-pub(crate) use copies::{decode_copied_run, encode_copied_run, split_copied_run};
 use realmlog_ledger::RealmHead;
 pub use realmlog_ledger::{ChangeCursor, RevocationSegment};
 use realmlog_protocol::{
@@ -76,7 +74,7 @@ pub enum Message {
     CertificatesAhead(Vec<CertifiedHeaders>),
     /// Like `Evidence`, but no event waits for it, so it is verified with the next runs.
     PooledEvidence(Vec<Arc<EvidenceObject>>),
-    /// Verified runs from a sibling, each with a length and without a dictionary.
+    /// Runs that a sibling has applied, as one [`realmlog_ledger::CopyFrame`].
     CopiedRuns(Vec<u8>),
 }
 

@@ -1,92 +1,111 @@
-//! Measures the CPU time in which a mirror decodes, verifies, applies and stores live traffic.
+//! Measures the CPU time in which a gateway's mirror verifies, applies and stores live traffic, and
+//! in which a sibling appends its copies.
 //!
 //! Consecutive events share no realm or signer, so cache misses dominate, as they do on a node.
 
 mod traffic;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use realmlog_core::{EvidenceCache, SignaturePolicy, Verifier, testing::TestRealm};
-use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions};
+use realmlog_core::testing::TestRealm;
+use realmlog_core::{EvidenceCache, SignaturePolicy, VerifiedRun, Verifier};
+use realmlog_ledger::{CopyDecoder, CopyFrame, Ledger, LedgerKind, LedgerOptions};
 use realmlog_protocol::CertifiedRun;
 use realmlog_store::disk::Disk;
 use rustix::time::{ClockId, clock_gettime};
+use tempfile::TempDir;
 use traffic::{Traffic, generate_traffic};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const EVENT_COUNT: usize = 128_000;
+const CHUNK_LENGTH: usize = 128;
 
 fn main() {
     let traffic = generate_traffic(EVENT_COUNT);
-    for policy in [SignaturePolicy::Verify, SignaturePolicy::Trusted] {
-        for chunk_length in [16, 128, 1_024] {
-            let mut costs = [Vec::new(), Vec::new()];
-            for is_prefetching in [false, true].repeat(3) {
-                let time = measure_mirror(&traffic, policy, chunk_length, is_prefetching);
-                costs[usize::from(is_prefetching)].push(time / EVENT_COUNT as u32);
-            }
-            println!(
-                "{policy:?}, chunks of {chunk_length}: {:.1?} per event, {:.1?} with prefetching",
-                costs[0], costs[1]
-            );
-        }
+    for _ in 0..3 {
+        measure_gateway(&traffic, false);
+        measure_sibling(&traffic, &measure_gateway(&traffic, true));
     }
+}
+
+/// Returns the frames of the copy stream. The first one holds the setup.
+#[inline(never)]
+fn measure_gateway(traffic: &Traffic, is_copying: bool) -> Vec<Vec<u8>> {
+    let (_directory, ledger) = open_mirror(traffic);
+    let verify = |runs| -> Vec<_> {
+        let verifier = Verifier::new(ledger.get_evidence_cache(), SignaturePolicy::Verify);
+        verifier.verify_runs(runs).into_iter().map(Result::unwrap).collect()
+    };
+    let mut frame = Vec::new();
+    apply_runs(&ledger, verify(traffic.setup_runs.clone()), is_copying, &mut frame);
+    let mut frames = vec![frame.clone()];
+    let (mut input, mut times) = (traffic.live_runs.as_slice(), [Duration::ZERO; 3]);
+    for _ in 0..EVENT_COUNT / CHUNK_LENGTH {
+        let runs = (0..CHUNK_LENGTH).map(|_| CertifiedRun::deserialize(&mut input).unwrap());
+        let runs = add_cpu_time(&mut times[0], || verify(runs.collect()));
+        add_cpu_time(&mut times[1], || apply_runs(&ledger, runs, is_copying, &mut frame));
+        frames.push(frame.clone());
+    }
+    add_cpu_time(&mut times[2], || ledger.begin_checkpoint("".into()).write().unwrap());
+    let [verify, apply, checkpoint] = times.map(|time| time / EVENT_COUNT as u32);
+    let frame_bytes = frames[1..].iter().map(Vec::len).sum::<usize>() / EVENT_COUNT;
+    println!(
+        "gateway: decode and verify {verify:.2?}, apply {apply:.2?}, checkpoint {checkpoint:.2?}, \
+         {frame_bytes} copied bytes per event"
+    );
+    frames
 }
 
 #[inline(never)]
-fn measure_mirror(
-    traffic: &Traffic,
-    policy: SignaturePolicy,
-    chunk_length: usize,
-    is_prefetching: bool,
-) -> Duration {
+fn measure_sibling(traffic: &Traffic, frames: &[Vec<u8>]) {
+    let ((_directory, ledger), mut decoder) = (open_mirror(traffic), CopyDecoder::default());
+    let mut apply_frame = |frame: &Vec<u8>| {
+        let (mut batch, frame) = (ledger.begin_batch(), CopyFrame::parse(frame).unwrap());
+        let has_evidence = |id: &_| ledger.has_evidence(id).unwrap();
+        assert_eq!(batch.apply_copies(&mut decoder, &frame, |_| true, has_evidence), []);
+        batch.finish().unwrap();
+    };
+    apply_frame(&frames[0]);
+    let mut times = [Duration::ZERO; 2];
+    add_cpu_time(&mut times[0], || frames[1..].iter().for_each(apply_frame));
+    add_cpu_time(&mut times[1], || ledger.begin_checkpoint("".into()).write().unwrap());
+    let [apply, checkpoint] = times.map(|time| time / EVENT_COUNT as u32);
+    println!("sibling: apply {apply:.2?}, remaining deltas and checkpoint {checkpoint:.2?}");
+}
+
+fn open_mirror(traffic: &Traffic) -> (TempDir, Arc<Ledger>) {
     let (directory, cache) = (tempfile::tempdir().unwrap(), Arc::<EvidenceCache>::default());
     cache.insert_trusted(&traffic.evidence);
-    let ledger = Ledger::open(
-        directory.path(),
-        LedgerKind::Mirror,
-        cache,
-        Disk::new(),
-        LedgerOptions::default(),
-    )
-    .unwrap();
+    let (kind, options) = (LedgerKind::Mirror, LedgerOptions::default());
+    let ledger = Ledger::open(directory.path(), kind, cache, Disk::new(), options).unwrap();
     let mut batch = ledger.begin_batch();
     batch.put_evidence(&traffic.evidence).unwrap();
     batch.finish().unwrap();
-    apply_runs(&ledger, traffic.setup_runs.clone(), SignaturePolicy::Trusted, false);
-
-    let start_time = clock_gettime(ClockId::ThreadCPUTime);
-    let mut input = traffic.live_runs.as_slice();
-    for _ in 0..EVENT_COUNT / chunk_length {
-        let runs = (0..chunk_length).map(|_| CertifiedRun::deserialize(&mut input).unwrap());
-        apply_runs(&ledger, runs.collect(), policy, is_prefetching);
-    }
-    (clock_gettime(ClockId::ThreadCPUTime) - start_time).try_into().unwrap()
+    (directory, ledger)
 }
 
-fn apply_runs(
-    ledger: &Ledger,
-    runs: Vec<CertifiedRun>,
-    policy: SignaturePolicy,
-    is_prefetching: bool,
-) {
-    let results = Verifier::new(ledger.get_evidence_cache(), policy).verify_runs(runs);
-    if is_prefetching {
-        ledger.prefetch_commits(results.iter().flatten().flat_map(|run| &run.commits));
-    }
+#[inline(never)]
+fn apply_runs(ledger: &Ledger, runs: Vec<VerifiedRun>, is_copying: bool, frame: &mut Vec<u8>) {
+    ledger.prefetch_commits(runs.iter().flat_map(|run| &run.commits));
     let (mut batch, body) = (ledger.begin_batch(), TestRealm::build_default_body());
-    for run in results.into_iter().map(Result::unwrap) {
-        let realm = run.commits[0].get_header().realm;
-        let outcome = batch.apply_commits(
-            &realm,
-            run.commits,
-            vec![Some(body.clone())],
-            Some(run.certificate),
-        );
+    batch.set_copying(is_copying);
+    for run in runs {
+        let (realm, bodies) = (run.commits[0].get_header().realm, vec![Some(body.clone())]);
+        let outcome = batch.apply_commits(&realm, run.commits, bodies, Some(run.certificate));
         assert_eq!(outcome.unwrap().failure, None);
     }
     batch.finish().unwrap();
+    frame.clear();
+    ledger.take_copy_frame(frame);
+}
+
+fn add_cpu_time<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let start_time = clock_gettime(ClockId::ThreadCPUTime);
+    let value = work();
+    *total += Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - start_time).unwrap();
+    value
 }

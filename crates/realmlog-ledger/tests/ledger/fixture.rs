@@ -259,6 +259,7 @@ impl Fixture {
         let run = verifier.verify_runs(vec![self.station.certify_run(run)]).remove(0).unwrap();
         let realm = run.commits[0].get_header().realm;
         mirror.write_batch(|batch| {
+            batch.set_copying(true);
             batch.apply_commits(&realm, run.commits, bodies, Some(run.certificate))
         })
     }

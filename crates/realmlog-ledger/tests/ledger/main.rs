@@ -2,6 +2,7 @@
 
 mod bodies;
 mod checkpoints;
+mod copies;
 mod corruption;
 mod fixture;
 mod missing_bodies;

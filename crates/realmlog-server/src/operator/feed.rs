@@ -43,15 +43,11 @@ impl FeedHub {
 
     fn publish_batch(&self, batch: &AppliedBatch) {
         for subscriber in self.0.read().iter().filter_map(Weak::upgrade) {
-            let commits = batch.runs.iter().flat_map(|run| &run.commits);
-            let records = commits.map(|applied| {
-                let header = applied.commit.get_header();
-                FeedRecord {
-                    realm: header.realm,
-                    commit_number: header.number,
-                    entry_count: applied.commit.get_entries().len() as u32,
-                    state_digest: header.state_digest,
-                }
+            let records = batch.list_commits().map(|commit| FeedRecord {
+                realm: commit.realm,
+                commit_number: commit.number,
+                entry_count: commit.entry_count as u32,
+                state_digest: commit.state_digest,
             });
             append_records(&mut subscriber.buffer.lock(), records);
             subscriber.has_records.notify_one();

@@ -20,6 +20,16 @@ pub enum ValueClass {
 pub trait EncodeDictionary {
     /// Appends `value`, as a literal or a reference, to `output`.
     fn encode_value(&mut self, class: ValueClass, value: &[u8; 32], output: &mut Vec<u8>);
+
+    /// Appends `id` so that it decodes as a [`ValueClass::Identifier`].
+    fn encode_evidence_id(&mut self, id: &realmlog_protocol::EvidenceId, output: &mut Vec<u8>) {
+        self.encode_value(ValueClass::Identifier, id.as_bytes(), output);
+    }
+
+    /// Appends the state digest of an event's basis so that it decodes as a [`ValueClass::Transient`].
+    fn encode_basis_digest(&mut self, digest: &[u8; 32], output: &mut Vec<u8>) {
+        self.encode_value(ValueClass::Transient, digest, output);
+    }
 }
 
 /// The decoding side of a dictionary.

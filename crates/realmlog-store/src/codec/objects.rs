@@ -66,9 +66,9 @@ pub fn encode_signed_event(
     if has_other_circle {
         encode_id(&event.circle.0, dictionary, output);
     }
-    encode_id(&event.evidence_id.0, dictionary, output);
+    dictionary.encode_evidence_id(&event.evidence_id, output);
     write_delta(event.basis.commit_number, context.commit_number, output);
-    dictionary.encode_value(Transient, &event.basis.state_digest.0, output);
+    dictionary.encode_basis_digest(&event.basis.state_digest.0, output);
     output.extend_from_slice(&event.nonce);
     if let Some(not_after) = event.not_after {
         write_delta(not_after, context.timestamp, output);
@@ -130,9 +130,9 @@ pub fn encode_entry(
     encode_signed_event(&entry.event, context, dictionary, output);
     let Admission { checkpoint, time, batch } = &entry.admission;
     encode_id(&checkpoint.organization.0, dictionary, output);
-    encode_id(&checkpoint.station_certificate.0, dictionary, output);
+    dictionary.encode_evidence_id(&checkpoint.station_certificate, output);
     write_varint(checkpoint.revocation_count, output);
-    encode_id(&checkpoint.revocation_hash.0, dictionary, output);
+    dictionary.encode_evidence_id(&checkpoint.revocation_hash, output);
     write_delta(*time, context.timestamp, output);
     encode_batch_signature(batch, dictionary, output);
 }
@@ -195,7 +195,7 @@ pub fn encode_certificate(
     dictionary: &mut impl EncodeDictionary,
     output: &mut Vec<u8>,
 ) {
-    encode_id(&certificate.station_certificate.0, dictionary, output);
+    dictionary.encode_evidence_id(&certificate.station_certificate, output);
     encode_batch_signature(&certificate.batch, dictionary, output);
 }
 

@@ -1,49 +1,129 @@
 //! The index entries that are not yet in a run.
+//!
+//! The table is larger than the CPU's cache and its keys are random. A key and its location therefore
+//! share one cache line, which can be prefetched, and an insertion waits in a short queue until its
+//! line has arrived.
+
+use std::collections::VecDeque;
 
 use foldhash::HashMap;
+use realmlog_crypto::prefetch_value;
 
 use super::IndexEntry;
 
-/// Sharding by the top key bits bounds the pause of one hash table resize.
+/// Sharding by the top key bits bounds the pause of one resize.
 const SHARD_BITS: u32 = 5;
+const MIN_SLOT_COUNT: usize = 16;
+const MAX_QUEUED_ENTRIES: usize = 8;
+
+/// A hash table with linear probing. A slot holds a key and its location plus one, or zeros.
+#[derive(Default)]
+struct Shard {
+    slots: Vec<(u64, u64)>,
+    key_count: usize,
+}
+
+impl Shard {
+    /// Mixes again, since the keys of a sequence group are consecutive.
+    fn get_first_index(&self, key: u64) -> usize {
+        let hash = key.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((u128::from(hash) * self.slots.len() as u128) >> u64::BITS) as usize
+    }
+
+    /// Returns the index of the slot that holds `key` or would receive it.
+    fn find_index(&self, key: u64) -> usize {
+        let mut index = self.get_first_index(key);
+        while self.slots.get(index).is_some_and(|slot| slot.1 != 0 && slot.0 != key) {
+            index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
+        }
+        index
+    }
+
+    fn get_location(&self, key: u64) -> Option<u64> {
+        self.slots.get(self.find_index(key))?.1.checked_sub(1)
+    }
+
+    /// Returns the previous location of `key`.
+    fn insert(&mut self, key: u64, location: u64, min_slot_count: usize) -> Option<u64> {
+        if 3 * self.key_count >= 2 * self.slots.len() {
+            self.resize((2 * self.slots.len()).max(min_slot_count));
+        }
+        let index = self.find_index(key);
+        let (_, previous) = std::mem::replace(&mut self.slots[index], (key, location + 1));
+        self.key_count += usize::from(previous == 0);
+        previous.checked_sub(1)
+    }
+
+    #[cold]
+    fn resize(&mut self, slot_count: usize) {
+        let previous_slots = std::mem::replace(&mut self.slots, vec![(0, 0); slot_count]);
+        for slot in previous_slots.into_iter().filter(|slot| slot.1 != 0) {
+            let index = self.find_index(slot.0);
+            self.slots[index] = slot;
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Memtable {
-    newest_locations: [HashMap<u64, u64>; 1 << SHARD_BITS],
+    /// The newest entries, oldest first. They are not in `shards` yet.
+    queue: VecDeque<IndexEntry>,
+    shards: [Shard; 1 << SHARD_BITS],
     /// Earlier locations of the few keys that have several, oldest first.
     older_locations: HashMap<u64, Vec<u64>>,
+    initial_slot_count: usize,
     /// Exceeds every location in the table.
     pub location_end: u64,
 }
 
 impl Memtable {
+    /// Returns an empty table that takes as many keys as this one without a resize.
+    pub fn create_successor(&self) -> Self {
+        let key_count: usize = self.shards.iter().map(|shard| shard.key_count).sum();
+        Self { initial_slot_count: (7 * key_count / 4) >> SHARD_BITS, ..Self::default() }
+    }
+
     pub fn insert(&mut self, key: u64, location: u64) {
         self.location_end = self.location_end.max(location + 1);
-        let previous = self.newest_locations[get_shard_index(key)].insert(key, location);
-        if let Some(previous) = previous.filter(|previous| *previous != location) {
-            self.older_locations.entry(key).or_default().push(previous);
+        self.prefetch_slot(key);
+        if self.queue.len() == MAX_QUEUED_ENTRIES
+            && let Some((key, location)) = self.queue.pop_front()
+        {
+            let min_slot_count = self.initial_slot_count.max(MIN_SLOT_COUNT);
+            let previous = self.shards[get_shard_index(key)].insert(key, location, min_slot_count);
+            if let Some(previous) = previous.filter(|previous| *previous != location) {
+                self.older_locations.entry(key).or_default().push(previous);
+            }
         }
+        self.queue.push_back((key, location));
     }
 
-    pub fn contains_key(&self, key: u64) -> bool {
-        self.newest_locations[get_shard_index(key)].contains_key(&key)
+    pub fn prefetch_slot(&self, key: u64) {
+        let shard = &self.shards[get_shard_index(key)];
+        shard.slots.get(shard.get_first_index(key)).into_iter().for_each(prefetch_value);
     }
 
-    /// Appends the entries of `key` to `output`, newest first.
+    /// Appends the entries of `key` to `output`, newest first. An entry may repeat.
     pub fn collect_entries(&self, key: u64, output: &mut Vec<IndexEntry>) {
-        if let Some(newest) = self.newest_locations[get_shard_index(key)].get(&key) {
+        self.queue
+            .iter()
+            .rev()
+            .filter(|entry| entry.0 == key)
+            .for_each(|entry| output.push(*entry));
+        if let Some(newest) = self.shards[get_shard_index(key)].get_location(key) {
             let older = self.older_locations.get(&key).into_iter().flatten().rev();
-            output.extend([newest].into_iter().chain(older).map(|location| (key, *location)));
+            output.extend([&newest].into_iter().chain(older).map(|location| (key, *location)));
         }
     }
 
     /// Iterates over all entries in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = IndexEntry> {
-        let newest = self.newest_locations.iter().flatten();
+        let slots = self.shards.iter().flat_map(|shard| &shard.slots);
         let older = self.older_locations.iter();
-        newest
-            .chain(older.flat_map(|(key, locations)| locations.iter().map(move |at| (key, at))))
-            .map(|(key, location)| (*key, *location))
+        slots
+            .filter_map(|(key, location)| Some((*key, location.checked_sub(1)?)))
+            .chain(older.flat_map(|(key, locations)| locations.iter().map(|at| (*key, *at))))
+            .chain(self.queue.iter().copied())
     }
 }
 

@@ -1,0 +1,80 @@
+//! Applies what siblings have copied to this node. Whatever cannot be appended as it is, because of
+//! a gap, missing evidence or a differing hash, is treated as an announced head and pulled.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use realmlog_core::SignaturePolicy;
+use realmlog_ledger::{CopiedRun, CopyDecoder, CopyFrame};
+use realmlog_protocol::CommitHeader;
+use realmlog_transport::Link;
+
+use super::queue::{Backlog, PushedData};
+use crate::context::Context;
+use crate::wire::{AnnouncedHead, HeadsKind};
+
+/// The state of each sibling's copy stream.
+pub(super) type CopyDecoders = HashMap<Link, CopyDecoder>;
+
+impl Context {
+    /// Applies evidence, then runs, then late bodies.
+    pub(super) fn process_copies(self: &Arc<Self>, decoders: &mut CopyDecoders, backlog: Backlog) {
+        let (mut evidence, mut payloads, mut late_bodies) = (Vec::new(), Vec::new(), Vec::new());
+        for (session, data) in backlog.frames {
+            match data {
+                PushedData::Evidence(objects) => evidence.extend(objects),
+                PushedData::CopiedRuns(payload) => payloads.push((session, payload)),
+                PushedData::Bodies(realm, bodies) => {
+                    late_bodies.push((session.link(), realm, bodies))
+                }
+                PushedData::Runs(_) | PushedData::CompactRuns(_) => {}
+            }
+        }
+        self.store_pushed_evidence(&evidence, SignaturePolicy::Trusted);
+        for (session, payload) in payloads {
+            let link = session.link();
+            match CopyFrame::parse(&payload) {
+                Ok(frame) => self.apply_copy_frame(link, decoders.entry(link).or_default(), &frame),
+                Err(error) => self.close_malformed_session(&session, &error),
+            }
+        }
+        for (link, realm, bodies) in late_bodies {
+            self.receive_bodies(link, realm, bodies);
+        }
+    }
+
+    fn apply_copy_frame(
+        self: &Arc<Self>,
+        link: Link,
+        decoder: &mut CopyDecoder,
+        frame: &CopyFrame,
+    ) {
+        let realms = self.reorder_buffer.acquire_free_realms(frame.list_realms());
+        let is_accepted = |run: &CopiedRun| {
+            let realm = run.get_last_header().realm;
+            realms.contains(&realm)
+                && self.is_accepting_commits(&realm, link.into())
+                && run.genesis_station.is_none_or(|station| {
+                    self.get_next_number(&realm) > 0 || self.admit_new_realm(realm, &station)
+                })
+        };
+        let mirror = &self.ledgers.mirror;
+        let has_evidence = |id: &_| {
+            let is_stored = self.ensure_mirror_evidence(id, mirror.get_change_cursor().epoch);
+            if let Ok(station) = self.evidence_cache.get_station(id) {
+                self.observe_key_epoch(station.organization, station.key_epoch);
+            }
+            is_stored
+        };
+        let mut batch = mirror.begin_batch();
+        let unapplied = batch.apply_copies(decoder, frame, is_accepted, has_evidence);
+        self.finish_mirror_batch(batch, false);
+        self.write_and_release(Vec::new(), realms);
+        let to_head = |CommitHeader { realm, number, state_digest, .. }| AnnouncedHead {
+            realm,
+            number,
+            state_digest: Some(state_digest),
+        };
+        self.receive_heads(link, HeadsKind::Changed, unapplied.into_iter().map(to_head).collect());
+    }
+}
