@@ -11,6 +11,9 @@ use realmlog_transport::Link;
 use super::Delivery;
 use super::verify::VerifyFailure;
 use crate::context::Context;
+use crate::error::Result;
+use crate::wire::EvidenceRequest;
+use crate::workers::run_by_size;
 
 /// Runs beyond these bounds are dropped and fetched later.
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -107,8 +110,8 @@ impl Context {
                     }
                     verified.push(delivery);
                 }
-                Err(VerifyFailure::MissingEvidence(delivery, _)) => {
-                    self.wait_for_evidence(*delivery)
+                Err(VerifyFailure::MissingEvidence(delivery, requests)) => {
+                    self.wait_for_evidence(*delivery, requests)
                 }
                 Err(VerifyFailure::Uncertified(rejection)) => {
                     if self.live_runs.isolated_links.lock().insert(link) {
@@ -124,8 +127,21 @@ impl Context {
         self.submit_deliveries(verified);
     }
 
+    async fn apply_with_evidence(
+        self: &Arc<Self>,
+        mut delivery: Delivery,
+        requests: Vec<EvidenceRequest>,
+    ) -> Result<()> {
+        let sources = self.list_evidence_sources(&delivery);
+        delivery.invalid_evidence = self.resolve_evidence(requests, &[], &sources).await?;
+        let (verified, context) = (self.verify_with_evidence(delivery, &[]).await?, self.clone());
+        let is_large = verified.bodies.len() > super::MAX_INLINE_ENTRIES;
+        run_by_size(is_large, move || context.submit_deliveries(vec![verified])).await;
+        Ok(())
+    }
+
     /// Finishes the intake of `delivery` in a task of its own, so that only its realm waits.
-    fn wait_for_evidence(self: &Arc<Self>, delivery: Delivery) {
+    fn wait_for_evidence(self: &Arc<Self>, delivery: Delivery, requests: Vec<EvidenceRequest>) {
         let (realm, link) = (delivery.get_realm(), delivery.origin.link);
         let (last_number, byte_count) = (delivery.get_last_number(), delivery.estimate_bytes());
         let mut waiting = self.live_runs.waiting.lock();
@@ -133,16 +149,8 @@ impl Context {
             *waiting.0.entry(realm).or_default() += 1;
             let context = self.clone();
             self.spawn_task(async move {
-                match context.verify_with_evidence(delivery, &[]).await {
-                    Ok(verified) => {
-                        let (is_large, writer) =
-                            (verified.bodies.len() > super::MAX_INLINE_ENTRIES, context.clone());
-                        crate::workers::run_by_size(is_large, move || {
-                            writer.submit_deliveries(vec![verified])
-                        })
-                        .await;
-                    }
-                    Err(error) => tracing::debug!(%realm, %error, "cannot verify a pushed run"),
+                if let Err(error) = context.apply_with_evidence(delivery, requests).await {
+                    tracing::debug!(%realm, %error, "cannot verify a pushed run");
                 }
                 context.request_forwarding();
                 let (counts, budget) = &mut *context.live_runs.waiting.lock();

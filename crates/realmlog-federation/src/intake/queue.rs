@@ -1,13 +1,14 @@
 //! Holds pushed data undecoded until the intake thread's next tick.
 //!
-//! Peers' frames wait for at most half the publish interval. A sibling's copies wait for up to a
+//! Peers' frames wait for at most half the publish interval, and not at all if this node relays for
+//! their sender. A sibling's copies wait for up to a
 //! second under load, unless somebody reads from this node. See `journal/sibling-copies.md`.
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Condvar, Mutex};
 use realmlog_protocol::{Body, Cursor, RealmId};
 use realmlog_transport::{Link, Pacer, Session};
@@ -42,11 +43,14 @@ pub(super) struct Backlog {
     pub frames: Vec<(Session, PushedData)>,
     pub bytes_by_link: HashMap<Link, usize>,
     byte_count: usize,
+    /// This many of the first frames are from stations for which this node relays.
+    pub relayed_frame_count: usize,
 }
 
 struct QueueState {
     from_peers: Backlog,
     from_siblings: Backlog,
+    relayed_stations: HashSet<Link>,
     peer_pacer: Pacer,
     sibling_pacer: Pacer,
     /// Siblings' frames since the node started.
@@ -59,6 +63,17 @@ struct QueueState {
 }
 
 impl QueueState {
+    fn take_peer_backlog(&mut self) -> Backlog {
+        let mut backlog = std::mem::take(&mut self.from_peers);
+        if !self.relayed_stations.is_empty() {
+            let is_relayed =
+                |(session, _): &(Session, _)| self.relayed_stations.contains(&session.link());
+            backlog.frames.sort_by_cached_key(|frame| !is_relayed(frame));
+            backlog.relayed_frame_count = backlog.frames.partition_point(is_relayed);
+        }
+        backlog
+    }
+
     fn compute_delay(&self, now: Instant) -> Option<Duration> {
         let lanes =
             [(&self.from_peers, &self.peer_pacer), (&self.from_siblings, &self.sibling_pacer)];
@@ -87,6 +102,7 @@ impl IntakeQueue {
         let state = QueueState {
             from_peers: Backlog::default(),
             from_siblings: Backlog::default(),
+            relayed_stations: HashSet::default(),
             peer_pacer: Pacer::new(PEER_FRAME_COST, max_peer_interval),
             sibling_pacer: Pacer::new(COPIED_KIB_COST, MAX_COPY_INTERVAL),
             received_copy_count: 0,
@@ -121,6 +137,7 @@ impl IntakeQueue {
         state.received_push_count += u64::from(!is_copy);
         state.is_urgent |= backlog.byte_count >= URGENT_BYTES
             || has_waiting_reader
+            || state.relayed_stations.contains(&session.link())
             || (is_copy && state.last_read_at.is_some_and(|time| time.elapsed() < READ_WINDOW));
         if state.is_urgent || backlog.frames.len() == 1 {
             self.state_changed.notify_one();
@@ -150,6 +167,15 @@ impl IntakeQueue {
             self.processed_push_count.subscribe().wait_for(|count| *count >= expected_count).await;
     }
 
+    /// Sets whether other members wait for this node to forward the runs of `station`.
+    pub fn set_relayed_station(&self, station: Link, is_relayed: bool) {
+        let stations = &mut self.state.lock().relayed_stations;
+        match is_relayed {
+            true => stations.insert(station),
+            false => stations.remove(&station),
+        };
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.state_changed.notify_one();
@@ -166,10 +192,8 @@ impl IntakeQueue {
                     _ = self.state_changed.wait_for(&mut state, delay)
                 }
                 Some(_) => {
-                    let (copies, pushes) = (
-                        std::mem::take(&mut state.from_siblings),
-                        std::mem::take(&mut state.from_peers),
-                    );
+                    let (copies, pushes) =
+                        (std::mem::take(&mut state.from_siblings), state.take_peer_backlog());
                     state.sibling_pacer.charge_batch(now, copies.byte_count >> 10);
                     state.peer_pacer.charge_batch(now, pushes.frames.len());
                     state.is_urgent = false;

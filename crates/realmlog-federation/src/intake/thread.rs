@@ -54,7 +54,11 @@ impl Context {
 impl IntakeThread {
     fn process_pushes(&mut self, backlog: Backlog) {
         self.context.store_pooled_evidence();
-        for (session, data) in backlog.frames {
+        for (index, (session, data)) in backlog.frames.into_iter().enumerate() {
+            if index > 0 && index == backlog.relayed_frame_count {
+                self.finish_chunk();
+                self.context.flush_relayed_runs();
+            }
             let is_overloaded =
                 backlog.bytes_by_link[&session.link()] > MAX_VERIFIED_BYTES_PER_PEER;
             match data {

@@ -105,7 +105,7 @@ impl Context {
     }
 
     /// Returns the sender, its other nodes, and then other holders of the realm.
-    fn list_evidence_sources(&self, delivery: &Delivery) -> Vec<Link> {
+    pub(super) fn list_evidence_sources(&self, delivery: &Delivery) -> Vec<Link> {
         let mut sources = vec![delivery.origin.link];
         let sender = self.get_link_organization(delivery.origin.link);
         if sender != self.organization {

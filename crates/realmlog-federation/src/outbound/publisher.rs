@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
+use realmlog_ledger::{AppliedBatch, AppliedCommit, AppliedRun, RealmHead};
 use realmlog_protocol::{Action, CommitCertificate, OrganizationId, RealmId};
 use realmlog_transport::{Link, Pacer};
 
@@ -18,6 +18,13 @@ use crate::workers::run_by_size;
 /// About 400 frames per second are published without delay.
 const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(2_500);
 const MAX_INLINE_EVENTS: usize = 128;
+
+/// Relayed realms are also published in the middle of a longer delay. That costs few frames, and
+/// makes up for their second hop.
+const MIN_SPLIT_DELAY: Duration = Duration::from_millis(20);
+
+/// The realms that use relays, each with the number of its first unpublished commit.
+type RelayedRealms = HashMap<RealmId, u64>;
 
 /// The commits of one realm since the last tick.
 struct RealmUpdate {
@@ -43,61 +50,115 @@ impl Context {
     /// batches are signed and encoded on another thread.
     pub async fn run_publisher(self: Arc<Self>, max_interval: Duration) {
         let mut pacer = Pacer::new(PUBLISHED_FRAME_COST, max_interval);
+        let mut relayed_realms = RelayedRealms::default();
         loop {
             self.outbound.publish_request.notified().await;
+            let delay = pacer.compute_delay(Instant::now());
+            if delay >= MIN_SPLIT_DELAY && !relayed_realms.is_empty() {
+                tokio::time::sleep(delay / 2).await;
+                let batches = self.outbound.unpublished.lock().clone();
+                let (context, is_large) = (self.clone(), are_batches_large(&batches));
+                let publish = move || context.publish_relayed_realms(&batches, &relayed_realms);
+                relayed_realms = run_by_size(is_large, publish).await.unwrap_or_default();
+            }
             let delay = pacer.compute_delay(Instant::now());
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
             let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
-            let runs = batches.iter().flat_map(|batch| &batch.runs);
-            let is_large =
-                runs.map(|run| count_events(&run.commits)).sum::<usize>() > MAX_INLINE_EVENTS;
-            let (context, started_at) = (self.clone(), Instant::now());
-            let frame_count =
-                run_by_size(is_large, move || context.publish_batches(&batches)).await;
-            pacer.charge_batch(started_at, frame_count.unwrap_or(0));
+            let (context, is_large) = (self.clone(), are_batches_large(&batches));
+            let started_at = Instant::now();
+            let publish = move || context.publish_batches(&batches, &relayed_realms);
+            let (frame_count, next_relayed_realms) =
+                run_by_size(is_large, publish).await.unwrap_or_default();
+            relayed_realms = next_relayed_realms;
+            pacer.charge_batch(started_at, frame_count);
         }
     }
 
-    /// Returns the number of streams that received runs.
-    fn publish_batches(self: &Arc<Self>, batches: &[Arc<AppliedBatch>]) -> usize {
-        let Some(last_batch) = batches.last() else { return 0 };
-        self.refresh_topology();
-        let updates = self.merge_batches(batches);
+    fn publish_relayed_realms(
+        self: &Arc<Self>,
+        batches: &[Arc<AppliedBatch>],
+        relayed_realms: &RelayedRealms,
+    ) -> RelayedRealms {
+        let updates =
+            self.merge_batches(batches, |run| relayed_realms.contains_key(&run.head.realm));
+        if self.publish_updates(&updates, Vec::new()) > 0 {
+            self.transport.flush_now();
+        }
+        updates.iter().map(|update| (update.head.realm, update.head.number + 1)).collect()
+    }
+
+    /// Returns the number of streams that received runs, and the realms that now use relays.
+    fn publish_batches(
+        self: &Arc<Self>,
+        batches: &[Arc<AppliedBatch>],
+        relayed_realms: &RelayedRealms,
+    ) -> (usize, RelayedRealms) {
+        let Some(last_batch) = batches.last() else { return Default::default() };
+        let is_unpublished = |run: &AppliedRun| {
+            relayed_realms.get(&run.head.realm).is_none_or(|number| run.head.number >= *number)
+        };
+        let updates = self.merge_batches(batches, is_unpublished);
+        let frame_count = self.publish_updates(&updates, self.list_removed_members(batches));
+        let mut state = self.outbound.state.lock();
+        state.published_cursor = last_batch.change_cursor;
+        let relayed_realms = state.wide_realms.iter().filter(|(_, realm)| realm.has_relays());
+        (frame_count, relayed_realms.map(|(id, _)| (*id, 0)).collect())
+    }
+
+    /// Sends `updates` and then `announcements`. Returns the number of streams that received runs.
+    fn publish_updates(
+        self: &Arc<Self>,
+        updates: &[RealmUpdate],
+        mut announcements: Vec<(RealmHead, OrganizationId)>,
+    ) -> usize {
         let hashes: Vec<_> = updates.iter().map(|update| update.head.commit_hash).collect();
         let certificates = if hashes.is_empty() { None } else { self.certify_commits(&hashes) };
         let certificates = certificates.unwrap_or_default();
 
         let state = &mut *self.outbound.state.lock();
-        let mut announcements = Vec::new();
         for (index, update) in updates.iter().enumerate() {
-            let skipped =
-                match certificates.get(index).filter(|_| !is_too_large_to_push(&update.commits)) {
-                    Some(certificate) => self.publish_update(state, update, certificate),
-                    None => update.audience.organizations.clone(),
-                };
+            let skipped = match certificates.get(index) {
+                Some(certificate) => self.publish_update(state, update, certificate),
+                None => update.audience.organizations.clone(),
+            };
             announcements.extend(skipped.into_iter().map(|peer| (update.head, peer)));
         }
         let frame_count = self.send_buffers(&mut state.streams);
+        self.announce_heads(&mut state.streams, announcements);
+        frame_count
+    }
+
+    /// Lists the organizations that `batches` have removed, each with its realm's head.
+    fn list_removed_members(
+        &self,
+        batches: &[Arc<AppliedBatch>],
+    ) -> Vec<(RealmHead, OrganizationId)> {
+        let mut removed = Vec::new();
         for run in batches.iter().flat_map(|batch| &batch.runs).filter(|run| run.membership_changed)
         {
             let is_removed = |peer: &_| !self.is_current_receiver(&run.head.realm, peer);
-            announcements.extend(
+            removed.extend(
                 list_removal_subjects(&run.commits).filter(is_removed).map(|peer| (run.head, peer)),
             );
         }
-        self.announce_heads(&mut state.streams, announcements);
-        state.published_cursor = last_batch.change_cursor;
-        frame_count
+        removed
     }
 
     /// Returns one update per realm that has other organizations. Realms with the same audience
     /// are adjacent, so that their certificates share more of the Merkle path.
-    fn merge_batches(&self, batches: &[Arc<AppliedBatch>]) -> Vec<RealmUpdate> {
+    fn merge_batches(
+        &self,
+        batches: &[Arc<AppliedBatch>],
+        is_selected: impl Fn(&AppliedRun) -> bool,
+    ) -> Vec<RealmUpdate> {
+        self.refresh_topology();
         let mut updates = HashMap::<RealmId, RealmUpdate>::default();
-        for run in
-            batches.iter().flat_map(|batch| &batch.runs).filter(|run| !run.commits.is_empty())
+        for run in batches
+            .iter()
+            .flat_map(|batch| &batch.runs)
+            .filter(|run| !run.commits.is_empty() && is_selected(run))
         {
             // Imported commits of a former station are already at the members.
             if run.commits[0]
@@ -127,7 +188,8 @@ impl Context {
         updates
     }
 
-    /// Returns the organizations that a later commit has removed, and that were skipped.
+    /// Returns the organizations that must pull instead: those that a later commit has removed, or
+    /// all that have no relay if the run is too large.
     fn publish_update(
         self: &Arc<Self>,
         outbound: &mut OutboundState,
@@ -138,6 +200,10 @@ impl Context {
         self.track_wide_realm(outbound, head, commits, audience);
         let OutboundState { streams, wide_realms, .. } = outbound;
         let wide_realm = wide_realms.get(&head.realm);
+        if is_too_large_to_push(commits) {
+            let is_direct = |id: &_| wide_realm.is_none_or(|realm| realm.find_relay(id).is_none());
+            return audience.organizations.iter().copied().filter(is_direct).collect();
+        }
         let mut skipped = Vec::new();
         self.ledgers.governed.read_state(&head.realm, |state| {
             let run = OutgoingRun { commits, certificate, state };
@@ -173,6 +239,11 @@ impl Context {
             }
         }
     }
+}
+
+fn are_batches_large(batches: &[Arc<AppliedBatch>]) -> bool {
+    let runs = batches.iter().flat_map(|batch| &batch.runs);
+    runs.map(|run| count_events(&run.commits)).sum::<usize>() > MAX_INLINE_EVENTS
 }
 
 /// Lists the organizations from which `commits` remove a member.

@@ -56,7 +56,11 @@ impl WideRealm {
         self.relays_by_target.get(receiver)
     }
 
-    /// Takes a member whose session has ended out of the plan.
+    pub fn has_relays(&self) -> bool {
+        !self.plan.is_empty()
+    }
+
+    /// Replaces `member`, whose session has ended, if it is a relay.
     pub fn remove_member(&mut self, streams: &mut Streams, member: &OrganizationId) {
         if self.assignments.contains_key(member) {
             self.plan.retain_members(|other| other != member);
@@ -170,6 +174,7 @@ impl Context {
         } else if assignments.len() < MAX_ASSIGNMENTS_PER_STATION {
             assignments.insert(realm, targets);
         }
+        self.intake_queue.set_relayed_station(Link::Organization(sender), !assignments.is_empty());
     }
 
     /// Buffers applied runs of the realms that this node relays.

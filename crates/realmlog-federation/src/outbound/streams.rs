@@ -92,6 +92,7 @@ impl Context {
         state.streams.remove(&link);
         if let Link::Organization(peer) = link {
             state.assignments.remove(&peer);
+            self.intake_queue.set_relayed_station(link, false);
             for realm in state.wide_realms.values_mut() {
                 realm.remove_member(&mut state.streams, &peer);
             }
