@@ -12,7 +12,7 @@ use crate::framing::{Received, Signal};
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const KEEPALIVE_TICKS: u32 = 3;
 const RESPONSE_TIMEOUT_TICKS: u32 = 12;
-const PING_TICKS: u32 = 20;
+const PING_TICKS: u32 = 60;
 const IDLE_TIMEOUT_TICKS: u32 = 60;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -89,7 +89,7 @@ mod tests {
                 action => assert_eq!(action, Action::None),
             }
         }
-        assert!((1..=110).contains(&message_count), "message_count is {message_count}");
+        assert!((1..=40).contains(&message_count), "message_count is {message_count}");
     }
 
     #[test]
