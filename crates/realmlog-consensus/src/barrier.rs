@@ -75,6 +75,7 @@ pub(crate) async fn wait_for_barrier(replica: &Replica) -> Result<ReadBarrier, C
         let log_index = get_index_or_zero(machine.get_applied().last);
         return Ok(ReadBarrier { log_index, time_ms: replica.node.config.clock.get_time_ms() });
     }
+    replica.apply_queue.record_read();
     let (sender, receiver) = oneshot::channel();
     enqueue_waiter(replica, Waiter::Local(sender))?;
     let barrier = receiver.await.map_err(|_| ConsensusError::NoQuorum)?;

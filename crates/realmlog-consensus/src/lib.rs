@@ -4,6 +4,7 @@
 //! and returns two handles: a [`Proposer`] for writes and a [`Consensus`] for everything else.
 //! `docs/replication.md` describes the protocol and the files.
 
+mod apply_queue;
 mod barrier;
 mod clock;
 mod commands;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::apply_queue::{ApplyQueue, apply_deferred_entries};
 use crate::barrier::{self, BarrierQueue};
 use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE, Response};
@@ -38,6 +39,7 @@ pub(crate) struct Replica {
     pub wal: Wal,
     pub peers: Arc<PeerTable>,
     pub proposals: ProposalQueue,
+    pub apply_queue: ApplyQueue,
     pub barriers: BarrierQueue,
     pub deferred_appends: DeferredAppends,
     /// The highest commit index that this replica has passed to its state machine or to a sibling.
@@ -75,6 +77,7 @@ impl Replica {
             node,
             peers,
             proposals: ProposalQueue::new(),
+            apply_queue: ApplyQueue::default(),
             barriers: BarrierQueue::default(),
             deferred_appends: DeferredAppends::default(),
             visible_index: AtomicU64::new(0),
@@ -275,6 +278,7 @@ impl RunningReplica {
         let raft_requests = RequestQueue::start(&replica, &raft, &mut tasks);
         let snapshot_steps = snapshot::start_receiver(&replica, &raft, &mut tasks);
         tasks.spawn(proposals::submit_proposals(Arc::clone(&replica), raft.clone()));
+        tasks.spawn(apply_deferred_entries(Arc::clone(&replica)));
         tasks.spawn(barrier::run_rounds(Arc::clone(&replica)));
         tasks.spawn(compaction::run_compaction(Arc::clone(&replica), raft.clone()));
         Ok(Self { replica, raft, raft_requests, snapshot_steps, tasks: Mutex::new(tasks) })

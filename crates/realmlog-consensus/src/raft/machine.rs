@@ -4,7 +4,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{
@@ -13,14 +12,9 @@ use openraft::storage::{
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 
 use super::{Adapter, Types};
-use crate::CommittedProposal;
 use crate::machine_host::AppliedState;
 use crate::node::run_blocking;
-use crate::records::{Entry, EntryContent};
 use crate::snapshot::get_incoming_directory;
-
-/// A longer backlog is applied in several calls, between which other tasks run.
-const MAX_APPLY_BYTES: usize = 1 << 20;
 
 pub(crate) fn create_snapshot(state: AppliedState) -> SnapshotOf<Types, AppliedState> {
     let meta = SnapshotMeta {
@@ -28,48 +22,6 @@ pub(crate) fn create_snapshot(state: AppliedState) -> SnapshotOf<Types, AppliedS
         last_membership: (&*state.membership).into(),
     };
     Snapshot { meta, snapshot: state }
-}
-
-impl Adapter {
-    async fn apply_entries(&self, entries: Vec<Entry>) -> io::Result<()> {
-        let replica = &self.0;
-        let mut state = replica.node.machine.get_applied();
-        state.generation = replica.lineage.generation;
-        let (mut proposals, mut proposal_ids) = (Vec::new(), Vec::new());
-        let entry_count = entries.len();
-        for entry in entries {
-            replica
-                .uncheckpointed_bytes
-                .fetch_add(entry.estimate_bytes() as u64, Ordering::Relaxed);
-            state.last = Some(entry.log_id);
-            match entry.content {
-                EntryContent::Blank => {}
-                EntryContent::Membership(membership) => state.membership = Arc::new(membership),
-                EntryContent::Proposal(proposal) => {
-                    state.time_ms = state.time_ms.max(proposal.time_ms);
-                    proposal_ids.push(proposal.proposal_id);
-                    proposals.push(CommittedProposal {
-                        log_index: entry.log_id.index,
-                        time_ms: state.time_ms,
-                        payload: proposal.payload,
-                        context: replica.proposals.take_context(proposal.proposal_id),
-                    });
-                }
-            }
-        }
-        let outputs =
-            replica.node.machine.apply_proposals(proposals, state, &replica.is_halted).await;
-        let outputs = outputs.map_err(|error| replica.report_machine_error(error))?;
-        assert_eq!(outputs.len(), proposal_ids.len(), "apply must return one output per proposal");
-        // Blank and membership entries can change this replica's role.
-        if entry_count > proposal_ids.len() {
-            replica.node.supervisor_wakeup.notify_one();
-        }
-        for (proposal_id, output) in proposal_ids.into_iter().zip(outputs) {
-            replica.proposals.complete_proposal(proposal_id, Ok(output));
-        }
-        Ok(())
-    }
 }
 
 impl RaftStateMachine<Types> for Adapter {
@@ -87,19 +39,14 @@ impl RaftStateMachine<Types> for Adapter {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let (mut entries, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let (replica, mut responders) = (&*self.0, Vec::new());
         while let Some((entry, responder)) = stream.try_next().await? {
-            if byte_count >= MAX_APPLY_BYTES {
-                self.apply_entries(std::mem::take(&mut entries)).await?;
-                byte_count = 0;
-                tokio::task::yield_now().await;
-            }
-            let entry = Entry::from(entry);
-            byte_count += entry.estimate_bytes();
-            entries.push(entry);
+            replica.apply_queue.push_entry(replica, entry.into()).await?;
             responders.extend(responder);
         }
-        self.apply_entries(entries).await?;
+        // openraft may count a deferred entry as applied: barriers, checkpoints and purges all use
+        // the state machine's own position. An entry with a responder is never deferred.
+        replica.apply_queue.apply_or_defer(replica).await?;
         responders.into_iter().for_each(|responder| responder.send(()));
         Ok(())
     }
@@ -114,6 +61,7 @@ impl RaftStateMachine<Types> for Adapter {
         state: AppliedState,
     ) -> io::Result<()> {
         let replica = Arc::clone(&self.0);
+        replica.apply_queue.apply_backlog(&replica).await?;
         let directory = get_incoming_directory(&replica.node.config);
         let install =
             move || replica.node.machine.install_snapshot(&directory, state, &replica.is_halted);

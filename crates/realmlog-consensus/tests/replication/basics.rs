@@ -62,6 +62,24 @@ async fn read_barrier_on_any_node_reflects_completed_writes() {
 }
 
 #[tokio::test]
+async fn busy_followers_apply_deferred_entries_for_a_barrier_and_without_one() {
+    let station = start_stable_station().await;
+    let [_, reader, other_follower] = station.wait_for_roles().await;
+    let (reader, other_follower) = (station.get_node(reader), station.get_node(other_follower));
+    for _ in 0..50 {
+        station.commit_payload("write").await;
+    }
+    let entry_count = station.commit_payload("last write").await + 1;
+
+    station
+        .wait_for("a barrier", async || reader.consensus.wait_for_read_barrier().await.ok())
+        .await;
+
+    assert_eq!(reader.history.lock().len(), entry_count);
+    station.wait_until("every entry", || other_follower.history.lock().len() == entry_count).await;
+}
+
+#[tokio::test]
 async fn concurrent_read_barriers_share_a_round() {
     let station = start_stable_station().await;
     let consensus = station.get_node(0).consensus;
