@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,8 @@ const MAX_UNDO_RECORDS: usize = 262_144;
 /// A handle to a node's disk. Clones share the injected faults.
 #[derive(Clone, Default)]
 pub struct Disk {
+    /// When the last fsync of a file ended, and a moving average of their latencies.
+    sync_latency: Arc<Mutex<Option<(Instant, Duration)>>>,
     fault_state: Option<Arc<Mutex<FaultState>>>,
 }
 
@@ -80,7 +82,13 @@ impl Disk {
 
     /// Creates a disk that tracks unsynced writes and accepts [`Disk::set_faults`].
     pub fn with_fault_injection() -> Self {
-        Self { fault_state: Some(Arc::default()) }
+        Self { fault_state: Some(Arc::default()), ..Self::default() }
+    }
+
+    /// Returns the average latency of recent fsyncs, or zero if none ended in the last second.
+    pub(crate) fn get_recent_sync_latency(&self) -> Duration {
+        let record = self.sync_latency.lock().filter(|(time, _)| time.elapsed().as_secs() == 0);
+        record.map_or(Duration::ZERO, |(_, latency)| latency)
     }
 
     /// Replaces the injected faults. Has no effect without fault injection.
@@ -271,15 +279,25 @@ impl DiskFile {
     /// Makes all earlier writes and the length durable (`fdatasync`). After an error the state of
     /// those writes is unknown, and a retry proves nothing.
     pub fn sync(&self) -> io::Result<()> {
-        let Some(state) = &self.disk.fault_state else { return self.file.sync_data() };
+        let Some(state) = &self.disk.fault_state else { return self.sync_and_record_latency() };
         let sequence_limit = state.lock().next_sequence;
         self.disk.inject_sync_faults()?;
-        self.file.sync_data()?;
+        self.sync_and_record_latency()?;
         let mut state = state.lock();
         state
             .undo_log
             .retain(|record| record.inode != self.inode || record.sequence >= sequence_limit);
         state.check_power()
+    }
+
+    fn sync_and_record_latency(&self) -> io::Result<()> {
+        let started_at = Instant::now();
+        self.file.sync_data()?;
+        let latency = started_at.elapsed();
+        let mut record = self.disk.sync_latency.lock();
+        let average = record.map_or(latency, |(_, average)| (average * 3 + latency) / 4);
+        *record = Some((started_at + latency, average));
+        Ok(())
     }
 
     /// Runs `modify`, which destroys the bytes in `range` and needs `required_length` bytes.

@@ -43,7 +43,7 @@ impl Store {
         drop(manifest);
         // With the markers durable first, no crash leaves a body that fails its checksum.
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
-            self.write_back_gradually([bodies[0].log as usize])?;
+            self.write_back_gradually(std::iter::once(bodies[0].log as usize))?;
             let markers = bodies.iter().map(|body| body.location..body.location + 1);
             self.modify_ranges(bodies[0].log, markers, |file, range| {
                 file.write_all_at(&[ERASED_BODY_MARKER], range.start)

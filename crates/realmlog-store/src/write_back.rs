@@ -3,38 +3,51 @@
 //! An fsync of 100 MiB of dirty pages occupies the device for long enough to delay every Raft
 //! commit on it by hundreds of milliseconds. See `journal/write-back.md`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::error::Result;
 use crate::segment_log::LogSlice;
 use crate::store::Store;
 
-/// The dirty bytes that one step, or the fsync itself, may write beyond new appends.
-const MIN_STEP_BYTES: u64 = 1 << 20;
-const STEP_INTERVAL: Duration = Duration::from_millis(100);
-/// Limits the delay of an fsync to 5 s.
-const MAX_STEP_COUNT: u64 = 50;
+const STEP_BYTES: u64 = 1 << 20;
+/// The pause after a step, in multiples of the node's fsync latency: a busy device gets less work.
+const PAUSE_FACTOR: u32 = 24;
+const MIN_PAUSE: Duration = Duration::from_millis(3);
+const MAX_PAUSE: Duration = Duration::from_millis(200);
+/// However slow the device is, the permitted backlog falls linearly to zero within this time.
+const MAX_DURATION: Duration = Duration::from_secs(20);
+/// What the permitted backlog initially exceeds the actual one by.
+const INITIAL_SLACK_BYTES: u64 = 256 << 20;
 
 impl Store {
-    /// Starts the write-back of every written byte of `logs` in steps, and blocks between them. The
-    /// backlog shrinks linearly however fast appends continue.
-    pub(crate) fn write_back_gradually(&self, logs: impl IntoIterator<Item = usize>) -> Result<()> {
-        let measure_backlog = |log: usize| {
-            let state = self.state.lock();
-            (log, state.logs[log].get_end().saturating_sub(state.write_back_ends.0[log]))
-        };
-        let backlogs: Vec<_> = logs.into_iter().map(measure_backlog).collect();
-        let total_backlog: u64 = backlogs.iter().map(|(_, backlog)| backlog).sum();
-        let step_count = (total_backlog / MIN_STEP_BYTES).clamp(1, MAX_STEP_COUNT);
-        for remaining_step_count in (0..step_count).rev() {
-            for &(log, backlog) in &backlogs {
-                self.write_back_log(log, backlog * remaining_step_count / step_count)?;
+    /// Starts the write-back of every written byte of `logs` in steps, and blocks between them.
+    pub(crate) fn write_back_gradually(
+        &self,
+        logs: impl Iterator<Item = usize> + Clone,
+    ) -> Result<()> {
+        let (started_at, mut initial_limit) = (Instant::now(), None);
+        loop {
+            let backlogs: Vec<_> = logs.clone().map(|log| self.measure_backlog(log)).collect();
+            let total: u64 = backlogs.iter().sum();
+            let initial_limit = *initial_limit.get_or_insert(total + INITIAL_SLACK_BYTES);
+            let remaining_fraction = 1.0 - started_at.elapsed().div_duration_f64(MAX_DURATION);
+            let limit = (initial_limit as f64 * remaining_fraction) as u64;
+            let kept_fraction =
+                total.saturating_sub(STEP_BYTES).min(limit) as f64 / total.max(1) as f64;
+            for (log, backlog) in logs.clone().zip(backlogs) {
+                self.write_back_log(log, (backlog as f64 * kept_fraction) as u64)?;
             }
-            if remaining_step_count > 0 {
-                std::thread::sleep(STEP_INTERVAL);
+            if kept_fraction == 0.0 {
+                return Ok(());
             }
+            let pause = self.directory.disk.get_recent_sync_latency() * PAUSE_FACTOR;
+            std::thread::sleep(pause.clamp(MIN_PAUSE, MAX_PAUSE));
         }
-        Ok(())
+    }
+
+    fn measure_backlog(&self, log: usize) -> u64 {
+        let state = self.state.lock();
+        state.logs[log].get_written_extent().end.saturating_sub(state.write_back_ends.0[log])
     }
 
     /// Starts the write-back of `log`, except for its last `kept_bytes`.
