@@ -48,6 +48,7 @@ pub(crate) struct Context {
     pub incidents: misbehaviour::Incidents,
     /// Asks for an fsync of the mirror.
     pub sync_request: tokio::sync::Notify,
+    pub realm_added: tokio::sync::Notify,
     /// Shared by recoveries, during which the mirror holds parts of governed realms.
     pub recovery_lock: tokio::sync::RwLock<()>,
 }

@@ -75,6 +75,7 @@ impl Federation {
             early_bodies: Default::default(),
             incidents: Default::default(),
             sync_request: Default::default(),
+            realm_added: Default::default(),
             recovery_lock: Default::default(),
         });
         context.load_incidents()?;

@@ -15,7 +15,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 const RESYNCHRONIZATION_INTERVALS: u64 = 3;
 const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(5);
-/// A mirror with more unsaved bytes leaves a new realm to its next checkpoint.
+/// A mirror with more unsaved bytes leaves a new realm to its next checkpoint. A busy one gains
+/// realms so often that it would otherwise sync every byte that it appends.
 const MAX_NEW_REALM_SYNC_BYTES: u64 = 8 << 20;
 const MIN_DIRECTORY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -62,17 +63,16 @@ impl Context {
         }
     }
 
-    /// A busy mirror gains realms so often that it would sync every byte that it appends.
-    pub fn request_sync_of_new_realm(&self) {
-        if self.ledgers.mirror.get_bytes_since_checkpoint() < MAX_NEW_REALM_SYNC_BYTES {
-            self.sync_request.notify_one();
-        }
-    }
-
     /// Makes new realms and proofs durable: after a power loss, their sources may be unreachable.
     pub async fn sync_mirror_on_request(self: Arc<Self>) {
         loop {
-            self.sync_request.notified().await;
+            let byte_limit = tokio::select! {
+                () = self.sync_request.notified() => u64::MAX,
+                () = self.realm_added.notified() => MAX_NEW_REALM_SYNC_BYTES,
+            };
+            if self.ledgers.mirror.get_bytes_since_checkpoint() > byte_limit {
+                continue;
+            }
             let mirror = self.ledgers.mirror.clone();
             if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mirror.sync()).await {
                 tracing::warn!(%error, "cannot sync the mirror ledger");

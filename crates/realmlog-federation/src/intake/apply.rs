@@ -188,7 +188,7 @@ impl Context {
         for run in applied.runs.iter().filter(|run| run.membership_changed) {
             if run.first_number == 0 {
                 self.policy.count_new_realm(run.head.station);
-                self.request_sync_of_new_realm();
+                self.realm_added.notify_one();
             }
             self.enforce_station_policy(run.head.realm, &run.head.station);
         }
