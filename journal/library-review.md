@@ -1,7 +1,7 @@
 # Review against library and kernel contracts
 
 A model that wrote none of the code read it for mismatches that could lose confirmed data, give a wrong answer,
-leak a body or let a peer or client panic a node. The method was reading; only the four fixes have new tests.
+leak a body or let a peer or client panic a node. The method was reading; only the fixes have new tests.
 
 ## Fixed
 
@@ -11,15 +11,14 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 | `Store::open` trusted a manifest that a killed process had renamed without a directory sync. | Files and log entries of the previous checkpoint could be deleted before the new one was durable. | Sync the directory first. | `store_does_not_open_unless_its_manifest_is_durable` |
 | Retention zeroed bodies in a segment that a backup or snapshot transfer was reading. | The copy passed its hash, but its manifest listed the zeroed bodies as present, so they read as corruption. | Exported files hold a shared `flock`, which postpones expiry. | `expiry_does_not_damage_an_open_export` |
 | The compact codec accepted batch paths of any length, and a one-byte reference decodes to a 32-byte sibling. | A peer's 16 MiB frame could decode to 512 MiB, which federation's budgets counted as one entry. | Refuse paths above `MerklePath::MAX_LENGTH`, which never verify. Such a run is now a decoding error and yields no misbehaviour proof. | `batch_path_above_the_length_limit_is_refused` |
+| The store closed segments before it synced them. | Linux reports a write-back error to a descriptor opened later only while the inode stays cached. | A segment stays open until a checkpoint covers it. | `segments_stay_open_until_a_checkpoint_has_synced_them` |
+| An injected power loss undid file contents only. | Fault tests could not detect a missing directory sync. The Raft directory's creation and the `init` marker's removal had none. | It also undoes file creations and removals. Renames and directories are still not undone. | `power_loss_undoes_creations_and_removals_after_the_last_directory_sync` |
 
 ## Open
 
 - A redaction is not postponed by an export. If it erases a body between the reads of two chunks that the body
   spans, the copy has a present marker and a failing checksum. A replica repairs that by applying the redaction.
   A backup whose checkpoint precedes the redaction does not.
-- The store closes segments before it syncs them. Linux reports a write-back error to a descriptor opened later
-  only while the inode stays cached. Checksums detect the damage when it is read.
-- An injected power loss undoes file contents only, so fault tests cannot detect a missing directory sync.
 
 ## Read without findings
 

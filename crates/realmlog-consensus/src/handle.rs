@@ -82,7 +82,7 @@ impl Consensus {
     ) -> Result<(Self, Proposer<M>), ConsensusError> {
         raft::create_raft_config(&config)?;
         let open = move || {
-            std::fs::create_dir_all(&config.directory)?;
+            config.disk.create_directory(&config.directory)?;
             let doubts = config.is_restored.then_some(Doubt::Stale).into_iter().collect();
             let node = Arc::new(Node::new(config, network, MachineHost::new(state_machine)?));
             inspect_disk(&node, doubts).map(|inspection| (node, inspection))

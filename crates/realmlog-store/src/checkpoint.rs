@@ -75,6 +75,9 @@ impl Store {
             let mut state = self.state.lock();
             state.snapshots = Arc::new(snapshots);
             state.checkpoint_ends = position.ends;
+            for (log, end) in state.logs.iter_mut().zip(position.ends.0) {
+                log.mark_checkpointed(end);
+            }
             let levels = Arc::make_mut(&mut state.index_levels);
             levels.frozen_memtables.drain(..memtables.len());
             levels.runs.extend(run.map(Arc::new));

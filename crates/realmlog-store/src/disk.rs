@@ -3,6 +3,8 @@
 //! Every durable write of a node goes through one [`Disk`], so that fault tests can delay or fail
 //! fsync, fill the disk, and drop unsynced writes as a power loss does.
 
+mod name_log;
+
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -13,6 +15,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use self::name_log::NameLog;
 
 /// The faults that a [`Disk`] injects. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,9 +50,18 @@ struct FaultState {
     has_lost_power: bool,
     next_sequence: u64,
     undo_log: VecDeque<UndoRecord>,
+    name_log: NameLog,
 }
 
 impl FaultState {
+    fn record_name_change(&mut self, path: &Path, removed_file: Option<File>) -> io::Result<()> {
+        if self.faults.is_power_loss_disabled {
+            return Ok(());
+        }
+        self.next_sequence += 1;
+        self.name_log.record_change(self.next_sequence - 1, path, removed_file)
+    }
+
     fn check_power(&self) -> io::Result<()> {
         if self.has_lost_power {
             return Err(io::Error::other("injected power loss"));
@@ -103,8 +116,8 @@ impl Disk {
         self.fault_state.as_ref().map(|state| state.lock().faults).unwrap_or_default()
     }
 
-    /// Undoes every unsynced change to file contents and fails all later writes and fsyncs. The
-    /// caller then ends the process. Has no effect without fault injection.
+    /// Undoes every unsynced write, file creation and removal, and fails all later writes and
+    /// fsyncs. The caller then ends the process. Has no effect without fault injection.
     pub fn simulate_power_loss(&self) -> io::Result<()> {
         let Some(state) = &self.fault_state else { return Ok(()) };
         let mut state = state.lock();
@@ -118,7 +131,7 @@ impl Disk {
             record.file.write_all_at(&record.previous_bytes, record.offset)?;
             record.file.set_len(record.previous_length)?;
         }
-        Ok(())
+        state.name_log.undo_changes()
     }
 
     /// Opens `path` for reading and writing, creating it if absent. A new file's name is durable
@@ -151,21 +164,51 @@ impl Disk {
     pub fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
         self.check_power()?;
         fs::rename(source, destination)?;
-        let parent = destination.parent().filter(|parent| !parent.as_os_str().is_empty());
-        self.sync_directory(parent.unwrap_or(Path::new(".")))
+        self.sync_directory(get_parent(destination))
+    }
+
+    /// Removes a file. That is durable only after [`Disk::sync_directory`].
+    pub fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let Some(state) = &self.fault_state else { return fs::remove_file(path) };
+        // Closing the last descriptor frees the blocks, which must not happen under the lock.
+        let file = File::open(path)?;
+        let mut state = state.lock();
+        state.check_power()?;
+        fs::remove_file(path)?;
+        state.record_name_change(path, Some(file.try_clone()?))
+    }
+
+    /// Durably creates `directory` and its missing ancestors.
+    pub fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        if directory.try_exists()? {
+            return Ok(());
+        }
+        self.create_directory(get_parent(directory))?;
+        fs::create_dir_all(directory)?;
+        self.sync_directory(get_parent(directory))
     }
 
     /// Makes file creations, renames and removals in `directory` durable.
     pub fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        let directory = File::open(directory)?;
+        let Some(state) = &self.fault_state else { return directory.sync_all() };
+        let sequence_limit = state.lock().next_sequence;
         self.inject_sync_faults()?;
-        File::open(directory)?.sync_all()
+        directory.sync_all()?;
+        let mut state = state.lock();
+        state.name_log.record_sync(directory.metadata()?.ino(), sequence_limit);
+        state.check_power()
     }
 
     fn open_with_options(&self, path: &Path, options: &mut OpenOptions) -> io::Result<DiskFile> {
         self.check_power()?;
+        let creation_state = self.fault_state.as_ref().filter(|_| !path.exists());
         let file = options.read(true).write(true).open(path).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
         })?;
+        if let Some(state) = creation_state {
+            state.lock().record_name_change(path, None)?;
+        }
         let inode = if self.fault_state.is_some() { file.metadata()?.ino() } else { 0 };
         Ok(DiskFile { disk: self.clone(), file: Arc::new(file), inode, path: path.to_owned() })
     }
@@ -184,6 +227,10 @@ impl Disk {
         }
         self.check_power()
     }
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// An open file with positional reads and writes. Clones share the descriptor, so one thread can

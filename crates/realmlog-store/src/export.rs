@@ -88,7 +88,7 @@ pub fn clear_directory(store_directory: &Path, disk: &Disk) -> Result<()> {
 pub(crate) fn recover_directory(store_directory: &Path, disk: &Disk) -> Result<()> {
     let replacement_path = get_replacement_path(store_directory);
     if !store_directory.try_exists()? {
-        fs::create_dir_all(&replacement_path)?;
+        disk.create_directory(&replacement_path)?;
     } else if replacement_path.try_exists()? {
         fs::remove_dir_all(store_directory)?;
     } else {

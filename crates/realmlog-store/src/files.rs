@@ -31,7 +31,7 @@ impl StoreDirectory {
 
     /// Removes a file if it exists.
     pub fn remove_file(&self, name: &str) -> Result<()> {
-        match fs::remove_file(self.path.join(name)) {
+        match self.disk.remove_file(&self.path.join(name)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }

@@ -12,7 +12,7 @@ use crate::disk::DiskFile;
 use crate::error::{Result, StoreError};
 use crate::files::{StoreDirectory, format_file_name, read_required};
 
-/// Open descriptors per log. The least recently used one is closed first.
+/// Open descriptors of checkpointed segments, per log. The least recently used one is closed first.
 const MAX_OPEN_SEGMENTS: usize = 16;
 /// Capacity that the write buffer keeps after a flush.
 const RETAINED_BUFFER_BYTES: usize = 512 * 1024;
@@ -31,6 +31,11 @@ impl LogExtent {
     pub fn list_segments(&self) -> impl Iterator<Item = Range<u64>> {
         let ends = self.segment_starts.iter().skip(1).chain([&self.end]);
         self.segment_starts.iter().zip(ends).map(|(start, end)| *start..*end)
+    }
+
+    /// Returns the start of the segment that holds the last byte before `end`, or 0.
+    fn find_segment_before(&self, end: u64) -> u64 {
+        self.segment_starts.iter().copied().rfind(|start| *start < end).unwrap_or(0)
     }
 
     /// Raises `start` and returns the segments that now hold only expired bytes. The last segment
@@ -66,6 +71,9 @@ pub(crate) struct SegmentLog {
     pub buffer: Vec<u8>,
     /// Segment starts with their files, most recently used last.
     open_segments: Vec<(u64, DiskFile)>,
+    /// The segments from this location on may have unsynced writes, and stay open: Linux can forget
+    /// the write-back error of a file that has no descriptor.
+    unsynced_start: u64,
 }
 
 impl SegmentLog {
@@ -87,7 +95,16 @@ impl SegmentLog {
             }
         }
         let (buffer, open_segments) = (Vec::new(), Vec::new());
-        Ok(Self { directory, extension, segment_bytes, written: extent, buffer, open_segments })
+        let unsynced_start = extent.find_segment_before(extent.end);
+        Ok(Self {
+            directory,
+            extension,
+            segment_bytes,
+            written: extent,
+            buffer,
+            open_segments,
+            unsynced_start,
+        })
     }
 
     /// Extends the log over the unverified bytes that follow it on disk.
@@ -143,7 +160,9 @@ impl SegmentLog {
                 self.open_segment(start)?.write_all_at(&self.buffer, end - start)?;
             }
             _ => {
-                self.directory.create_file(&self.get_name(end))?.write_all_at(&self.buffer, 0)?;
+                let file = self.directory.create_file(&self.get_name(end))?;
+                file.write_all_at(&self.buffer, 0)?;
+                self.open_segments.push((end, file));
                 self.written.segment_starts.push(end);
             }
         }
@@ -173,19 +192,32 @@ impl SegmentLog {
 
     /// Marks the bytes before `start` as expired and drops the first `segment_count` segments.
     pub fn forget_expired(&mut self, start: u64, segment_count: usize) {
-        self.open_segments.clear();
         self.written.start = start;
-        self.written.segment_starts.drain(..segment_count);
+        let last_expired = self.written.segment_starts.drain(..segment_count).next_back();
+        self.open_segments.retain(|(first, _)| Some(*first) > last_expired);
+    }
+
+    /// Allows closing the segments that a checkpoint at `end` covers entirely.
+    pub fn mark_checkpointed(&mut self, end: u64) {
+        self.unsynced_start = self.written.find_segment_before(end);
+        self.close_excess_segments();
+    }
+
+    fn close_excess_segments(&mut self) {
+        let is_synced = |(start, _): &(u64, DiskFile)| *start < self.unsynced_start;
+        let synced_count = self.open_segments.iter().filter(|segment| is_synced(segment)).count();
+        let synced = self.open_segments.extract_if(.., |segment| is_synced(segment));
+        synced.take(synced_count.saturating_sub(MAX_OPEN_SEGMENTS)).for_each(drop);
     }
 
     pub fn open_segment(&mut self, start: u64) -> Result<DiskFile> {
         let file = match self.open_segments.iter().rposition(|(first, _)| *first == start) {
             Some(index) => self.open_segments.remove(index).1,
-            None => self.directory.open_file(&self.get_name(start))?,
+            None => {
+                self.close_excess_segments();
+                self.directory.open_file(&self.get_name(start))?
+            }
         };
-        if self.open_segments.len() == MAX_OPEN_SEGMENTS {
-            self.open_segments.remove(0);
-        }
         self.open_segments.push((start, file.clone()));
         Ok(file)
     }

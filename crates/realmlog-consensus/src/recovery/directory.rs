@@ -81,9 +81,10 @@ pub fn initialize(directory: &Path, voters: &[NodeIndex]) -> Result<(), Consensu
             directory.display()
         )));
     }
-    fs::create_dir_all(directory)?;
+    let disk = Disk::new();
+    disk.create_directory(directory)?;
     let content: String = voters.iter().map(|voter| format!("{voter}\n")).collect();
-    Ok(Disk::new().replace_file(&directory.join(INIT_MARKER_NAME), content.as_bytes())?)
+    Ok(disk.replace_file(&directory.join(INIT_MARKER_NAME), content.as_bytes())?)
 }
 
 /// Returns the voters that were given to [`initialize`], until the station's first commit.
@@ -93,7 +94,11 @@ pub(crate) fn read_init_marker(config: &ConsensusConfig) -> Option<BTreeSet<Node
 }
 
 pub(crate) fn remove_init_marker(config: &ConsensusConfig) -> io::Result<()> {
-    ignore_not_found(fs::remove_file(config.directory.join(INIT_MARKER_NAME)))
+    ignore_not_found(config.disk.remove_file(&config.directory.join(INIT_MARKER_NAME)))?;
+    // If this fails and the marker reappears, the next start removes it again.
+    let (disk, directory) = (config.disk.clone(), config.directory.clone());
+    tokio::task::spawn_blocking(move || disk.sync_directory(&directory));
+    Ok(())
 }
 
 pub(crate) fn remove_directory(directory: &Path) -> io::Result<()> {

@@ -253,7 +253,7 @@ impl Writer {
         let delete = move || {
             previous.map_or(Ok(()), join_thread)?;
             segments.into_iter().try_for_each(|segment| {
-                std::fs::remove_file(segment.file.get_path())?;
+                disk.remove_file(segment.file.get_path())?;
                 disk.sync_directory(&directory)
             })
         };
@@ -270,7 +270,7 @@ fn create_first_segment(
 ) -> io::Result<Segment> {
     let number = last_segment.map_or(0, |segment| segment.number + 1);
     for unused in segment::list_segments(directory)?.into_iter().filter(|other| *other > number) {
-        std::fs::remove_file(segment::get_path(directory, unused))?;
+        disk.remove_file(&segment::get_path(directory, unused))?;
     }
     // Reusing the preallocated segment lets a node restart on a full disk.
     match Segment::open(disk, directory, number) {

@@ -68,3 +68,29 @@ fn erasure_and_discarding_do_not_damage_a_partly_copied_export() {
     assert!(store.discard_bodies(vec![discarded]).unwrap());
     assert!(!fs::read(directory.path().join(&segment.name)).unwrap().contains(&b'x'));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn segments_stay_open_until_a_checkpoint_has_synced_them() {
+    const SEGMENT_COUNT: usize = 40;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().canonicalize().unwrap();
+    let count_open_segments = || {
+        let descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let files = descriptors.filter_map(|entry| entry.path().read_link().ok());
+        files
+            .filter(|file| file.starts_with(&path) && file.extension() == Some("messages".as_ref()))
+            .count()
+    };
+    let store = Store::open(&path, Disk::new(), 1).unwrap();
+    for _ in 0..SEGMENT_COUNT {
+        let body = store.lock_writer().append_body(BodyLog::Messages, &[b"message"]);
+        store.flush().unwrap();
+        store.create_reader().read_body(&body).unwrap();
+    }
+    assert_eq!(count_open_segments(), SEGMENT_COUNT);
+
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+
+    assert!(count_open_segments() < SEGMENT_COUNT / 2);
+}

@@ -13,6 +13,7 @@ fn power_loss_undoes_only_unsynced_changes() {
     let file = disk.create_file(&path).unwrap();
     file.write_all_at(b"durable", 0).unwrap();
     file.sync().unwrap();
+    disk.sync_directory(directory.path()).unwrap();
     file.write_all_at(b"overwritten and extended", 3).unwrap();
     file.set_length(2).unwrap();
 
@@ -45,4 +46,27 @@ fn failed_replacement_keeps_previous_content() {
 
     assert!(disk.replace_file(&path, b"second").is_err());
     assert_eq!(fs::read(&path).unwrap(), b"first");
+}
+
+#[test]
+fn power_loss_undoes_creations_and_removals_after_the_last_directory_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| directory.path().join(name);
+    let disk = Disk::with_fault_injection();
+    let write_file = |name: &str| {
+        let file = disk.create_file(&get_path(name)).unwrap();
+        file.write_all_at(name.as_bytes(), 0).unwrap();
+        file.sync().unwrap();
+    };
+    write_file("synced removal");
+    write_file("unsynced removal");
+    disk.remove_file(&get_path("synced removal")).unwrap();
+    disk.sync_directory(directory.path()).unwrap();
+    disk.remove_file(&get_path("unsynced removal")).unwrap();
+    write_file("unsynced creation");
+
+    disk.simulate_power_loss().unwrap();
+
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    assert_eq!(fs::read(get_path("unsynced removal")).unwrap(), b"unsynced removal");
 }
