@@ -63,21 +63,9 @@ impl Context {
             for request in [&request, &extended] {
                 let Some(page) = ledger.read_history_page(realm, request)? else { continue };
                 let HistoryPage { run, last_commit_hash, certificate, bodies, .. } = page;
-                let number = run.first_number + run.commits.len() as u64 - 1;
-                // After a recovery, the governed ledger can end in another station's tenure.
-                let is_own = || {
-                    ledger.read_state(realm, |state| state.find_station_at(number))
-                        == Some(Some(self.organization))
-                };
-                let certificate = match certificate {
-                    None if is_own() => self
-                        .certify_commits(&[last_commit_hash])
-                        .ok_or(FederationError::Unavailable)?
-                        .pop(),
-                    None => ledger.read_certificate(realm, number)?,
-                    stored => stored,
-                };
-                let Some(certificate) = certificate else { continue };
+                let certificate =
+                    certificate.or_else(|| self.certify_commits(&[last_commit_hash])?.pop());
+                let certificate = certificate.ok_or(FederationError::Unavailable)?;
                 return Ok(RunWithBodies { certified: CertifiedRun { run, certificate }, bodies });
             }
         }

@@ -21,6 +21,7 @@ fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>)
             vec![Some(TestRealm::build_default_body()); run.commits.len()],
         );
         batch.apply_commits(&realm, run.commits, bodies, Some(run.certificate)).unwrap();
+        batch.set_own_station(&realm, &consortium.get_keys(station).id).unwrap();
     }
     batch.finish().unwrap();
 }
