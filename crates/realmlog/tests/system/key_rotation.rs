@@ -1,10 +1,14 @@
 //! Station and root key rotation through the operator's commands, under load.
 
 use std::fs;
+use std::net::Ipv4Addr;
 
 use anyhow::ensure;
+use realmlog_byzantine::MockPeer;
 use realmlog_client::files::save_key;
-use realmlog_testkit::retry_until_ok;
+use realmlog_federation::{FederationStatus, RealmCondition};
+use realmlog_protocol::{CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun};
+use realmlog_testkit::{Organization, retry_until_ok};
 use serde_json::json;
 
 use crate::partners::*;
@@ -112,5 +116,66 @@ async fn node_with_the_retired_key_is_excluded_until_it_gets_the_new_one() {
     nodes[2].start().unwrap();
     nodes[2].wait_until_ready().await.unwrap();
     writer.finish_and_verify(&partners.persons[2]).await;
+    partners.wait_for_equal_heads().await;
+}
+
+/// Certifies a commit without entries after `head`, as the holder of a stolen station key can.
+fn certify_invalid_commit(station: &Organization, head: &CommitHeader) -> CertifiedRun {
+    let CommitHeader { realm, timestamp, state_digest, .. } = *head;
+    let (first_number, previous_hash) = (head.number + 1, head.compute_hash());
+    let commit = Commit { timestamp, state_digest, handoff: None, entries: Vec::new() };
+    let secret = &station.secrets().station;
+    let certificate = CommitCertificate::sign_leaf(
+        &secret.to_signing_key(),
+        secret.identity.list_evidence().last().unwrap().compute_id(),
+        commit.compute_header(realm, first_number, previous_hash).compute_hash(),
+    );
+    let run = CommitRun { realm, first_number, previous_hash, commits: vec![commit] };
+    CertifiedRun { run, certificate }
+}
+
+async fn wait_for_quarantine(partners: &Partners, is_expected: bool) {
+    for node in partners.organizations[1..].iter().flat_map(|member| member.nodes()) {
+        let comparison = retry_until_ok(TIMEOUT, || async {
+            let status: FederationStatus =
+                serde_json::from_value(node.get_status().await?.federation)?;
+            let mut conditions = status.realms.iter().map(|realm| &realm.condition);
+            let is_quarantined =
+                conditions.any(|condition| matches!(condition, RealmCondition::Quarantined { .. }));
+            ensure!(is_quarantined == is_expected, "{node} reports {:?}", status.realms);
+            Ok(())
+        });
+        comparison.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn rotation_with_resume_lifts_the_quarantine_that_a_stolen_key_caused() {
+    let partners = Partners::start(3).await;
+    let Partners { federation, organizations, persons, realm, cli } = &partners;
+    let post = |index: usize| persons[index].post_message(*realm, realm.get_root_circle(), "text");
+    let head = post(0).await.unwrap().receipt.header;
+    partners.wait_for_equal_heads().await;
+    let consortium_key = federation.derive_consortium_key();
+    let relay =
+        MockPeer::start(federation, &consortium_key, Ipv4Addr::LOCALHOST.into(), 1).await.unwrap();
+    relay
+        .push_run(organizations[1].id(), &certify_invalid_commit(&organizations[0], &head))
+        .await
+        .unwrap();
+    wait_for_quarantine(&partners, true).await;
+    post(0).await.unwrap();
+
+    partners
+        .run_station_command(0, &format!("request-key --output request.json --resume {realm}"))
+        .await;
+    cli.run_json("station certify request.json --root-key root0.key --output key.json").await;
+    let member_head = organizations[1].node(0).operator().get_head(*realm).await.unwrap();
+    assert_eq!(member_head.unwrap().commit_number, head.number);
+    partners.run_station_command(0, "install-key key.json").await;
+
+    wait_for_quarantine(&partners, false).await;
+    partners.wait_for_equal_heads().await;
+    assert_eq!(post(1).await.unwrap().commit_number, head.number + 2);
     partners.wait_for_equal_heads().await;
 }
