@@ -32,6 +32,8 @@ pub struct StationStatus {
     pub installed_key_epoch: KeyEpoch,
     /// The checkpoint of new admissions.
     pub checkpoint: AuthorityCheckpoint,
+    /// The revocations of all other organizations that this station has stored.
+    pub foreign_revocation_count: u64,
     /// The number of the control realm's last commit.
     pub control_commit: Option<u64>,
     /// The highest `rules_version` that this station's realms may use.
@@ -76,6 +78,7 @@ impl Node {
             key_epoch: state.get_key_epoch(),
             installed_key_epoch: self.keys.get_newest_identity().certificate.key_epoch,
             checkpoint: state.control.get_checkpoint(),
+            foreign_revocation_count: state.count_foreign_revocations(),
             control_commit: state.control.get_head().map(|head| head.header.number),
             rules_version: state.rules_version,
             station_time,

@@ -4,9 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use realmlog_client::Credential;
 use realmlog_client::files::save_key;
 use realmlog_protocol::Action;
 use realmlog_testkit::{Node, partition_nodes, retry_until_ok};
@@ -19,6 +21,8 @@ use crate::deployment::LIVENESS_TIMEOUT;
 
 /// How long the load continues between a backup and the loss of the station.
 const BACKUP_AGE: Duration = Duration::from_secs(2);
+/// The catch-up time of P4. A revocation that no peer has stored by then is reported as lost.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn format_root_key_name(organization_index: usize, generation: usize) -> String {
     format!("root-{organization_index}-{generation}.key")
@@ -131,6 +135,7 @@ impl FaultInjector<'_> {
         let (node, backup) =
             (intact_node.context("every node is damaged")?, self.create_file_name("backup"));
         let agent = workload.require_agent(target.organization_index).await?;
+        let late_agent = workload.require_agent(target.organization_index).await?;
         let grant_guard = workload.grant_gate.write().await;
         let arguments = format!("backup {backup}");
         retry_until_ok(LIVENESS_TIMEOUT, || self.run_station_command(Some(node), &arguments))
@@ -141,7 +146,16 @@ impl FaultInjector<'_> {
         workload.require_stored_revocation(&agent).await?;
         workload.require_commits_from_all_members().await?;
         workload.wait_for_members().await?;
+        self.revoke_while_idle(target, &late_agent).await?;
+        let peers =
+            self.api.organizations.iter().filter(|peer| peer.id() != target.organization.id());
+        let peer_leaders = try_join_all(peers.map(|peer| peer.wait_for_leader())).await?;
         target.nodes.iter().try_for_each(|node| self.replace_disk(node, false))?;
+        // What a peer's leader holds only in memory must not count.
+        for leader in peer_leaders {
+            self.kill_node(&leader)?;
+            self.start_node(&leader)?;
+        }
         drop((load_guard, grant_guard));
 
         self.run_station_command(Some(node), &format!("restore {backup}")).await?;
@@ -155,6 +169,44 @@ impl FaultInjector<'_> {
         target.organization.start().await?;
         self.damaged_nodes
             .retain(|name, _| target.nodes.iter().all(|node| node.to_string() != *name));
+        for revoked in [&agent, &late_agent] {
+            workload
+                .probe_nodes(revoked, self.api.list_node_indexes(target.organization_index))
+                .await;
+        }
         Ok(format!("from a backup of {node}"))
+    }
+
+    /// Revokes `agent` without asking any peer to store that, and without a later event that would
+    /// carry it. Returns once a peer reports every revocation as stored.
+    async fn revoke_while_idle(&self, target: &Target, agent: &Credential) -> Result<()> {
+        self.workload.require_revocation(agent).await?;
+        let check_peers = || async {
+            let (mut total_count, mut max_peer_count) = (0, 0);
+            for organization in &self.api.organizations {
+                let status = organization.wait_for_leader().await?.get_status().await?.station;
+                let read_count = |pointer| {
+                    status
+                        .pointer(pointer)
+                        .and_then(Value::as_u64)
+                        .with_context(|| format!("the station status has no {pointer}"))
+                };
+                let own_count = read_count("/checkpoint/revocation_count")?;
+                total_count += own_count;
+                if organization.id() != target.organization.id() {
+                    max_peer_count =
+                        max_peer_count.max(own_count + read_count("/foreign_revocation_count")?);
+                }
+            }
+            ensure!(
+                max_peer_count == total_count,
+                "no peer has stored more than {max_peer_count} of {total_count} revocations"
+            );
+            Ok(())
+        };
+        if let Err(error) = retry_until_ok(NOTICE_TIMEOUT, check_peers).await {
+            self.api.recorder.print_progress(&format!("{error:#}"));
+        }
+        Ok(())
     }
 }

@@ -213,6 +213,10 @@ impl Node {
     /// Proposes the pending checkpoints unless a cycle soon does. An idle station would otherwise
     /// hold them only in its leader's memory, and a restored peer could not get them back.
     async fn store_pending_checkpoints(&self) -> Result<(), Rejection> {
+        #[cfg(feature = "planted-bugs")]
+        if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_idle_notice") {
+            return Ok(());
+        }
         loop {
             sleep(MAX_PENDING_DURATION).await;
             self.require_leadership()?;

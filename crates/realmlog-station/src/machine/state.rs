@@ -136,6 +136,13 @@ impl StationState {
         self.foreign_checkpoints.get(organization).map(|(_, signed)| signed)
     }
 
+    pub fn count_foreign_revocations(&self) -> u64 {
+        self.foreign_checkpoints
+            .values()
+            .map(|(_, signed)| signed.get_checkpoint().revocation_count)
+            .sum()
+    }
+
     /// Returns by how many entries the log of `checkpoint` is longer than the one in this state.
     pub fn count_new_revocations(&self, checkpoint: &AuthorityCheckpoint) -> u64 {
         let known = self.get_checkpoint(&checkpoint.organization);

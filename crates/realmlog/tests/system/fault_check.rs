@@ -62,6 +62,11 @@ async fn retry_of_a_revoked_signer_gets_the_receipt_that_was_lost() {
 }
 
 #[tokio::test]
+async fn restored_station_keeps_a_revocation_that_only_idle_peers_received() {
+    run_scenario("station_restore", 2).await;
+}
+
+#[tokio::test]
 async fn random_schedule_on_three_node_stations_keeps_every_promise() {
     run_check(&Cli::new(), "--seed 2 --duration 10").await;
 }
