@@ -213,7 +213,7 @@ impl Context {
                         .await?;
                     // The verdict depends on the head, which pending copies may advance.
                     context.intake_queue.apply_received_copies().await;
-                    context.apply_resume(*resume)
+                    context.receive_resume(*resume).await
                 })
             }
             Message::CertificatesAhead(chains) => {

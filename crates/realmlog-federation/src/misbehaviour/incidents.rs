@@ -61,6 +61,10 @@ pub(crate) struct Incidents {
 }
 
 impl Incidents {
+    pub(super) fn get_record(&self, realm: &RealmId) -> RealmRecord {
+        self.records.read().get(realm).cloned().unwrap_or_default()
+    }
+
     pub fn get_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         let records = self.records.read();
         let Incident { verdict, commit_number, ref reason, .. } =
@@ -117,7 +121,7 @@ impl Incidents {
 }
 
 impl Context {
-    pub fn load_incidents(&self) -> Result<()> {
+    pub fn load_incidents(self: &Arc<Self>) -> Result<()> {
         for (realm, value) in self.ledgers.mirror.list_realm_metadata(METADATA_NAME) {
             let mut record: RealmRecord = decode(&value)?;
             record.incident.iter_mut().for_each(|incident| self.incidents.charge_proof(incident));
@@ -125,6 +129,7 @@ impl Context {
                 self.observe_key_epoch(resumption.station, resumption.key_epoch);
             }
             self.incidents.records.write().insert(realm, record);
+            self.schedule_divergence_check(&realm);
         }
         Ok(())
     }
@@ -203,7 +208,7 @@ record.incident = Some(incident);
     async fn send_records(self: Arc<Self>, link: Link, realms: Vec<RealmId>) {
         let Some(session) = self.transport.get_session(link) else { return };
         for realm in realms {
-            let record = self.incidents.records.read().get(&realm).cloned().unwrap_or_default();
+            let record = self.incidents.get_record(&realm);
             for message in self.build_messages(&record) {
                 if session.wait_until_queue_below(MAX_QUEUED_BYTES_BEFORE_PROOF).await.is_err() {
                     return;

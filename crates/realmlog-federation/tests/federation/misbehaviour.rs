@@ -276,3 +276,31 @@ async fn a_resume_stops_an_unquarantined_member_only_if_it_is_past_it_under_the_
     current_member.federation.submit_resume(resume).unwrap();
     assert!(current_member.federation.check_realm(&realm.id).is_ok());
 }
+
+#[tokio::test]
+async fn a_member_past_a_resume_continues_if_the_new_key_certifies_its_head() {
+    let (mut consortium, mut realm) = start_realm(&[1, 2, 1]).await;
+    let commit_hash = realm.get_head().hash;
+    consortium.commit_posts(&mut realm, 0, 2);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.block_links(2, &[0]);
+    rotate_station_key(&mut consortium);
+    let keys = consortium.get_keys(0);
+    let station_certificate = keys.control.get_checkpoint().station_certificate;
+    let resume = Resume { realm: realm.id, commit_number: 2, commit_hash, station_certificate };
+
+    for node in [0, 2].map(|index| consortium.get_gateway(index)) {
+        node.store_evidence(&keys.evidence);
+        node.federation.submit_resume(resume.clone().sign(&keys.root_key)).unwrap();
+    }
+
+    consortium.restart_node(2, 0, true).await;
+    let diverged = Some(RealmCondition::Diverged { commit_number: 3 });
+    assert_eq!(consortium.get_gateway(2).get_condition(&realm), diverged);
+    consortium.wait_for_nodes(&[2], "continues", |node| node.get_condition(&realm).is_none()).await;
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    for node in &consortium.organizations[1].nodes {
+        assert_eq!(node.federation.check_realm(&realm.id), Ok(()));
+    }
+}
