@@ -63,7 +63,8 @@ impl Node {
         let (listen, reserved_ports) = match spec.addresses {
             Some(addresses) => (addresses, Vec::new()),
             None => {
-                let (peer, client) = (ReservedPort::reserve()?, ReservedPort::reserve()?);
+                let reserve_port = || ReservedPort::reserve_for_node(options.is_detached);
+                let (peer, client) = (reserve_port()?, reserve_port()?);
                 (ListenAddresses { peer: peer.address, client: client.address }, vec![peer, client])
             }
         };

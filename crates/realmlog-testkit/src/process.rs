@@ -1,6 +1,7 @@
 //! Operating-system resources of a node: its process, ports and files.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -9,7 +10,9 @@ use std::{fs, io, thread};
 
 use tokio::net::TcpSocket;
 
-const PORT_RANGE: std::ops::Range<u16> = 12_000..32_000;
+const PORT_RANGE: Range<u16> = 16_000..32_000;
+/// A detached node outlives its reservation, so no other kind of node is given its ports.
+const DETACHED_PORT_RANGE: Range<u16> = 10_100..16_000;
 const MAX_PORT_ATTEMPTS: usize = 200;
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
@@ -54,10 +57,14 @@ pub struct ReservedPort {
 }
 
 impl ReservedPort {
-    /// Reserves a random port below the range from which outgoing connections take theirs, so that
-    /// it is also likely to be free when a detached node restarts.
+    /// Reserves a random port below the range from which outgoing connections take theirs.
     pub fn reserve() -> io::Result<Self> {
-        let reserve_random = || Self::reserve_port(rand::random_range(PORT_RANGE));
+        Self::reserve_for_node(false)
+    }
+
+    pub(crate) fn reserve_for_node(is_detached: bool) -> io::Result<Self> {
+        let range = if is_detached { DETACHED_PORT_RANGE } else { PORT_RANGE };
+        let reserve_random = || Self::reserve_port(rand::random_range(range.clone()));
         (1..MAX_PORT_ATTEMPTS)
             .fold(reserve_random(), |result, _| result.or_else(|_| reserve_random()))
     }

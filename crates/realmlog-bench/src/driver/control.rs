@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use realmlog_client::{ControlSubmission, Credential};
 use realmlog_protocol::{
-    Basis, ControlAction, ControlEvent, Grant, GrantKind, GrantTerms, Signable, SigningKey,
+    Basis, ControlAction, ControlEvent, ErrorCode, Grant, GrantKind, GrantTerms, Signable,
+    SigningKey,
 };
 
 use super::{RevocationSample, Signer, Worker};
@@ -82,10 +83,15 @@ impl Worker {
         let submissions: Vec<_> = subjects.iter().map(sign_revocation).collect();
         let submit_time = get_time();
         subjects.iter().for_each(|subject| subject.mark_revocation_submitted(submit_time));
-        for (subject, outcome) in
-            subjects.iter().zip(connection.submit_control(&submissions).await?)
-        {
-            outcome.into_result()?;
+        let outcomes = connection.submit_control(&submissions).await?;
+        for (subject, outcome) in subjects.iter().zip(outcomes) {
+            // A concurrent revocation of an agent's person removes the agent's grant.
+            let may_be_removed =
+                subject.is_agent() && subject.get_person().get_revocation_submit_time().is_some();
+            match outcome.into_result() {
+                Err(error) if may_be_removed && error.code() == ErrorCode::UnknownGrant => {}
+                result => drop(result?),
+            }
             subject.mark_revocation_committed();
         }
         let sample = RevocationSample {

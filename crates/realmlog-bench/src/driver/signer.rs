@@ -93,7 +93,7 @@ impl Signer {
         self.get_person().removal_count.load(Ordering::Acquire)
     }
 
-    fn get_person(&self) -> &Signer {
+    pub(super) fn get_person(&self) -> &Signer {
         self.owner.as_deref().unwrap_or(self)
     }
 }

@@ -73,7 +73,7 @@ async fn parts_on_a_host_list_merge_into_one_report() {
             .all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
     };
     let first_port =
-        std::iter::repeat_with(|| rand::random_range(10_000..30_000)).find(is_free).unwrap();
+        std::iter::repeat_with(|| rand::random_range(4_000..10_000)).find(is_free).unwrap();
     let format_host = |(index, role): (u16, &str)| {
         format!("127.0.0.1:{} {role}\n", first_port + index * PORTS_PER_HOST)
     };
