@@ -89,19 +89,33 @@ impl Simd for Ifma {
         Vector { register, ..vector }
     }
 
-    /// Three perfect shuffles.
     #[inline(always)]
     fn transpose(rows: &[Vector; LANE_COUNT]) -> [Vector; LANE_COUNT] {
-        let mut rows = *rows;
-        for _ in 0..3 {
-            let input = rows;
-            for index in 0..4 {
-                let (first, second) = (input[index], input[index + 4]);
-                rows[2 * index] = first.permute_pair(second, [0, 8, 1, 9, 2, 10, 3, 11]);
-                rows[2 * index + 1] = first.permute_pair(second, [4, 12, 5, 13, 6, 14, 7, 15]);
+        // SAFETY: `rows` proves that the CPU has the target features.
+        unsafe {
+            // Each step separates the even and the odd items of two neighboring rows: first lanes,
+            // then twice pairs of lanes.
+            let mut registers = unroll!(8, |index| {
+                let (first, second) =
+                    (rows[index % 4 * 2].register, rows[index % 4 * 2 + 1].register);
+                if index < 4 {
+                    _mm512_unpacklo_epi64(first, second)
+                } else {
+                    _mm512_unpackhi_epi64(first, second)
+                }
+            });
+            for _ in 0..2 {
+                registers = unroll!(8, |index| {
+                    let (first, second) = (registers[index % 4 * 2], registers[index % 4 * 2 + 1]);
+                    if index < 4 {
+                        _mm512_shuffle_i64x2::<0x88>(first, second)
+                    } else {
+                        _mm512_shuffle_i64x2::<0xdd>(first, second)
+                    }
+                });
             }
+            unroll!(8, |index| Vector { register: registers[index], simd: rows[0].simd })
         }
-        rows
     }
 
     #[inline(always)]
@@ -162,15 +176,6 @@ impl Vector {
         // SAFETY: `self` proves that the CPU has the target features.
         let register =
             unsafe { _mm512_madd52hi_epu64(self.register, left.register, right.register) };
-        Self { register, ..self }
-    }
-
-    /// Like `permute`, with indexes 8 to 15 selecting the lanes of `other`.
-    #[inline(always)]
-    fn permute_pair(self, other: Self, indexes: [u64; LANE_COUNT]) -> Self {
-        let indexes = self.simd.load_lanes(indexes).register;
-        // SAFETY: `self` proves that the CPU has the target features.
-        let register = unsafe { _mm512_permutex2var_epi64(self.register, indexes, other.register) };
         Self { register, ..self }
     }
 }

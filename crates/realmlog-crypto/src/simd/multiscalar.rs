@@ -14,7 +14,7 @@ type Term<'a> = crate::verify::Term<'a, AffinePoint>;
 
 /// Approximate crossovers between the methods, in 128-bit scalar halves.
 const MIN_SIZE_FOR_6_BIT_BUCKETS: usize = 270;
-const MIN_SIZE_FOR_8_BIT_BUCKETS: usize = 800;
+const MIN_SIZE_FOR_8_BIT_BUCKETS: usize = 1200;
 
 /// Returns whether 8 times the sum of `terms` is the identity.
 pub fn is_sum_small_order<S: Simd>(simd: S, terms: &[Term<'_>]) -> bool {
