@@ -15,6 +15,7 @@ mod error;
 mod evidence;
 mod realm;
 mod signature_batch;
+mod table;
 pub mod testing;
 mod verify;
 

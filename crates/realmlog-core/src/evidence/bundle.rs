@@ -35,8 +35,9 @@ pub(crate) struct ChainSummary {
     pub identity: Identity,
     pub ends_in_administrator: bool,
     pub scope: ScopeSummary,
-    /// The bits of each revocable link. Unused items repeat the first.
+    /// The bits of each revocable link.
     filter_bits: [FilterBits; MAX_CHAIN_LENGTH],
+    revocable_link_count: u8,
     /// No revocable link expires before this time.
     min_expires_at: Timestamp,
     /// A generation of the revocation archive that holds none of the revocable links.
@@ -54,6 +55,7 @@ impl VerifiedBundle {
         let mut chain = ChainSummary {
             filter_bits: [FilterBits::new(&grant_id); MAX_CHAIN_LENGTH],
             min_expires_at: grant.expires_at.unwrap_or(Timestamp::MAX),
+            revocable_link_count: 1,
             identity: grant.get_identity(),
             ends_in_administrator: grant.kind == GrantKind::Administrator,
             scope: ScopeSummary::new(
@@ -63,6 +65,7 @@ impl VerifiedBundle {
             checked_archive_generation: AtomicU32::new(0),
         };
         for (link, bits) in list_revocable_ancestors(&parent).zip(&mut chain.filter_bits[1..]) {
+            chain.revocable_link_count += 1;
             *bits = FilterBits::new(&link.grant_id);
             chain.min_expires_at = chain.min_expires_at.min(link.chain.min_expires_at);
         }
@@ -109,8 +112,8 @@ impl VerifiedBundle {
         log: LogHandle,
         time: Timestamp,
     ) -> Result<(), Rejection> {
-        let ChainSummary { filter_bits, min_expires_at, .. } = &self.chain;
-        if time < *min_expires_at
+        let filter_bits = &self.chain.filter_bits[..self.chain.revocable_link_count.into()];
+        if time < self.chain.min_expires_at
             && !filter_bits.iter().any(|bits| forest.has_filter_bits(*bits))
             && self.is_absent_from_archive(forest)
         {

@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use foldhash::HashMap;
 use parking_lot::RwLock;
 use realmlog_protocol::{
     AuthorityCheckpoint, ErrorCode, EvidenceId, OrganizationId, Rejection, RootAuthority, require,
@@ -12,7 +11,10 @@ use super::{
     LogHandle, RevocationArchive, VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
     checkpoint_memo::CheckpointMemo, revocation_forest::RevocationForest,
 };
-use crate::{CheckError, Pending};
+use crate::{
+    CheckError, Pending,
+    table::{Table, prefetch_item},
+};
 
 /// Bundle parts and invalid objects that a cache retains by default, at about 600 bytes each.
 const DEFAULT_CAPACITY: usize = 1 << 18;
@@ -27,7 +29,7 @@ pub(super) enum CachedObject {
 
 #[derive(Default)]
 struct CachedObjects {
-    by_id: HashMap<EvidenceId, CachedObject>,
+    by_id: Table<EvidenceId, CachedObject>,
     eviction_queue: VecDeque<EvidenceId>,
 }
 
@@ -134,7 +136,12 @@ impl EvidenceCache {
             InvalidAdmission,
             "revocation log {revocation_hash} does not extend the log of station certificate {station_certificate}"
         );
-        Ok(VerifiedCheckpoint { checkpoint: *checkpoint, station, log })
+        Ok(VerifiedCheckpoint {
+            checkpoint: *checkpoint,
+            station,
+            log,
+            forest: self.forest.clone(),
+        })
     }
 
     /// Returns whether the log of `checkpoint` starts with the log of `count` entries at `hash`.
@@ -158,9 +165,10 @@ impl EvidenceCache {
     /// Returns the valid bundle of each of `ids`, if there is one. Their cache misses overlap.
     pub(crate) fn find_bundles<'a>(
         &self,
-        ids: impl Iterator<Item = &'a EvidenceId>,
+        ids: impl Iterator<Item = &'a EvidenceId> + Clone,
     ) -> Vec<Option<Arc<VerifiedBundle>>> {
         let objects = self.objects.read();
+        ids.clone().for_each(|id| prefetch_item(&objects.by_id, id));
         let find_bundle = |id| match objects.by_id.get(id) {
             Some(CachedObject::Bundle(bundle)) => Some(bundle),
             _ => None,

@@ -18,7 +18,6 @@ pub struct VerifiedStation {
     pub root: Arc<RootAuthority>,
     /// The log that every log of this key epoch must extend.
     pub(super) base_log: LogHandle,
-    pub(super) forest: Arc<RwLock<RevocationForest>>,
 }
 
 impl Deref for VerifiedStation {
@@ -36,11 +35,18 @@ impl fmt::Debug for VerifiedStation {
 }
 
 /// A checkpoint whose certificate is its organization's and whose log extends the certificate's.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct VerifiedCheckpoint {
     pub(super) checkpoint: AuthorityCheckpoint,
     pub(super) station: Arc<VerifiedStation>,
     pub(super) log: LogHandle,
+    pub(super) forest: Arc<RwLock<RevocationForest>>,
+}
+
+impl fmt::Debug for VerifiedCheckpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.checkpoint.fmt(formatter)
+    }
 }
 
 impl VerifiedCheckpoint {
@@ -54,7 +60,7 @@ impl VerifiedCheckpoint {
 
     /// Rule V5 against this checkpoint alone, for an admission at `time`.
     pub fn check_bundle(&self, bundle: &VerifiedBundle, time: Timestamp) -> Result<(), Rejection> {
-        bundle.check_against_log(&self.station.forest.read(), self.log, time)
+        bundle.check_against_log(&self.forest.read(), self.log, time)
     }
 
     /// Rules V4 and V5 against a realm's `frontier`. Returns the new frontier if it advances.
@@ -64,7 +70,7 @@ impl VerifiedCheckpoint {
         bundle: &VerifiedBundle,
         time: Timestamp,
     ) -> Result<Option<Frontier>, CheckError> {
-        let forest = self.station.forest.read();
+        let forest = self.forest.read();
         let retained_log = match frontier {
             Some(frontier) => self.find_retained_log(frontier, &forest)?,
             None => None,

@@ -165,7 +165,7 @@ impl EvidenceCache {
             ErrorCode::InvalidEvidence,
         )?;
         let authority = root.verify_certificate(certificate)?;
-        let station = VerifiedStation { authority, root, base_log, forest: self.forest.clone() };
+        let station = VerifiedStation { authority, root, base_log };
         self.insert_object(id, CachedObject::Station(Arc::new(station)));
         Ok(())
     }

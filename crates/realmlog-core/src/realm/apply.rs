@@ -7,17 +7,14 @@
 use std::ops::Range;
 
 use realmlog_crypto::{HashPlan, HashSlot, PlanResults, PlannedRange};
-use realmlog_protocol::{
-    CommitHeader, Domain, EventId, Hash, Rejection, StateSummary, limits::MAX_ENTRIES_PER_COMMIT,
-    reject, require,
-};
+use realmlog_protocol::{CommitHeader, Domain, EventId, Hash, StateSummary, reject};
 use smallvec::SmallVec;
 
 use super::{
-    CommitSummary, History, RealmState,
-    open_commit::{NewEventIds, is_supported},
+    CommitSummary, History, RealmState, leaf_update::LeafUpdate, open_commit::NewEventIds,
+    state_map::StateMap, write_log::WriteLog,
 };
-use crate::{CheckError, CommitError, Head, Pending, VerifiedCommit};
+use crate::{CommitError, Head, Pending, VerifiedCommit};
 
 /// Typical Merkle nodes per commit, which sizes a plan.
 const NODES_PER_COMMIT: usize = 8;
@@ -45,17 +42,34 @@ pub struct RunOutcome {
 /// A commit that has passed every check except that of its state digest.
 struct StagedCommit<'a> {
     header: &'a CommitHeader,
+    event_count: u64,
+    /// Indexes into the write log.
+    write_range: Range<usize>,
+}
+
+/// The Merkle roots in the state digest of a staged commit.
+struct PlannedRoots {
     history_root: HashSlot,
     map_root: HashSlot,
-    event_count: u64,
 }
 
 struct StagedRun {
     /// Indexes into the staged commits of all jobs.
     commit_range: Range<usize>,
-    outcome: RunOutcome,
+    /// Indexes into the write log. It includes the writes of a commit that has failed.
+    write_range: Range<usize>,
+    failure: Option<CommitError>,
     commit_hashes: PlannedRange,
     savepoint: Savepoint,
+}
+
+/// The commits of all jobs after their hashes are computed.
+struct HashedCommits<'a> {
+    commits: Vec<StagedCommit<'a>>,
+    roots: Vec<PlannedRoots>,
+    digests: Vec<Hash>,
+    results: PlanResults,
+    write_log: WriteLog,
 }
 
 /// What a rollback restores, apart from the map.
@@ -63,7 +77,6 @@ struct Savepoint {
     head: Option<Head>,
     tenure_count: usize,
     last_authority_change: u64,
-    writes_length: usize,
 }
 
 /// A history followed by staged commits, whose event ids are in a [`NewEventIds`].
@@ -101,184 +114,124 @@ impl RealmState {
         }
         Self::prefetch_entries(&items);
 
-        let mut plan = HashPlan::with_capacity(NODES_PER_COMMIT * (commit_count + 2));
-        let mut commits = Vec::with_capacity(commit_count);
+        let (mut commits, mut write_log) =
+            (Vec::with_capacity(commit_count), WriteLog::with_capacity(items.len() / 2));
         let mut runs: Vec<_> =
-            jobs.iter_mut().map(|job| job.stage_run(&mut commits, &mut plan)).collect();
-        let results = plan.evaluate();
-        let digests = Domain::StateDigest
-            .hash_batch(commits.iter().map(|commit| commit.build_summary(&results)));
-        let finish_run = |(job, run): (&mut RunJob<'_, _>, &mut StagedRun)| {
-            let range = run.commit_range.clone();
-            job.finish_run(run, &commits[range.clone()], &digests[range], &results)
-        };
-        jobs.iter_mut().zip(&mut runs).map(finish_run).collect()
+            jobs.iter_mut().map(|job| job.stage_run(&mut commits, &mut write_log)).collect();
+        let hashed = hash_commits(jobs, &mut runs, commits, write_log);
+        jobs.iter_mut().zip(&mut runs).map(|(job, run)| job.finish_run(run, &hashed)).collect()
     }
+}
 
-    /// Checks all but the state digest, and makes `commit` the head, without its Merkle roots.
-    fn stage_commit(
-        &mut self,
-        commit: &VerifiedCommit,
-        new_ids: &mut NewEventIds,
-        history: &impl History,
-    ) -> Result<(), CommitError> {
-        self.check_succession(commit)?;
-        self.check_commit_fields(commit)
-            .map_err(|rejection| CommitError::Invalid { entry_index: None, rejection })?;
-        let mut open = self.open_commit(commit.header.timestamp, new_ids);
-        let verdict =
-            commit.entries.iter().try_for_each(|entry| self.apply_entry(entry, &mut open, history));
-        let rejection = match verdict {
-            Ok(()) => commit.defect.as_deref().cloned(),
-            Err(CheckError::Invalid(rejection)) => Some(rejection),
-            Err(CheckError::Pending(pending)) => return Err(pending.into()),
-        };
-        if let Some(rejection) = rejection {
-            return Err(CommitError::Invalid {
-                entry_index: Some(open.cursor.entry_index),
-                rejection,
-            });
+fn hash_commits<'a>(
+    jobs: &mut [RunJob<'_, impl History>],
+    runs: &mut [StagedRun],
+    commits: Vec<StagedCommit<'a>>,
+    write_log: WriteLog,
+) -> HashedCommits<'a> {
+    let updates = write_log.hash_writes();
+    StateMap::prefetch_leaves(
+        jobs.iter()
+            .zip(&*runs)
+            .map(|(job, run)| (&job.state.map, &updates[run.write_range.clone()])),
+    );
+    let mut plan = HashPlan::with_capacity(NODES_PER_COMMIT * (commits.len() + 2));
+    let mut roots = Vec::with_capacity(commits.len());
+    for (job, run) in jobs.iter_mut().zip(runs) {
+        for (commit, staged) in job.commits.iter().zip(&commits[run.commit_range.clone()]) {
+            let updates = &updates[staged.write_range.clone()];
+            roots.push(plan_roots(
+                job.state,
+                &commit.hash,
+                updates,
+                &mut run.commit_hashes,
+                &mut plan,
+            ));
         }
-        let head = Head {
-            header: commit.header,
-            hash: commit.hash,
-            history_root: Hash::ZERO,
-            map_root: Hash::ZERO,
-            event_count: self.log.get_event_count() + commit.entry_count as u64,
-        };
-        self.advance_head(head, open.has_authority_change);
-        Ok(())
     }
+    let results = plan.evaluate();
+    let digests =
+        Domain::StateDigest.hash_batch(commits.iter().zip(&roots).map(|(commit, roots)| {
+            let CommitHeader { realm, number, timestamp, entries_hash, .. } = *commit.header;
+            let (history_root, map_root) = (results[roots.history_root], results[roots.map_root]);
+            StateSummary { realm, number, history_root, timestamp, entries_hash, map_root }
+        }));
+    HashedCommits { commits, roots, digests, results, write_log }
+}
 
-    /// Checks that the realm's station certified `commit` as the successor of the head.
-    fn check_succession(&self, commit: &VerifiedCommit) -> Result<(), CommitError> {
-        let (realm, number, header) = (self.log.realm, self.log.get_next_number(), &commit.header);
-        if (header.realm, header.number) != (realm, number) {
-            return Err(CommitError::Uncertified(reject!(
-                WrongCommitNumber,
-                "got commit {} of realm {}, expected commit {number} of realm {realm}",
-                header.number,
-                header.realm
-            )));
-        }
-        let certifier = commit.certifier.as_ref().map(|certifier| certifier.organization);
-        let Some((_, rules_version)) = self
-            .find_governance(commit.genesis.as_deref())
-            .filter(|(station, _)| certifier.is_none_or(|certifier| certifier == *station))
-        else {
-            return Err(CommitError::Uncertified(reject!(
-                WrongStation,
-                "commit {number} is not certified by the station of realm {realm}"
-            )));
-        };
-        let head_hash = self.log.get_head_hash();
-        if header.previous_hash != head_hash {
-            return Err(CommitError::Fork(reject!(
-                WrongPreviousHash,
-                "commit {number} follows {}, expected {head_hash}",
-                header.previous_hash
-            )));
-        }
-        if !is_supported(rules_version) {
-            return Err(Pending::UnsupportedRulesVersion(rules_version).into());
-        }
-        Ok(())
-    }
-
-    fn check_commit_fields(&self, commit: &VerifiedCommit) -> Result<(), Rejection> {
-        let entry_count = commit.entry_count;
-        require!(
-            (1..=MAX_ENTRIES_PER_COMMIT).contains(&entry_count),
-            InvalidEntryCount,
-            "the commit has {entry_count} entries, expected 1 to {MAX_ENTRIES_PER_COMMIT}"
-        );
-        let (timestamp, head_timestamp) = (commit.header.timestamp, self.log.get_head_timestamp());
-        require!(
-            timestamp >= head_timestamp,
-            DecreasingTimestamp,
-            "timestamp {timestamp} is before the previous commit's {head_timestamp}"
-        );
-        if self.needs_handoff() {
-            let certifier =
-                commit.handoff_certifier.as_ref().map(|certifier| certifier.organization);
-            require!(
-                certifier == self.find_station_at(commit.header.number - 1),
-                InvalidHandoff,
-                "the first commit after a transfer lacks the former station's certificate"
-            );
-        } else {
-            require!(
-                commit.handoff.is_none(),
-                InvalidHandoff,
-                "the commit has a handoff, but does not follow a transfer"
-            );
-        }
-        Ok(())
-    }
+fn plan_roots(
+    state: &mut RealmState,
+    commit_hash: &Hash,
+    updates: &[LeafUpdate],
+    commit_hashes: &mut PlannedRange,
+    plan: &mut HashPlan,
+) -> PlannedRoots {
+    let history_root = commit_hashes.plan_root(&state.log.commit_hashes, plan);
+    commit_hashes.plan_appends(&state.log.commit_hashes, &[*commit_hash], plan);
+    state.map.update_leaves(updates);
+    PlannedRoots { history_root, map_root: state.map.plan_root(plan) }
 }
 
 impl<'a, H: History> RunJob<'a, H> {
     /// Stages the commits up to the first that fails, and appends them to `staged`.
-    fn stage_run(&mut self, staged: &mut Vec<StagedCommit<'a>>, plan: &mut HashPlan) -> StagedRun {
-        let (savepoint, first_index) = (self.create_savepoint(), staged.len());
-        let state = &mut *self.state;
+    fn stage_run(
+        &mut self,
+        staged: &mut Vec<StagedCommit<'a>>,
+        write_log: &mut WriteLog,
+    ) -> StagedRun {
+        let (savepoint, state) = (self.create_savepoint(), &mut *self.state);
+        let (first_index, first_write_index) = (staged.len(), write_log.count_writes());
         let first_number = state.log.get_next_number();
         let mut new_ids =
             NewEventIds::new(self.commits.iter().map(|commit| commit.entries.len()).sum());
-        let mut commit_hashes = PlannedRange::new(&state.log.commit_hashes);
-        let mut outcome = RunOutcome::default();
-        state.map.recorded_writes = self.writes.as_deref_mut().map(std::mem::take);
-        for commit in self.commits {
+        let verdict = self.commits.iter().try_for_each(|commit| {
             let history = StagedHistory {
                 history: self.history,
                 first_number,
                 commits: &staged[first_index..],
             };
-            if let Err(error) = state.stage_commit(commit, &mut new_ids, &history) {
-                outcome.failure = Some(error);
-                break;
-            }
+            let write_index = write_log.count_writes();
+            state.stage_commit(commit, &mut new_ids, write_log, &history)?;
             staged.push(StagedCommit {
                 header: &commit.header,
-                history_root: commit_hashes.plan_root(&state.log.commit_hashes, plan),
-                map_root: state.map.plan_root(plan),
                 event_count: state.log.get_event_count(),
+                write_range: write_index..write_log.count_writes(),
             });
-            commit_hashes.plan_append(&state.log.commit_hashes, &commit.hash, plan);
-            outcome.applied_count += 1;
-            if let Some(writes) = &state.map.recorded_writes {
-                outcome.write_ends.push(writes.len());
-            }
+            Ok(())
+        });
+        StagedRun {
+            commit_range: first_index..staged.len(),
+            write_range: first_write_index..write_log.count_writes(),
+            failure: verdict.err(),
+            commit_hashes: PlannedRange::new(&state.log.commit_hashes),
+            savepoint,
         }
-        if let Some(writes) = &mut self.writes {
-            **writes = state.map.recorded_writes.take().unwrap_or_default();
-        }
-        StagedRun { commit_range: first_index..staged.len(), outcome, commit_hashes, savepoint }
     }
 
-    /// `digests` has the computed state digest of each of `commits`.
-    fn finish_run(
-        &mut self,
-        run: &mut StagedRun,
-        commits: &[StagedCommit<'_>],
-        digests: &[Hash],
-        results: &PlanResults,
-    ) -> RunOutcome {
+    fn finish_run(&mut self, run: &mut StagedRun, hashed: &HashedCommits<'_>) -> RunOutcome {
+        let (HashedCommits { results, write_log, .. }, range) = (hashed, run.commit_range.clone());
+        let commits = &hashed.commits[range.clone()];
         self.state.map.finish_plan(results);
-        let failure = find_wrong_digest(commits, digests)
-            .or_else(|| Some((run.outcome.applied_count, run.outcome.failure.take()?)));
+        let failure = find_wrong_digest(commits, &hashed.digests[range.clone()])
+            .or_else(|| Some((commits.len(), run.failure.take()?)));
         if let Some((valid_count, error)) = failure {
-            let mut outcome = self.retry_valid_commits(&run.savepoint, valid_count);
+            let mut outcome = self.retry_valid_commits(run, write_log, valid_count);
             outcome.failure.get_or_insert(error);
             return outcome;
         }
-        self.state.map.commit();
         run.commit_hashes.finish(&mut self.state.log.commit_hashes, results);
-        if let Some((head, last)) = self.state.log.head.as_mut().zip(commits.last()) {
+        if let Some((head, roots)) = self.state.log.head.as_mut().zip(hashed.roots[range].last()) {
             (head.history_root, head.map_root) =
-                (results[last.history_root], results[last.map_root]);
+                (results[roots.history_root], results[roots.map_root]);
         }
-        std::mem::take(&mut run.outcome)
+        let mut outcome = RunOutcome { applied_count: commits.len(), ..RunOutcome::default() };
+        if let Some(writes) = &mut self.writes {
+            for commit in commits {
+                writes.extend_from_slice(write_log.get_encodings(commit.write_range.clone()));
+                outcome.write_ends.push(writes.len());
+            }
+        }
+        outcome
     }
 
     fn create_savepoint(&self) -> Savepoint {
@@ -286,36 +239,28 @@ impl<'a, H: History> RunJob<'a, H> {
             head: self.state.log.head,
             tenure_count: self.state.tenures.len(),
             last_authority_change: self.state.last_authority_change,
-            writes_length: self.writes.as_ref().map_or(0, |writes| writes.len()),
         }
     }
 
-    /// Rolls back to `savepoint` and applies only the first `valid_count` commits.
+    /// Rolls `run` back and applies only the first `valid_count` commits.
     #[cold]
-    fn retry_valid_commits(&mut self, savepoint: &Savepoint, valid_count: usize) -> RunOutcome {
-        let (state, mut writes) = (&mut *self.state, self.writes.as_deref_mut());
-        state.map.roll_back();
-        state.log.head = savepoint.head;
-        state.tenures.truncate(savepoint.tenure_count);
-        state.last_authority_change = savepoint.last_authority_change;
-        if let Some(writes) = &mut writes {
-            writes.truncate(savepoint.writes_length);
-        }
+    fn retry_valid_commits(
+        &mut self,
+        run: &StagedRun,
+        write_log: &WriteLog,
+        valid_count: usize,
+    ) -> RunOutcome {
+        let (state, writes) = (&mut *self.state, self.writes.as_deref_mut());
+        write_log.roll_back(&mut state.map, run.write_range.clone());
+        state.log.head = run.savepoint.head;
+        state.tenures.truncate(run.savepoint.tenure_count);
+        state.last_authority_change = run.savepoint.last_authority_change;
         match &self.commits[..valid_count] {
             [] => RunOutcome::default(),
             commits => {
                 RealmState::apply_run(RunJob { state, commits, history: self.history, writes })
             }
         }
-    }
-}
-
-impl StagedCommit<'_> {
-    #[inline]
-    fn build_summary(&self, results: &PlanResults) -> StateSummary {
-        let CommitHeader { realm, number, timestamp, entries_hash, .. } = *self.header;
-        let (history_root, map_root) = (results[self.history_root], results[self.map_root]);
-        StateSummary { realm, number, history_root, timestamp, entries_hash, map_root }
     }
 }
 

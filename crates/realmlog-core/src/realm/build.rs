@@ -1,5 +1,7 @@
 //! Builds commits at a station. The hashes of all realms in one call share the SHA-256 lanes.
 
+use std::ops::Range;
+
 use realmlog_crypto::{HashPlan, PlannedRange};
 use realmlog_protocol::{
     Action, CommitCertificate, Domain, EntriesSummary, Genesis, OrganizationId, Rejection,
@@ -9,6 +11,8 @@ use realmlog_protocol::{
 use super::{
     History, RealmState,
     open_commit::{NewEventIds, is_supported},
+    state_map::StateMap,
+    write_log::WriteLog,
 };
 use crate::{CheckError, Head, Pending, VerifiedCommit, VerifiedEntry};
 
@@ -35,6 +39,8 @@ struct UnhashedCommit<'a> {
     state: &'a mut RealmState,
     handoff: Option<&'a CommitCertificate>,
     entries: Vec<VerifiedEntry>,
+    /// Indexes into the write log.
+    write_range: Range<usize>,
 }
 
 impl RealmState {
@@ -67,17 +73,28 @@ impl RealmState {
             .for_each(|job| items.extend(job.entries.iter().map(|entry| (&*job.state, entry))));
         Self::prefetch_entries(&items);
 
+        let mut write_log = WriteLog::with_capacity(items.len() / 2);
         let (mut results, mut commits) =
             (Vec::with_capacity(jobs.len()), Vec::with_capacity(jobs.len()));
         for (job_index, job) in jobs.iter_mut().enumerate() {
             let handoff = job.handoff.filter(|_| job.state.needs_handoff());
-            let verdicts = job.apply_valid_entries(station, timestamp, handoff.is_some());
+            let first_write_index = write_log.count_writes();
+            let verdicts =
+                job.apply_valid_entries(station, timestamp, handoff.is_some(), &mut write_log);
             if verdicts.is_ok() && !job.entries.is_empty() {
                 let entries = std::mem::take(job.entries);
-                commits.push(UnhashedCommit { job_index, state: job.state, handoff, entries });
+                let write_range = first_write_index..write_log.count_writes();
+                commits.push(UnhashedCommit {
+                    job_index,
+                    state: job.state,
+                    handoff,
+                    entries,
+                    write_range,
+                });
             }
             results.push(verdicts.map(|verdicts| BuiltCommit { verdicts, commit: None }));
         }
+        update_leaves(&mut commits, &write_log);
         let heads = compute_heads(&mut commits, timestamp);
         append_commit_hashes(&mut commits, &heads);
         for (commit, head) in commits.into_iter().zip(&heads) {
@@ -125,6 +142,7 @@ impl<H: History> BuildJob<'_, H> {
         station: &OrganizationId,
         timestamp: Timestamp,
         has_handoff: bool,
+        write_log: &mut WriteLog,
     ) -> Result<Vec<Result<u32, Rejection>>, Pending> {
         let Self { state, entries, history, .. } = self;
         let genesis = entries.iter().find_map(|entry| match &entry.get_event().action {
@@ -139,14 +157,16 @@ impl<H: History> BuildJob<'_, H> {
         let mut new_ids = NewEventIds::new(entries.len());
         let mut open =
             state.open_commit(timestamp.max(state.log.get_head_timestamp()), &mut new_ids);
+        let first_write_index = write_log.count_writes();
         let mut verdicts = Vec::with_capacity(entries.len());
         for entry in entries.iter() {
             let entry_index = open.cursor.entry_index;
-            verdicts.push(match state.apply_entry(entry, &mut open, *history) {
+            verdicts.push(match state.apply_entry(entry, &mut open, write_log, *history) {
                 Ok(()) => Ok(entry_index),
                 Err(CheckError::Invalid(rejection)) => Err(rejection),
                 Err(CheckError::Pending(pending)) => {
-                    state.map.roll_back();
+                    write_log
+                        .roll_back(&mut state.map, first_write_index..write_log.count_writes());
                     return Err(pending);
                 }
             });
@@ -170,9 +190,18 @@ impl UnhashedCommit<'_> {
             entries: self.entries.into(),
             defect: None,
         };
-        self.state.map.commit();
         self.state.advance_head(*head, commit.has_authority_change());
         commit
+    }
+}
+
+fn update_leaves(commits: &mut [UnhashedCommit<'_>], write_log: &WriteLog) {
+    let updates = write_log.hash_writes();
+    StateMap::prefetch_leaves(
+        commits.iter().map(|commit| (&commit.state.map, &updates[commit.write_range.clone()])),
+    );
+    for commit in commits {
+        commit.state.map.update_leaves(&updates[commit.write_range.clone()]);
     }
 }
 
@@ -223,7 +252,7 @@ fn append_commit_hashes(commits: &mut [UnhashedCommit<'_>], heads: &[Head]) {
     let mut plan = HashPlan::with_capacity(2 * (commits.len() + 2));
     let plan_append = |(commit, head): (&UnhashedCommit<'_>, &Head)| {
         let mut planned = PlannedRange::new(&commit.state.log.commit_hashes);
-        planned.plan_append(&commit.state.log.commit_hashes, &head.hash, &mut plan);
+        planned.plan_appends(&commit.state.log.commit_hashes, &[head.hash], &mut plan);
         planned
     };
     let ranges: Vec<_> = commits.iter().zip(heads).map(plan_append).collect();

@@ -2,11 +2,17 @@
 
 use borsh::BorshDeserialize;
 use foldhash::{HashSet, HashSetExt};
+use realmlog_crypto::{HashPlan, PlannedRange};
 use realmlog_protocol::{
     CommitHeader, Hash, Rejection, StateKey, StateValue, Timestamp, reject, require,
 };
 
-use super::{History, RealmState, RunJob};
+use super::{
+    History, RealmState, RunJob,
+    leaf_update::{EncodedWrite, hash_writes},
+    state_map::StateMap,
+    write_log::TYPICAL_WRITE_BYTES,
+};
 use crate::{CommitError, Head, VerifiedCommit};
 
 /// The effect of consecutive commits on a realm's state.
@@ -14,7 +20,7 @@ use crate::{CommitError, Head, VerifiedCommit};
 pub struct StateDelta {
     /// The hash of each commit.
     pub commit_hashes: Vec<Hash>,
-    /// What [`RealmState::apply_commit_recording_writes`] has recorded for them, concatenated.
+    /// What [`RunJob::writes`] has received for them, concatenated.
     pub writes: Vec<u8>,
     /// The last commit's timestamp.
     pub timestamp: Timestamp,
@@ -47,8 +53,7 @@ impl RealmState {
             return Ok(());
         };
         self.apply_writes(&delta.writes)?;
-        earlier_hashes.iter().for_each(|hash| self.log.commit_hashes.append(*hash));
-        let map_root = self.map.compute_root();
+        let map_root = self.compute_roots(earlier_hashes);
         let head = self.log.compute_next_head(delta.timestamp, delta.entries_hash, 0, map_root);
         let previous_hash = earlier_hashes.last().copied().unwrap_or(head.header.previous_hash);
         let header = CommitHeader { previous_hash, ..head.header };
@@ -66,29 +71,48 @@ impl RealmState {
         Ok(())
     }
 
+    /// Appends `commit_hashes` to the mountain range and returns the root of the map.
+    fn compute_roots(&mut self, commit_hashes: &[Hash]) -> Hash {
+        let mut plan = HashPlan::with_capacity(4 * (commit_hashes.len() + 4));
+        let mut range = PlannedRange::new(&self.log.commit_hashes);
+        range.plan_appends(&self.log.commit_hashes, commit_hashes, &mut plan);
+        let map_root = self.map.plan_root(&mut plan);
+        let results = plan.evaluate();
+        range.finish(&mut self.log.commit_hashes, &results);
+        self.map.finish_plan(&results);
+        results[map_root]
+    }
+
     /// Applies the last write of each key in `input`.
     fn apply_writes(&mut self, mut input: &[u8]) -> Result<(), Rejection> {
         let build_error = |error| reject!(WrongStateDigest, "a map write is malformed: {error}");
-        let mut writes = Vec::new();
+        let mut writes = Vec::with_capacity(input.len().div_ceil(TYPICAL_WRITE_BYTES));
         while !input.is_empty() {
             let start = input;
             let key = StateKey::deserialize(&mut input).map_err(build_error)?;
             let key_bytes = &start[..start.len() - input.len()];
             let value = Option::<StateValue>::deserialize(&mut input).map_err(build_error)?;
-            writes.push((key_bytes, Some((key, value))));
+            let value_bytes = &start[key_bytes.len()..start.len() - input.len()];
+            writes.push((EncodedWrite { key: key_bytes, value: value_bytes }, Some((key, value))));
         }
         let mut later_keys = HashSet::with_capacity(writes.len());
-        for (key_bytes, write) in writes.iter_mut().rev() {
-            write.take_if(|_| !later_keys.insert(*key_bytes));
+        for (encoding, write) in writes.iter_mut().rev() {
+            write.take_if(|_| !later_keys.insert(encoding.key));
         }
-        for (key, value) in writes.into_iter().filter_map(|(_, write)| write) {
+        let mut encodings = Vec::with_capacity(later_keys.len());
+        for (encoding, write) in &mut writes {
+            let Some((key, value)) = write.take() else { continue };
             require!(
                 self.is_applicable_write(&key, value.as_ref()),
                 WrongStateDigest,
                 "{value:?} cannot be written under {key:?}"
             );
-            self.map.replace(key, value);
+            self.map.replace_indexed(key, value);
+            encodings.push(*encoding);
         }
+        let updates = hash_writes(encodings.iter().copied());
+        StateMap::prefetch_leaves([(&self.map, updates.as_slice())].into_iter());
+        self.map.update_leaves(&updates);
         Ok(())
     }
 

@@ -3,14 +3,17 @@
 mod apply;
 mod authorization;
 mod build;
+mod commit_rules;
 mod deltas;
 mod history;
+mod leaf_update;
 mod memory_history;
 mod open_commit;
 mod preconditions;
 mod prefetch;
 mod reducer;
 mod state_map;
+mod write_log;
 
 pub use apply::{RunJob, RunOutcome};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -93,6 +96,7 @@ impl RealmState {
         self.last_authority_change
     }
 
+    #[inline]
     pub fn get_circle(&self, circle: &CircleId) -> Option<&Circle> {
         self.map.get_circle(circle)
     }
@@ -107,6 +111,7 @@ impl RealmState {
         self.map.list_circles()
     }
 
+    #[inline]
     pub fn get_membership(&self, circle: &CircleId, member: &Identity) -> Option<&Membership> {
         self.get_circle(circle)?.members.get(member)
     }
@@ -126,6 +131,7 @@ impl RealmState {
             .is_some_and(|circle| circle.member_counts.contains_key(organization))
     }
 
+    #[inline]
     pub fn get_frontier(&self, organization: &OrganizationId) -> Option<&Frontier> {
         self.map.get_frontier(organization)
     }

@@ -8,7 +8,7 @@ use realmlog_protocol::{
     Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
 };
 
-use super::{Candidate, History, RealmState};
+use super::{Candidate, History, RealmState, reducer::Reducer, write_log::WriteLog};
 use crate::{
     CheckError, Head, VerifiedBundle, VerifiedEntry,
     verify::{EventFacts, check_target_realm},
@@ -85,6 +85,7 @@ impl RealmState {
         &mut self,
         entry: &VerifiedEntry,
         open: &mut OpenCommit<'_>,
+        write_log: &mut WriteLog,
         history: &impl History,
     ) -> Result<(), CheckError> {
         let (VerifiedEntry { facts, checkpoint, .. }, entry) = (entry, entry.get_entry());
@@ -108,10 +109,14 @@ impl RealmState {
         };
         self.check_candidate(candidate, open, history)?;
 
+        let mut reducer = Reducer { map: &mut self.map, write_log };
         if let Some(frontier) = new_frontier {
-            self.map.write(StateKey::Frontier(organization), Some(StateValue::Frontier(frontier)));
+            reducer.write_value(
+                StateKey::Frontier(organization),
+                Some(StateValue::Frontier(frontier)),
+            );
         }
-        self.apply_action(candidate);
+        reducer.apply_action(candidate);
         if let Some(ids) = &mut open.new_ids.0 {
             ids.insert(facts.id);
         }

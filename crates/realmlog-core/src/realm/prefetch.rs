@@ -1,10 +1,9 @@
 //! Loads what stage 2 will read into the CPU's cache. Nothing here affects a result.
 
-use realmlog_crypto::{MerkleMap, prefetch_value};
-use realmlog_protocol::{Action, Domain, StateKey};
+use realmlog_crypto::prefetch_value;
 
 use super::RealmState;
-use crate::{VerifiedCommit, VerifiedEntry};
+use crate::{VerifiedCommit, VerifiedEntry, table::prefetch_item};
 
 /// The commits of a long run that are prefetched together.
 const GROUP_LENGTH: usize = 32;
@@ -38,45 +37,17 @@ impl RealmState {
                 prefetch_value(&*entry.checkpoint);
             }
         }
-        let circles: Vec<_> = items
-            .iter()
-            .map(|(state, entry)| {
-                state
-                    .get_circle(&entry.get_entry().event.circle)
-                    .inspect(|circle| prefetch_value(*circle))
-            })
-            .collect();
-        let frontiers: Vec<_> = items
-            .iter()
-            .map(|(state, entry)| {
-                state.log.commit_hashes.prefetch_peaks();
-                state
-                    .get_frontier(&entry.checkpoint.get_checkpoint().organization)
-                    .inspect(|frontier| prefetch_value(*frontier))
-            })
-            .collect();
-        for ((_, entry), circle) in items.iter().zip(circles) {
-            let signer = entry.facts.bundle.get_identity();
-            circle
-                .and_then(|circle| circle.members.get(&signer))
-                .into_iter()
-                .for_each(prefetch_value);
+        for (state, entry) in items {
+            state.map.prefetch_items(
+                &entry.get_event().circle,
+                &entry.facts.bundle.chain.identity.organization,
+            );
+            state.log.commit_hashes.prefetch_peaks();
         }
-
-        let (mut maps, mut keys) =
-            (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
-        for ((state, entry), frontier) in items.iter().zip(frontiers) {
-            let (checkpoint, entry) = (entry.checkpoint.get_checkpoint(), entry.get_entry());
-            if frontier.is_none_or(|frontier| {
-                frontier.checkpoint.revocation_count < checkpoint.revocation_count
-            }) {
-                keys.push(StateKey::Frontier(checkpoint.organization));
+        for (state, entry) in items {
+            if let Some(circle) = state.get_circle(&entry.get_event().circle) {
+                prefetch_item(&circle.members, &entry.facts.bundle.chain.identity);
             }
-            if let Action::RecordPut { key, .. } = entry.event.action {
-                keys.push(StateKey::Record(entry.event.circle, key));
-            }
-            maps.resize(keys.len(), state.map.get_merkle_map());
         }
-        MerkleMap::prefetch_paths(maps.into_iter().zip(&Domain::StateKey.hash_batch(keys.iter())));
     }
 }

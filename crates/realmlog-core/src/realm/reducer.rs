@@ -5,11 +5,20 @@ use realmlog_protocol::{
     StateKey, StateValue,
 };
 
-use super::{Candidate, RealmState};
+use super::{Candidate, state_map::StateMap, write_log::WriteLog};
 
-impl RealmState {
+pub(super) struct Reducer<'a> {
+    pub map: &'a mut StateMap,
+    pub write_log: &'a mut WriteLog,
+}
+
+impl Reducer<'_> {
+    pub fn write_value(&mut self, key: StateKey, value: Option<StateValue>) {
+        self.write_log.write_value(self.map, key, value);
+    }
+
     /// Applies a candidate that has passed every rule.
-    pub(super) fn apply_action(&mut self, Candidate { event, facts, cursor, .. }: Candidate<'_>) {
+    pub fn apply_action(&mut self, Candidate { event, facts, cursor, .. }: Candidate<'_>) {
         let (circle, number) = (event.circle, cursor.commit_number);
         let signer = facts.bundle.get_identity();
         match &event.action {
@@ -22,7 +31,7 @@ impl RealmState {
                     closed: false,
                     predecessor: genesis.predecessor,
                 };
-                self.map.write(StateKey::Settings, Some(StateValue::Settings(settings)));
+                self.write_value(StateKey::Settings, Some(StateValue::Settings(settings)));
                 self.create_circle(CircleId(facts.id.0), None, signer, number);
             }
             Action::RealmClose => self.update_settings(|settings| settings.closed = true),
@@ -40,8 +49,11 @@ impl RealmState {
             Action::MemberRemove { member } => self.remove_members(circle, &[*member]),
             Action::MemberLeave => self.remove_members(circle, &[signer]),
             Action::OrganizationRemove { organization } => {
-                let members =
-                    self.get_circle(&circle).into_iter().flat_map(|circle| circle.members.keys());
+                let members = self
+                    .map
+                    .get_circle(&circle)
+                    .into_iter()
+                    .flat_map(|circle| circle.members.keys());
                 let members: Vec<_> = members
                     .filter(|member| member.organization == *organization)
                     .copied()
@@ -58,19 +70,19 @@ impl RealmState {
                     hold: hold_until
                         .map(|until| Box::new(Hold { holder: facts.bundle.get_actor(), until })),
                 };
-                self.map.write(StateKey::Record(circle, *key), Some(StateValue::Record(record)));
+                self.write_value(StateKey::Record(circle, *key), Some(StateValue::Record(record)));
             }
             Action::RecordDelete { key, .. } => {
-                self.map.write(StateKey::Record(circle, *key), None)
+                self.write_value(StateKey::Record(circle, *key), None)
             }
             Action::MessagePost | Action::MessageEdit(_) | Action::MessageRedact(_) => {}
         }
     }
 
     fn update_settings(&mut self, update: impl FnOnce(&mut RealmSettings)) {
-        let mut settings = *self.get_settings().expect("rule V6 found an earlier commit");
+        let mut settings = *self.map.get_settings().expect("rule V6 found an earlier commit");
         update(&mut settings);
-        self.map.write(StateKey::Settings, Some(StateValue::Settings(settings)));
+        self.write_value(StateKey::Settings, Some(StateValue::Settings(settings)));
     }
 
     fn create_circle(
@@ -80,9 +92,10 @@ impl RealmState {
         owner: Identity,
         commit_number: u64,
     ) {
-        let depth =
-            parent.and_then(|parent| self.get_circle(&parent)).map_or(0, |parent| parent.depth + 1);
-        self.map.write(
+        let depth = parent
+            .and_then(|parent| self.map.get_circle(&parent))
+            .map_or(0, |parent| parent.depth + 1);
+        self.write_value(
             StateKey::Circle(circle),
             Some(StateValue::Circle(CircleRecord { parent, depth })),
         );
@@ -90,13 +103,13 @@ impl RealmState {
     }
 
     fn set_role(&mut self, circle: CircleId, member: Identity, role: Role, commit_number: u64) {
-        let previous = self.get_membership(&circle, &member);
+        let previous = self.map.get_circle(&circle).and_then(|circle| circle.members.get(&member));
         let held_since = Role::ALL.map(|level| match previous {
             _ if level > role => 0,
             Some(previous) if level <= previous.role => previous.held_since[level as usize],
             _ => commit_number,
         });
-        self.map.write(
+        self.write_value(
             StateKey::Member(circle, member),
             Some(StateValue::Member(Membership { role, held_since })),
         );
@@ -104,9 +117,9 @@ impl RealmState {
 
     /// Removes `members` from `circle_id` and its descendants. Recursion is bounded by circle depth.
     fn remove_members(&mut self, circle_id: CircleId, members: &[Identity]) {
-        let Some(circle) = self.get_circle(&circle_id) else { return };
+        let Some(circle) = self.map.get_circle(&circle_id) else { return };
         let present: Vec<_> =
-            members.iter().filter(|member| circle.members.contains_key(member)).copied().collect();
+            members.iter().filter(|member| circle.members.contains_key(*member)).copied().collect();
         if present.is_empty() {
             return;
         }
@@ -114,7 +127,7 @@ impl RealmState {
             self.remove_members(child, &present);
         }
         for member in present {
-            self.map.write(StateKey::Member(circle_id, member), None);
+            self.write_value(StateKey::Member(circle_id, member), None);
         }
     }
 }

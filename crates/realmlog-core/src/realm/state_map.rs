@@ -1,14 +1,19 @@
-//! A realm's authenticated key-value map, with typed indexes and an undo log.
+//! A realm's authenticated key-value map, with typed indexes.
 
 use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
-use realmlog_crypto::{Hash, HashPlan, HashSlot, MapProof, MerkleMap, PlanResults};
+use realmlog_crypto::{HashPlan, HashSlot, MapLeaf, MapProof, MerkleMap, PlanResults};
 use realmlog_protocol::{
-    CircleId, CircleRecord, Frontier, Identity, Membership, OrganizationId, RealmSettings, Record,
-    RecordKey, Role, StateKey, StateValue,
+    CircleId, CircleRecord, Domain, Frontier, Identity, Membership, OrganizationId, RealmSettings,
+    Record, RecordKey, Role, StateKey, StateValue,
 };
+
+use super::leaf_update::LeafUpdate;
+use crate::table::{Table, prefetch_item};
+
+/// The items of a snapshot that are decoded before they are hashed together.
+const LOAD_GROUP_LENGTH: usize = 256;
 
 /// A circle and everything in it.
 #[derive(Clone, Debug)]
@@ -19,9 +24,9 @@ pub struct Circle {
     pub depth: u8,
     /// In no particular order.
     pub children: Vec<CircleId>,
-    pub members: HashMap<Identity, Membership>,
+    pub members: Table<Identity, Membership>,
     /// The number of members of each organization that has any.
-    pub member_counts: HashMap<OrganizationId, u32>,
+    pub member_counts: Table<OrganizationId, u32>,
     pub owner_count: usize,
     pub records: BTreeMap<RecordKey, Record>,
 }
@@ -32,8 +37,8 @@ impl Circle {
             parent,
             depth,
             children: Vec::new(),
-            members: HashMap::default(),
-            member_counts: HashMap::default(),
+            members: Table::default(),
+            member_counts: Table::default(),
             owner_count: 0,
             records: BTreeMap::new(),
         }
@@ -70,13 +75,9 @@ impl Circle {
 pub(super) struct StateMap {
     merkle_map: MerkleMap,
     settings: Option<RealmSettings>,
-    circles: HashMap<CircleId, Circle>,
-    frontiers: HashMap<OrganizationId, Frontier>,
+    circles: Table<CircleId, Circle>,
+    frontiers: Table<OrganizationId, Frontier>,
     record_count: usize,
-    /// The previous value of each key written since the last commit.
-    undo_log: Vec<(StateKey, Option<StateValue>)>,
-    /// While set, receives the encoded key and value of each write.
-    pub recorded_writes: Option<Vec<u8>>,
 }
 
 impl StateMap {
@@ -98,16 +99,15 @@ impl StateMap {
         self.frontiers.get(organization)
     }
 
+    /// Loads one circle and one frontier into the CPU's cache.
+    #[inline]
+    pub fn prefetch_items(&self, circle: &CircleId, organization: &OrganizationId) {
+        prefetch_item(&self.circles, circle);
+        prefetch_item(&self.frontiers, organization);
+    }
+
     pub fn get_record_count(&self) -> usize {
         self.record_count
-    }
-
-    pub fn get_merkle_map(&self) -> &MerkleMap {
-        &self.merkle_map
-    }
-
-    pub fn compute_root(&mut self) -> Hash {
-        self.merkle_map.compute_root()
     }
 
     /// See [`MerkleMap::plan_root`].
@@ -123,33 +123,29 @@ impl StateMap {
         self.merkle_map.prove(&key.compute_hash())
     }
 
-    /// Writes or deletes `key`. The circle of a member or record must exist.
-    pub fn write(&mut self, key: StateKey, value: Option<StateValue>) {
-        if let Some(output) = &mut self.recorded_writes {
-            (&key, &value).serialize(output).expect("writing to a vector cannot fail");
-        }
-        let previous = self.replace(key, value);
-        self.undo_log.push((key, previous));
+    /// Loads what [`Self::update_leaves`] will read in each map into the CPU's cache.
+    pub fn prefetch_leaves<'a>(maps: impl Iterator<Item = (&'a Self, &'a [LeafUpdate])>) {
+        MerkleMap::prefetch_paths(maps.flat_map(|(map, updates)| {
+            updates.iter().map(|update| (&map.merkle_map, &update.key))
+        }));
     }
 
-    /// Makes the writes so far permanent.
-    pub fn commit(&mut self) {
-        self.undo_log = Vec::new();
-    }
-
-    /// Reverts every write since the last commit.
-    pub fn roll_back(&mut self) {
-        for (key, previous) in std::mem::take(&mut self.undo_log).into_iter().rev() {
-            self.replace(key, previous);
+    /// Completes writes that [`Self::replace_indexed`] has begun.
+    pub fn update_leaves(&mut self, updates: &[LeafUpdate]) {
+        for LeafUpdate { key, value } in updates {
+            match value {
+                Some(value) => self.merkle_map.insert(*key, *value),
+                None => drop(self.merkle_map.remove(key)),
+            }
         }
     }
 
-    /// Like [`Self::write`], without the undo log. Returns the previous value.
-    pub fn replace(&mut self, key: StateKey, value: Option<StateValue>) -> Option<StateValue> {
-        match &value {
-            Some(value) => self.merkle_map.insert(key.compute_hash(), value.compute_hash()),
-            None => drop(self.merkle_map.remove(&key.compute_hash())),
-        }
+    /// Writes or deletes `key` in the typed indexes only, and returns the previous value.
+    pub fn replace_indexed(
+        &mut self,
+        key: StateKey,
+        value: Option<StateValue>,
+    ) -> Option<StateValue> {
         use {StateKey as Key, StateValue as Value};
         match (key, value) {
             (Key::Settings, Some(Value::Settings(settings))) => {
@@ -204,50 +200,93 @@ impl StateMap {
     }
 }
 
-/// Borsh sorts maps by key, so equal states have equal snapshots. Hashes are recomputed on load.
+/// Encodes a table as Borsh encodes a map.
+struct SortedTable<'a, K, V>(&'a Table<K, V>);
+
+impl<K: BorshSerialize + Ord, V: BorshSerialize> BorshSerialize for SortedTable<'_, K, V> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut items: Vec<_> = self.0.iter().collect();
+        items.sort_unstable_by_key(|(key, _)| *key);
+        items.serialize(writer)
+    }
+}
+
+/// Items are sorted by key, so equal states have equal snapshots. Hashes are recomputed on load.
 impl BorshSerialize for StateMap {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut circles: Vec<_> = self
             .circles
             .iter()
-            .map(|(id, circle)| (id, circle.to_record(), &circle.members, &circle.records))
+            .map(|(id, circle)| {
+                (id, circle.to_record(), SortedTable(&circle.members), &circle.records)
+            })
             .collect();
         circles.sort_unstable_by_key(|(id, record, ..)| (record.depth, **id));
-        (&self.settings, &self.frontiers, circles).serialize(writer)
+        (&self.settings, SortedTable(&self.frontiers), circles).serialize(writer)
     }
 }
 
 impl BorshDeserialize for StateMap {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut map = Self::default();
-        map.replace(
-            StateKey::Settings,
-            Option::deserialize_reader(reader)?.map(StateValue::Settings),
-        );
-        for (organization, frontier) in
-            Vec::<(OrganizationId, Frontier)>::deserialize_reader(reader)?
-        {
-            map.replace(StateKey::Frontier(organization), Some(StateValue::Frontier(frontier)));
+        use {StateKey as Key, StateValue as Value};
+        let mut loader = SnapshotLoader::default();
+        if let Some(settings) = Option::deserialize_reader(reader)? {
+            loader.add_item(Key::Settings, Value::Settings(settings));
         }
+        loader.read_table(reader, Key::Frontier, Value::Frontier)?;
         for _ in 0..u32::deserialize_reader(reader)? {
             let (circle, record) = BorshDeserialize::deserialize_reader(reader)?;
-            map.replace(StateKey::Circle(circle), Some(StateValue::Circle(record)));
-            for _ in 0..u32::deserialize_reader(reader)? {
-                let (member, membership) = BorshDeserialize::deserialize_reader(reader)?;
-                map.replace(StateKey::Member(circle, member), Some(StateValue::Member(membership)));
-            }
-            for _ in 0..u32::deserialize_reader(reader)? {
-                let (key, record) = BorshDeserialize::deserialize_reader(reader)?;
-                map.replace(StateKey::Record(circle, key), Some(StateValue::Record(record)));
-            }
+            loader.add_item(Key::Circle(circle), Value::Circle(record));
+            loader.read_table(reader, |member| Key::Member(circle, member), Value::Member)?;
+            loader.read_table(reader, |key| Key::Record(circle, key), Value::Record)?;
         }
-        Ok(map)
+        loader.flush_items();
+        Ok(Self { merkle_map: MerkleMap::from_leaves(loader.leaves), ..loader.map })
+    }
+}
+
+#[derive(Default)]
+struct SnapshotLoader {
+    map: StateMap,
+    leaves: Vec<MapLeaf>,
+    unhashed_items: Vec<(StateKey, StateValue)>,
+}
+
+impl SnapshotLoader {
+    fn read_table<K: BorshDeserialize, V: BorshDeserialize>(
+        &mut self,
+        reader: &mut impl io::Read,
+        build_key: impl Fn(K) -> StateKey,
+        build_value: impl Fn(V) -> StateValue,
+    ) -> io::Result<()> {
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (key, value) = BorshDeserialize::deserialize_reader(reader)?;
+            self.add_item(build_key(key), build_value(value));
+        }
+        Ok(())
+    }
+
+    fn add_item(&mut self, key: StateKey, value: StateValue) {
+        self.unhashed_items.push((key, value));
+        if self.unhashed_items.len() == LOAD_GROUP_LENGTH {
+            self.flush_items();
+        }
+    }
+
+    fn flush_items(&mut self) {
+        let keys = Domain::StateKey.hash_batch(self.unhashed_items.iter().map(|(key, _)| key));
+        let values =
+            Domain::StateValue.hash_batch(self.unhashed_items.iter().map(|(_, value)| value));
+        self.leaves.extend(keys.into_iter().zip(values).map(|(key, value)| MapLeaf { key, value }));
+        for (key, value) in self.unhashed_items.drain(..) {
+            self.map.replace_indexed(key, Some(value));
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Signable};
+    use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Hash, Signable};
 
     use super::*;
     use crate::testing::{TestOrganization, TestRealm};

@@ -28,6 +28,8 @@ pub(super) struct ResolvedEntry {
     /// What the admission's signature must cover; zero if it is trusted. `None` if its path is
     /// malformed or it names another organization than the signer's.
     admission_message: Option<Hash>,
+    /// Whether no other event shares the admission's signature.
+    is_admitted_alone: bool,
     checkpoint: Result<Arc<VerifiedCheckpoint>, Box<CheckError>>,
 }
 
@@ -74,11 +76,13 @@ impl Verifier<'_> {
         let messages = self.compute_admission_messages(group, &events);
         resolved.extend(events.into_iter().zip(checkpoints).enumerate().map(
             |(index, (event, checkpoint))| {
-                let organization = &group[index].0.admission.checkpoint.organization;
-                let admission_message = messages[index].filter(|_| event.is_from(organization));
+                let admission = &group[index].0.admission;
+                let admission_message =
+                    messages[index].filter(|_| event.is_from(&admission.checkpoint.organization));
                 ResolvedEntry {
                     event,
                     attestation_hash: attestation_hashes[index],
+                    is_admitted_alone: admission.batch.path.siblings.is_empty(),
                     admission_message,
                     checkpoint,
                 }
@@ -126,7 +130,10 @@ impl ResolvedEntry {
         let admission_slot = match (self.admission_message, &self.checkpoint) {
             (Some(message), Ok(checkpoint)) => {
                 let key = &checkpoint.get_station().station_key;
-                batch.add_batch_signature(key, Some(message), &entry.admission.batch)
+                match self.is_admitted_alone {
+                    true => batch.add_signature(key, message, &entry.admission.batch.signature),
+                    false => batch.add_batch_signature(key, Some(message), &entry.admission.batch),
+                }
             }
             _ => UNUSED_SLOT,
         };

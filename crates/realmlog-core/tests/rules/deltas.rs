@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use realmlog_core::{RealmState, SignaturePolicy, StateDelta, Verifier, testing::*};
+use realmlog_core::{RealmState, RunJob, SignaturePolicy, StateDelta, Verifier, testing::*};
 use realmlog_protocol::*;
 
 #[test]
@@ -15,7 +15,9 @@ fn deltas_reproduce_the_state_and_altered_ones_are_refused() {
     let runs = Verifier::new(&cache, SignaturePolicy::Verify).verify_runs(runs.collect());
     let mut max_commit_count = 0;
     for commit in runs.into_iter().flatten().flat_map(|run| run.commits) {
-        if state.apply_commit_recording_writes(&commit, &history, &mut delta.writes).is_err() {
+        let (commits, writes) = (std::slice::from_ref(&commit), Some(&mut delta.writes));
+        let job = RunJob { state: &mut state, commits, history: &history, writes };
+        if RealmState::apply_run(job).failure.is_some() {
             continue;
         }
         history.append_commit(&commit);

@@ -76,6 +76,24 @@ impl Branch {
 }
 
 impl MerkleMap {
+    /// Builds a map of `leaves`, whose keys are distinct, faster than single insertions do.
+    pub fn from_leaves(mut leaves: Vec<MapLeaf>) -> Self {
+        /// Sorted keys share most of their paths, so hashing after this many repeats few nodes.
+        const GROUP_LENGTH: usize = 1024;
+        let mut map = Self::default();
+        map.leaves.slots.reserve_exact(leaves.len());
+        map.branches.slots.reserve_exact(leaves.len());
+        map.child_hashes.reserve_exact(leaves.len());
+        leaves.sort_unstable_by_key(|leaf| leaf.key);
+        for group in leaves.chunks(GROUP_LENGTH) {
+            group.iter().for_each(|leaf| map.insert(leaf.key, leaf.value));
+            let mut plan = HashPlan::with_capacity(2 * group.len());
+            map.plan_root(&mut plan);
+            map.finish_plan(&plan.evaluate());
+        }
+        map
+    }
+
     /// Returns the number of keys.
     pub fn len(&self) -> usize {
         self.leaves.slots.len() - self.leaves.free_indexes.len()

@@ -42,29 +42,45 @@ impl PlannedRange {
 
     /// Returns the root over the leaves so far.
     pub fn plan_root(&self, range: &MountainRange, plan: &mut HashPlan) -> HashSlot {
-        match (self.peaks.last(), range.peaks[..self.kept_peak_count].last()) {
-            (Some(peak), _) => peak.prefix_root,
-            (None, peak) => plan.add_hash(peak.map_or(&Hash::ZERO, |peak| &peak.prefix_root)),
+        self.plan_prefix_root(self.peaks.len(), range, plan)
+    }
+
+    /// Like [`MountainRange::append`] for each of `leaves`, as part of `plan`.
+    #[inline]
+    pub fn plan_appends(&mut self, range: &MountainRange, leaves: &[Hash], plan: &mut HashPlan) {
+        let mut first_new_index = self.peaks.len();
+        for leaf in leaves {
+            let mut hash = plan.add_hash(leaf);
+            for _ in 0..self.leaf_count.trailing_ones() {
+                let left = self.peaks.pop().map(|peak| peak.hash).unwrap_or_else(|| {
+                    self.kept_peak_count -= 1;
+                    plan.add_hash(&range.peaks[self.kept_peak_count].hash)
+                });
+                hash = plan.add_node(NodeKind::Mountain, [left, hash]);
+            }
+            first_new_index = first_new_index.min(self.peaks.len());
+            self.peaks.push(Peak { hash, prefix_root: hash });
+            self.leaf_count += 1;
+        }
+        // The oldest peak is its own prefix root.
+        for index in first_new_index.max(usize::from(self.kept_peak_count == 0))..self.peaks.len() {
+            let children = [self.plan_prefix_root(index, range, plan), self.peaks[index].hash];
+            self.peaks[index].prefix_root = plan.add_node(NodeKind::Mountain, children);
         }
     }
 
-    /// Like [`MountainRange::append`], as part of `plan`.
-    pub fn plan_append(&mut self, range: &MountainRange, leaf: &Hash, plan: &mut HashPlan) {
-        let mut hash = plan.add_hash(leaf);
-        for _ in 0..self.leaf_count.trailing_ones() {
-            let left = self.peaks.pop().map(|peak| peak.hash).unwrap_or_else(|| {
-                self.kept_peak_count -= 1;
-                plan.add_hash(&range.peaks[self.kept_peak_count].hash)
-            });
-            hash = plan.add_node(NodeKind::Mountain, [left, hash]);
+    /// Returns the root over the kept peaks and the first `peak_count` planned ones.
+    #[inline]
+    fn plan_prefix_root(
+        &self,
+        peak_count: usize,
+        range: &MountainRange,
+        plan: &mut HashPlan,
+    ) -> HashSlot {
+        match (self.peaks[..peak_count].last(), range.peaks[..self.kept_peak_count].last()) {
+            (Some(peak), _) => peak.prefix_root,
+            (None, peak) => plan.add_hash(peak.map_or(&Hash::ZERO, |peak| &peak.prefix_root)),
         }
-        self.leaf_count += 1;
-        let mut prefix_root = hash;
-        if !self.leaf_count.is_power_of_two() {
-            let older_root = self.plan_root(range, plan);
-            prefix_root = plan.add_node(NodeKind::Mountain, [older_root, hash]);
-        }
-        self.peaks.push(Peak { hash, prefix_root });
     }
 
     /// Appends the planned leaves to `range`.

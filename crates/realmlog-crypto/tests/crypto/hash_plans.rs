@@ -22,8 +22,9 @@ fn one_plan_gives_the_roots_of_many_versions() {
                         .for_each(|map| map.insert(key, value)),
                     2 => assert_eq!(map.remove(&key), expected_map.remove(&key)),
                     3 => {
-                        planned_range.plan_append(&range, &value, &mut plan);
-                        expected_range.append(value);
+                        let leaves = &[key, value].repeat(5)[..rng.random_range(0..10)];
+                        planned_range.plan_appends(&range, leaves, &mut plan);
+                        leaves.iter().for_each(|leaf| expected_range.append(*leaf));
                     }
                     _ => {
                         roots.push((map.plan_root(&mut plan), expected_map.compute_root()));

@@ -63,6 +63,16 @@ fn random_updates_match_the_reference() {
 }
 
 #[test]
+fn a_bulk_load_equals_single_insertions() {
+    for keys in [0, 1, 2500].map(generate_hashes) {
+        let leaves = keys.iter().map(|&key| MapLeaf { key, value: VALUE }).collect();
+        let (mut map, mut expected) = (MerkleMap::from_leaves(leaves), build_map(&keys));
+        assert_eq!(map.compute_root(), expected.compute_root());
+        assert!(keys.iter().all(|key| map.prove(key) == expected.prove(key)));
+    }
+}
+
+#[test]
 fn every_bit_of_a_proof_affects_the_root() {
     let keys = generate_hashes(20);
     let mut map = build_map(&keys[..10]);
