@@ -70,6 +70,9 @@ impl FaultState {
     }
 }
 
+/// The alignment of a write that bypasses the page cache. See [`DiskFile::with_direct_writes`].
+pub const DIRECT_BLOCK_BYTES: usize = 4096;
+
 /// Unsynced writes beyond this count are treated as written back by the kernel, oldest first.
 const MAX_UNDO_RECORDS: usize = 262_144;
 
@@ -210,7 +213,13 @@ impl Disk {
             state.lock().record_name_change(path, None)?;
         }
         let inode = if self.fault_state.is_some() { file.metadata()?.ino() } else { 0 };
-        Ok(DiskFile { disk: self.clone(), file: Arc::new(file), inode, path: path.to_owned() })
+        Ok(DiskFile {
+            disk: self.clone(),
+            file: Arc::new(file),
+            direct_file: None,
+            inode,
+            path: path.to_owned(),
+        })
     }
 
     fn check_power(&self) -> io::Result<()> {
@@ -239,6 +248,8 @@ fn get_parent(path: &Path) -> &Path {
 pub struct DiskFile {
     disk: Disk,
     file: Arc<File>,
+    /// The same file, opened with `O_DIRECT`.
+    direct_file: Option<Arc<File>>,
     /// Identifies the file in the undo log. Zero without fault injection.
     inode: u64,
     path: PathBuf,
@@ -275,7 +286,43 @@ impl DiskFile {
     /// Writes all of `bytes` at `offset`. After an error, any prefix may have been written.
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let end = offset + bytes.len() as u64;
-        self.modify_range(offset..end, end, || self.file.write_all_at(bytes, offset))
+        let write = |file: &File| file.write_all_at(bytes, offset);
+        self.modify_range(offset..end, end, || match self.direct_file.as_deref().map(write) {
+            // The device or the file system needs another alignment.
+            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => write(&self.file),
+            Some(result) => result,
+            None => write(&self.file),
+        })
+    }
+
+    /// Returns a handle whose writes bypass the page cache where the file system supports that.
+    /// Their address, offset and length should be multiples of [`DIRECT_BLOCK_BYTES`]. They still
+    /// need [`DiskFile::sync`].
+    pub fn with_direct_writes(&self) -> Self {
+        #[cfg(target_os = "linux")]
+        {
+            use std::os::unix::fs::OpenOptionsExt;
+            let file = OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(&self.path);
+            Self { direct_file: file.ok().map(Arc::new), ..self.clone() }
+        }
+        #[cfg(not(target_os = "linux"))]
+        self.clone()
+    }
+
+    /// Extends an empty file to `length` zeros, whose space is reserved but not written. Fails with
+    /// [`io::ErrorKind::Unsupported`] where the file system cannot do that.
+    pub fn reserve_space(&self, length: u64) -> io::Result<()> {
+        self.modify_range(0..0, length, || {
+            #[cfg(target_os = "linux")]
+            return Ok(rustix::fs::fallocate(
+                &*self.file,
+                rustix::fs::FallocateFlags::empty(),
+                0,
+                length,
+            )?);
+            #[cfg(not(target_os = "linux"))]
+            Err(io::ErrorKind::Unsupported.into())
+        })
     }
 
     /// Truncates the file or extends it with zeros.

@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
@@ -10,6 +11,7 @@ use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 
 use super::conversions::convert_all;
 use super::{Adapter, Types};
+use crate::node::run_blocking;
 use crate::records::get_index_or_zero;
 use crate::recovery::Doubt;
 use crate::wal::is_corruption;
@@ -18,8 +20,15 @@ use crate::wal::is_corruption;
 const MAX_APPEND_BYTES: usize = 1 << 20;
 
 impl Adapter {
-    fn read_entries(&self, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<EntryOf<Types>>> {
-        let entries = self.0.wal.read_entries(range, max_bytes).inspect_err(|error| {
+    async fn read_entries(
+        &self,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<EntryOf<Types>>> {
+        let (replica, is_cached) = (Arc::clone(&self.0), self.0.wal.is_cached_from(range.start));
+        let read = move || replica.wal.read_entries(range, max_bytes);
+        let entries = if is_cached { read() } else { run_blocking(read).await };
+        let entries = entries.inspect_err(|error| {
             if is_corruption(error) && !self.0.is_halted() {
                 self.0.node.report_doubt(Doubt::CorruptLog, &error.to_string());
             }
@@ -43,7 +52,7 @@ impl RaftLogReader<Types> for Adapter {
             Bound::Excluded(index) => *index,
             Bound::Unbounded => u64::MAX,
         };
-        self.read_entries(start..end, usize::MAX)
+        self.read_entries(start..end, usize::MAX).await
     }
 
     async fn limited_get_log_entries(
@@ -51,7 +60,7 @@ impl RaftLogReader<Types> for Adapter {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<EntryOf<Types>>> {
-        self.read_entries(start..end, MAX_APPEND_BYTES)
+        self.read_entries(start..end, MAX_APPEND_BYTES).await
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<VoteOf<Types>>> {

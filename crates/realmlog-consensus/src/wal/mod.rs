@@ -1,5 +1,6 @@
 //! The write-ahead log: Raft's entries and vote in checksummed segments, with group commit.
 
+mod appender;
 mod batch;
 mod index;
 mod load;
@@ -272,6 +273,12 @@ impl Wal {
     pub async fn rotate_segment(&self) -> io::Result<()> {
         self.shared.queue.lock().is_rotation_requested = true;
         self.sync().await
+    }
+
+    /// Returns whether reading from `index` onward needs no disk access.
+    pub fn is_cached_from(&self, index: u64) -> bool {
+        let queue = self.shared.queue.lock();
+        index >= queue.get_live_range().end || queue.get_cached_entry(index).is_some()
     }
 
     /// Reads the entries of `range` that the log holds, and stops once it has `max_bytes`.

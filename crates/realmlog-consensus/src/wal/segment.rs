@@ -1,5 +1,5 @@
-//! Segment files: fixed in size and filled with zeros before use, so that an fsync of a batch
-//! changes no file system metadata and needs no free space.
+//! Segment files: fixed in size and all zeros before use, so that a batch needs no free space and a
+//! torn one is recognizable.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_store::disk::{Disk, DiskFile};
 
+use super::appender::Appender;
 use super::batch::{Extent, SECTOR_BYTES, decode_checksummed, encode_checksummed};
 use super::{FORMAT_VERSION, create_corruption_error};
 use crate::records::Entry;
@@ -14,7 +15,17 @@ use crate::records::Entry;
 const MAGIC: [u8; 8] = *b"RLRAFTWL";
 const EXTENSION: &str = "wal";
 
-const ZERO_FILL_BYTES: usize = 32 << 10;
+const CAPACITY_UNIT_BYTES: usize = 32 << 10;
+const ZERO_FILL_BYTES: usize = 256 << 10;
+
+/// How a new segment gets its space.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Allocation {
+    /// Writes every byte twice, but an fsync of a batch changes no file system metadata.
+    ZeroFill,
+    /// Writes nothing, but an fsync of a batch also commits the file's extents.
+    Reserve,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SegmentHeader {
@@ -35,26 +46,43 @@ pub(super) struct Segment {
 
 impl Segment {
     /// Durably creates an empty segment of at least `capacity` bytes.
-    pub fn create(disk: &Disk, directory: &Path, number: u64, capacity: usize) -> io::Result<Self> {
-        let capacity = capacity.next_multiple_of(ZERO_FILL_BYTES);
-        let salt = rand::random();
-        let header = SegmentHeader {
-            magic: MAGIC,
-            version: FORMAT_VERSION,
-            number,
-            capacity: capacity as u64,
-            salt,
-        };
+    pub fn create(
+        disk: &Disk,
+        directory: &Path,
+        number: u64,
+        capacity: usize,
+        allocation: Allocation,
+    ) -> io::Result<Self> {
+        let capacity = capacity.next_multiple_of(CAPACITY_UNIT_BYTES);
         let temporary_path = directory.join("segment.tmp");
         let file = disk.create_file(&temporary_path)?;
-        for offset in (0..capacity).step_by(ZERO_FILL_BYTES) {
-            file.write_all_at(&[0; ZERO_FILL_BYTES], offset as u64)?;
+        let segment = Self { file, number, capacity, salt: rand::random() };
+        let is_reserved = allocation == Allocation::Reserve
+            && segment.file.reserve_space(capacity as u64).is_ok();
+        let mut appender = Appender::new(&segment.file, Vec::new());
+        appender.append_bytes(&segment.encode_header())?;
+        while !is_reserved && appender.get_offset() < capacity {
+            let length = ZERO_FILL_BYTES.min(capacity - appender.get_offset());
+            appender.append_bytes(&vec![0; length])?;
         }
-        file.write_all_at(&encode_checksummed(&header, 0), 0)?;
-        file.sync()?;
+        segment.file.sync()?;
         let path = get_path(directory, number);
         disk.rename(&temporary_path, &path)?;
-        Ok(Self { file: disk.open_file(&path)?, number, capacity, salt })
+        Ok(Self { file: disk.open_file(&path)?, ..segment })
+    }
+
+    /// Returns the appender of a segment that holds no batch.
+    pub fn create_appender(&self) -> Appender {
+        Appender::new(&self.file, self.encode_header())
+    }
+
+    fn encode_header(&self) -> Vec<u8> {
+        let Self { number, capacity, salt, .. } = *self;
+        let (magic, version, capacity) = (MAGIC, FORMAT_VERSION, capacity as u64);
+        let mut sector =
+            encode_checksummed(&SegmentHeader { magic, version, number, capacity, salt }, 0);
+        sector.resize(SECTOR_BYTES, 0);
+        sector
     }
 
     /// Opens a segment and returns it with its content, which is shorter than the capacity if the

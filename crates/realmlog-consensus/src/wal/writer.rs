@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use realmlog_store::disk::Disk;
 
+use super::appender::Appender;
 use super::batch::{SECTOR_BYTES, encode_batch};
-use super::segment::{self, Segment};
+use super::segment::{self, Allocation, Segment};
 use super::state_file::StateFile;
 use super::{HardState, Queue, Shared, WalOptions};
 use crate::peers::PeerTable;
@@ -23,6 +24,8 @@ const MIN_SEGMENT_BYTES: usize = 512 << 10;
 const MAX_SEGMENT_BYTES: usize = 8 << 20;
 /// The next segment doubles in size if the last one filled within this time, and halves otherwise.
 const TARGET_SEGMENT_DURATION: Duration = Duration::from_secs(2);
+/// Above this mean batch size, writing zeros first costs more than it saves in each fsync.
+const MAX_ZERO_FILLED_BATCH_BYTES: usize = 48 << 10;
 const MAX_RETAINED_BUFFER_BYTES: usize = 2 << 20;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -36,7 +39,9 @@ pub(super) struct Writer {
     /// The state of the last batch, with the latest counters.
     durable_state: HardState,
     segment: Arc<Segment>,
-    offset: usize,
+    appender: Appender,
+    /// The number of batches in `segment`.
+    batch_count: usize,
     first_entry_at: Option<Instant>,
     /// Creates the next segment, which is also the log's reserve on a full disk.
     allocation_thread: Option<JoinHandle<io::Result<Segment>>>,
@@ -74,8 +79,9 @@ impl Writer {
             peers,
             max_segment_age,
             durable_state: HardState::default(),
+            appender: segment.create_appender(),
             segment,
-            offset: SECTOR_BYTES,
+            batch_count: 0,
             first_entry_at: None,
             allocation_thread: None,
             deletion_thread: None,
@@ -83,7 +89,7 @@ impl Writer {
         };
         writer.write_batch()?;
         writer.state_file.sync()?;
-        writer.start_allocation(MIN_SEGMENT_BYTES)?;
+        writer.start_allocation(MIN_SEGMENT_BYTES, Allocation::ZeroFill)?;
         spawn_thread("raft-wal", move || {
             let result = writer.run().inspect_err(on_failure);
             writer.release_resources();
@@ -147,18 +153,19 @@ impl Writer {
         drop(queue);
 
         let (header, extents) = encode_batch(&mut self.buffer, &state, &entries);
-        if is_rotation_requested || self.offset + self.buffer.len() > self.segment.capacity {
+        if is_rotation_requested || !self.has_room() {
             self.rotate_segment()?;
         }
         header.write_to(&mut self.buffer, self.segment.salt);
-        self.segment.file.write_all_at(&self.buffer, self.offset as u64)?;
+        let offset = self.appender.get_offset();
+        self.appender.append_bytes(&self.buffer)?;
         self.segment.file.sync()?;
         self.state_file.write_state(state.clone(), false)?;
         self.publish_state(state);
 
         let mut queue = self.shared.queue.lock();
         for (entry, extent) in entries.iter().zip(extents) {
-            queue.index.insert_entry(entry.log_id.index, self.offset, extent);
+            queue.index.insert_entry(entry.log_id.index, offset, extent);
             self.first_entry_at.get_or_insert_with(Instant::now);
         }
         queue.evict_written_entries();
@@ -166,7 +173,7 @@ impl Writer {
             queue.index.take_obsolete_segments(get_next_index(self.durable_state.purged));
         drop(queue);
         callbacks.into_iter().for_each(|callback| callback());
-        self.offset += self.buffer.len();
+        self.batch_count += 1;
         self.buffer.clear();
         self.buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         self.start_deletion(obsolete_segments)
@@ -190,10 +197,14 @@ impl Writer {
         self.durable_state = state;
     }
 
+    fn has_room(&self) -> bool {
+        self.appender.get_offset() + self.buffer.len() <= self.segment.capacity
+    }
+
     /// Continues in a segment with room for the batch in `buffer`. On a full disk it keeps the
     /// current segment if that has room, and otherwise waits for space.
     fn rotate_segment(&mut self) -> io::Result<()> {
-        let has_room = self.offset + self.buffer.len() <= self.segment.capacity;
+        let has_room = self.has_room();
         let segment = loop {
             match self.obtain_next_segment(SECTOR_BYTES + self.buffer.len()) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull && has_room => {
@@ -216,9 +227,12 @@ impl Writer {
         let next_capacity =
             if is_busy && !has_room { segment.capacity * 2 } else { segment.capacity / 2 };
         self.shared.queue.lock().index.push_segment(Arc::clone(&segment), None);
+        let byte_count = self.appender.get_offset() + self.buffer.len();
+        let has_large_batches = byte_count / (self.batch_count + 1) > MAX_ZERO_FILLED_BATCH_BYTES;
+        let allocation = if has_large_batches { Allocation::Reserve } else { Allocation::ZeroFill };
+        (self.appender, self.batch_count) = (segment.create_appender(), 0);
         self.segment = segment;
-        self.offset = SECTOR_BYTES;
-        self.start_allocation(next_capacity.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES))
+        self.start_allocation(next_capacity.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES), allocation)
     }
 
     fn obtain_next_segment(&mut self, min_capacity: usize) -> io::Result<Segment> {
@@ -230,14 +244,15 @@ impl Writer {
                 &self.directory,
                 self.segment.number + 1,
                 min_capacity.max(MIN_SEGMENT_BYTES),
+                Allocation::Reserve,
             ),
         }
     }
 
-    fn start_allocation(&mut self, capacity: usize) -> io::Result<()> {
+    fn start_allocation(&mut self, capacity: usize, allocation: Allocation) -> io::Result<()> {
         let (disk, directory, number) =
             (self.disk.clone(), self.directory.clone(), self.segment.number + 1);
-        let allocate = move || Segment::create(&disk, &directory, number, capacity);
+        let allocate = move || Segment::create(&disk, &directory, number, capacity, allocation);
         self.allocation_thread = Some(spawn_thread("raft-wal-create", allocate)?);
         Ok(())
     }
@@ -278,6 +293,6 @@ fn create_first_segment(
             disk.sync_directory(directory)?;
             Ok(segment)
         }
-        _ => Segment::create(disk, directory, number, MIN_SEGMENT_BYTES),
+        _ => Segment::create(disk, directory, number, MIN_SEGMENT_BYTES, Allocation::ZeroFill),
     }
 }

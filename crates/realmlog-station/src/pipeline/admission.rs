@@ -174,16 +174,12 @@ fn sign_admissions(
 ) {
     node.counters.events_admitted.add(jobs.len());
     node.counters.signatures_made.add(jobs.len().div_ceil(MAX_SIGNATURE_LEAVES));
-    let mut jobs = jobs.into_iter();
-    while jobs.len() > 0 {
-        let batch = jobs.by_ref().take(MAX_SIGNATURE_LEAVES);
-        let (events, remainders): (Vec<_>, Vec<_>) =
-            batch.map(|(route, job)| (job.item, (route, job.body, job.slot))).unzip();
-        for (item, (route, body, slot)) in
-            VerifiedEntry::admit_events(events, checkpoint, time, key).into_iter().zip(remainders)
-        {
-            deliver(route, Job { item, body, slot });
-        }
+    let group_lengths: Vec<_> = jobs.chunks(MAX_SIGNATURE_LEAVES).map(<[_]>::len).collect();
+    let (events, remainders): (Vec<_>, Vec<_>) =
+        jobs.into_iter().map(|(route, job)| (job.item, (route, job.body, job.slot))).unzip();
+    let entries = VerifiedEntry::admit_event_groups(events, &group_lengths, checkpoint, time, key);
+    for (item, (route, body, slot)) in entries.into_iter().zip(remainders) {
+        deliver(route, Job { item, body, slot });
     }
 }
 
