@@ -9,6 +9,7 @@ mod sequencing;
 mod verification;
 pub(crate) mod wire;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use realmlog_consensus::Priority;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{Entry, Rejection, SignedEvent, Timestamp};
 pub(crate) use receipts::Lookup;
+use tokio::sync::oneshot;
 
 use self::sequencing::Sequence;
 use crate::node::Node;
@@ -64,28 +66,22 @@ impl Cycle {
     }
 }
 
+/// The result of a cycle's read barrier, or `None` if no event needs an admission.
+type AdmissionTime = Option<Result<Timestamp, Rejection>>;
+
 /// Gives every event of `batch` an outcome, or sends it on to another organization.
 pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, permit: CyclePermit) {
     node.counters.cycles.add(1);
     node.transport.delay_flush(MAX_FLUSH_DELAY);
     node.queue.shed_stale_jobs(&mut batch);
-    // Promise P5 rests on this barrier: it begins after every event of the batch has arrived.
-    let admission_time = match batch.needs_admission() {
-        true => Some(node.wait_for_authority().await),
-        false => None,
-    };
-    if permit.is_isolated {
-        let event_count = batch.requests.iter().map(|request| request.jobs.len()).sum();
-        node.counters.events_isolated.add(event_count);
-    }
     let is_long = batch.byte_count > MAX_INLINE_BYTES;
-    let workers = if permit.is_isolated { &node.auxiliary_workers } else { &node.workers };
-    let job_node = node.clone();
-    let prepare = move || prepare_cycle(&job_node, batch, admission_time);
-    let Some(sequence) = workers.run_job(is_long || permit.is_isolated, prepare).await else {
+    let Some(sequence) = prepare_cycle(&node, batch, permit.is_isolated).await else {
         node.submit_deferred_proposals();
         return node.transport.flush_now();
     };
+    if is_long {
+        node.transport.flush_now();
+    }
     let Sequence { proposal, byte_count, waiting } = sequence;
     let result = node.replicate_encoded(proposal, Priority::Normal).await;
     if let Ok(applied) = &result {
@@ -98,26 +94,66 @@ pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, permit: CyclePe
     node.transport.flush_now();
 }
 
-/// Verifies and admits the events of `batch`, forwards those of other stations, and returns those
-/// that this station orders.
-fn prepare_cycle(
-    node: &Arc<Node>,
-    mut batch: Batch,
-    admission_time: Option<Result<Timestamp, Rejection>>,
-) -> Option<Sequence> {
+/// Verifies `batch` during its read barrier, and then calls [`route_cycle`].
+async fn prepare_cycle(node: &Arc<Node>, batch: Batch, is_isolated: bool) -> Option<Sequence> {
+    if is_isolated {
+        let event_count = batch.requests.iter().map(|request| request.jobs.len()).sum();
+        node.counters.events_isolated.add(event_count);
+    }
+    let workers = if is_isolated { &node.auxiliary_workers } else { &node.workers };
+    let is_long = is_isolated || batch.byte_count > MAX_INLINE_BYTES;
+    let (needs_admission, (sender, mut receiver)) = (batch.needs_admission(), oneshot::channel());
+    // Promise P5 rests on this barrier: it begins after every event of the batch has arrived.
+    let barrier = async {
+        let time = if needs_admission { Some(node.wait_for_authority().await) } else { None };
+        let _ = sender.send(time.clone());
+        time
+    };
+    let job_node = node.clone();
+    let verification = workers.run_job(is_long, move || {
+        let cycle = verify_batch(&job_node, batch);
+        match receiver.try_recv() {
+            Ok(time) => ControlFlow::Break(route_cycle(&job_node, cycle, time)),
+            Err(_) => ControlFlow::Continue(cycle),
+        }
+    });
+    match tokio::join!(biased; barrier, verification) {
+        (_, ControlFlow::Break(sequence)) => sequence,
+        (time, ControlFlow::Continue(cycle)) => {
+            let node = node.clone();
+            workers.run_job(is_long, move || route_cycle(&node, cycle, time)).await
+        }
+    }
+}
+
+fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     intake::defer_requests_without_evidence(node, &mut batch.requests);
     let mut cycle = Cycle::new(batch);
-    if let Some(Err(rejection)) = &admission_time {
-        reject_jobs(cycle.bare_events.drain(..), rejection);
-        reject_jobs(cycle.verified_events.drain(..), rejection);
+    verification::verify_peer_entries(node, &mut cycle);
+    // Evidence that is absent now may have been applied by the end of the barrier.
+    if verification::load_event_evidence(node, &cycle) == Ok(true) {
+        verification::verify_bare_events(node, &mut cycle);
     }
-    let source = cycle.peer_entries.first().map(|job| job.item.admission.checkpoint.organization);
-    verification::verify_cycle(node, &mut cycle);
     intake::enforce_realm_quota(node, &mut cycle);
-    let messages = match admission_time {
-        Some(Ok(time)) => admission::admit_events(node, &mut cycle, time),
-        _ => Vec::new(),
-    };
+    cycle
+}
+
+/// Admits the verified events, forwards those of other stations, and returns those to order here.
+fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> Option<Sequence> {
+    let source = cycle.verified_entries.first().map(|job| job.item.get_bundle().get_organization());
+    let mut messages = Vec::new();
+    let load_evidence = |time| verification::load_event_evidence(node, &cycle).map(|_| time);
+    match time.map(|result| result.and_then(load_evidence)) {
+        Some(Ok(time)) => {
+            verification::verify_bare_events(node, &mut cycle);
+            messages = admission::admit_events(node, &mut cycle, time);
+        }
+        Some(Err(rejection)) => {
+            reject_jobs(cycle.bare_events.drain(..), &rejection);
+            reject_jobs(cycle.verified_events.drain(..), &rejection);
+        }
+        None => {}
+    }
     let largest_message = messages.iter().max_by_key(|message| message.jobs.len());
     if let Some(peer) = source.or(largest_message.map(|message| message.route.organization)) {
         observe_remote_traffic(node, peer);

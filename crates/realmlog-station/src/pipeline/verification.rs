@@ -1,36 +1,38 @@
 //! The checks that need no realm state: signatures in pooled batches, then bodies.
 
 use realmlog_core::{SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent, Verifier};
-use realmlog_protocol::{Body, ErrorCode, SignedEvent};
+use realmlog_protocol::{Body, ErrorCode, Rejection, SignedEvent};
 
 use super::Cycle;
 use crate::errors::convert_check_error;
 use crate::node::Node;
-use crate::scheduling::{Job, reject_jobs};
+use crate::scheduling::Job;
 
-/// Moves the cycle's bare events and peer entries to their verified stages, or refuses them.
-pub(super) fn verify_cycle(node: &Node, cycle: &mut Cycle) {
-    node.counters.signed_events_verified.add(cycle.bare_events.len() + cycle.peer_entries.len());
+/// Brings the evidence of the cycle's bare events into the cache. Returns whether all of it exists.
+pub(super) fn load_event_evidence(node: &Node, cycle: &Cycle) -> Result<bool, Rejection> {
     let mut ids = Vec::with_capacity(cycle.bare_events.len());
     ids.extend(cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()));
-    let load_evidence = |id| node.load_evidence(id).map(drop);
-    if let Err(rejection) = node.evidence.list_missing(&ids).iter().try_for_each(load_evidence) {
-        reject_jobs(cycle.bare_events.drain(..), &rejection);
-    }
-    let verifier = Verifier::new(&node.evidence, SignaturePolicy::Verify);
-    let (events, entries) =
-        (std::mem::take(&mut cycle.bare_events), std::mem::take(&mut cycle.peer_entries));
+    let missing_ids = node.evidence.list_missing(&ids);
+    missing_ids.iter().try_fold(true, |is_complete, id| Ok(node.load_evidence(id)? && is_complete))
+}
+
+/// Moves the cycle's bare events to its verified events, or refuses them.
+pub(super) fn verify_bare_events(node: &Node, cycle: &mut Cycle) {
     verify_jobs(
         node,
-        events,
-        |events| verifier.verify_events(events),
+        std::mem::take(&mut cycle.bare_events),
+        |events| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_events(events),
         VerifiedEvent::get_event,
         &mut cycle.verified_events,
     );
+}
+
+/// Moves the cycle's peer entries to its verified entries, or refuses them.
+pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
     verify_jobs(
         node,
-        entries,
-        |entries| verifier.verify_entries(entries),
+        std::mem::take(&mut cycle.peer_entries),
+        |entries| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_entries(entries),
         VerifiedEntry::get_event,
         &mut cycle.verified_entries,
     );
@@ -46,6 +48,7 @@ fn verify_jobs<Input, Output>(
     if jobs.is_empty() {
         return;
     }
+    node.counters.signed_events_verified.add(jobs.len());
     verified_jobs.reserve(jobs.len());
     let (inputs, remainders): (Vec<_>, Vec<_>) =
         jobs.into_iter().map(|job| (job.item, (job.body, job.slot))).unzip();

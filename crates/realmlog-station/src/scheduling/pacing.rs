@@ -1,8 +1,9 @@
 //! Chooses the interval between cycles under load.
 //!
 //! A cycle costs a read barrier, a Raft round and an fsync on each replica, whatever it holds, so
-//! fewer cycles are cheaper. An event waits for a cycle at most twice. The interval is therefore a
-//! fixed fraction of the round trip that its client pays anyway. See `journal/station-cycles.md`.
+//! fewer cycles are cheaper. An event waits for a cycle at most twice. The interval is therefore half of
+//! the round trip that its client pays anyway, or less if a long round trip leaves little of the
+//! latency budget. See `journal/station-cycles.md`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ const PROBE_CHANNEL: Channel = Channel::new(22, Priority::High);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
-const ROUND_TRIP_FRACTION: f64 = 0.5;
+/// The aim for a round trip plus three intervals: two waits for a cycle, and the cycles' own work.
+const LATENCY_BUDGET: Duration = Duration::from_millis(105);
 /// The interval while no event crosses organizations.
 const LOCAL_INTERVAL: Duration = Duration::from_micros(500);
 /// Cycles that may start without delay after an idle period.
@@ -95,11 +97,14 @@ impl Pacing {
         state.round_trips.push_front(round_trip);
         let mut sorted = Vec::from(state.round_trips.clone());
         sorted.sort_unstable();
-        state.remote_interval = sorted[sorted.len() / 2]
-            .mul_f64(ROUND_TRIP_FRACTION)
-            .max(LOCAL_INTERVAL)
-            .min(self.max_interval);
+        state.remote_interval = compute_interval(sorted[sorted.len() / 2]).min(self.max_interval);
     }
+}
+
+/// Below a tenth of `round_trip`, more cycles would cost CPU time and save a client little.
+fn compute_interval(round_trip: Duration) -> Duration {
+    let budgeted_interval = LATENCY_BUDGET.saturating_sub(round_trip) / 3;
+    budgeted_interval.clamp(round_trip / 10, round_trip / 2).max(LOCAL_INTERVAL)
 }
 
 pub(crate) fn register_probe_handler(node: &Arc<Node>) {
@@ -150,9 +155,17 @@ mod tests {
     }
 
     #[test]
+    fn the_interval_follows_the_round_trip_within_the_latency_budget() {
+        for (round_trip_ms, expected_us) in [(0, 500), (40, 20_000), (60, 15_000), (90, 9_000)] {
+            let interval = compute_interval(Duration::from_millis(round_trip_ms));
+            assert_eq!(interval, Duration::from_micros(expected_us));
+        }
+    }
+
+    #[test]
     fn delay_starts_at_zero_and_settles_at_a_bounded_fraction_of_the_round_trip() {
         let (pacing, mut now) = (Pacing::new(25 * MILLISECOND), Instant::now());
-        for (round_trip_ms, expected_ms) in [(10, 5), (40, 20), (200, 25)] {
+        for (round_trip_ms, expected_ms) in [(10, 5), (40, 20), (200, 20), (400, 25)] {
             (0..3).for_each(|_| pacing.record_round_trip(round_trip_ms * MILLISECOND));
             now += Duration::from_secs(1);
             let delays = list_delays(&pacing, &mut now, true);
