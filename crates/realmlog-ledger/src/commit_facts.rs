@@ -8,6 +8,7 @@ use realmlog_protocol::{
     Action, Basis, Body, CircleId, CommitHeader, EventId, Hash, Identity, MessageReference,
 };
 use realmlog_store::BodyLog;
+use smallvec::SmallVec;
 
 use crate::commit_record::{SALT_BYTES, select_body_log};
 
@@ -16,7 +17,7 @@ pub(crate) struct CommitFacts<'a> {
     pub hash: Hash,
     /// Whether an entry changes settings, circles or members.
     pub has_authority_change: bool,
-    pub entries: Vec<EntryFacts<'a>>,
+    pub entries: SmallVec<[EntryFacts<'a>; 1]>,
 }
 
 pub(crate) struct EntryFacts<'a> {
@@ -51,14 +52,12 @@ impl<'a> CommitFacts<'a> {
     pub fn new(commit: &VerifiedCommit, bodies: &'a [Option<Body>]) -> Self {
         let entries = commit.get_entries();
         let bodies = bodies.iter().map(Option::as_ref).chain(std::iter::repeat(None));
-        let mut facts = Vec::with_capacity(entries.len());
+        let mut facts = SmallVec::with_capacity(entries.len());
         facts.extend(entries.iter().zip(bodies).map(|(entry, body)| EntryFacts::new(entry, body)));
         Self {
             header: *commit.get_header(),
             hash: commit.get_hash(),
-            has_authority_change: entries
-                .iter()
-                .any(|entry| !entry.get_event().action.is_content()),
+            has_authority_change: commit.has_authority_change(),
             entries: facts,
         }
     }

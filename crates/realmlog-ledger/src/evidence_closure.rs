@@ -6,6 +6,7 @@ use foldhash::HashSet;
 use realmlog_core::{CheckError, EvidenceCache};
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 
+use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::revocation_log::RevocationSegment;
 
@@ -194,4 +195,25 @@ fn try_load_closure(
         }
     }
     Ok(true)
+}
+
+/// Loads what the check of one commit or run finds missing from the cache: the revocation log of a
+/// frontier, which no entry names and a restart has dropped.
+#[derive(Default)]
+pub(crate) struct EvidenceReloader {
+    loaded_ids: Vec<EvidenceId>,
+}
+
+impl EvidenceReloader {
+    /// Returns whether the check is worth repeating.
+    pub fn reload_evidence(
+        &mut self,
+        content: &Content,
+        cache: &EvidenceCache,
+        id: &EvidenceId,
+    ) -> Result<bool> {
+        let attempt_count = self.loaded_ids.iter().filter(|loaded| *loaded == id).count();
+        self.loaded_ids.push(*id);
+        Ok(attempt_count < MAX_LOAD_ATTEMPTS && load_closure(cache, id, content)?)
+    }
 }

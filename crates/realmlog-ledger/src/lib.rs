@@ -4,8 +4,10 @@
 //! documentation says that they block. `docs/storage.md` describes what it keeps and for how long.
 
 mod applied;
+mod apply;
 mod batch;
 mod bodies;
+mod build;
 mod changes;
 mod checkpoint;
 mod commit_facts;
@@ -29,6 +31,7 @@ mod missing_bodies;
 mod prefetch;
 mod priority;
 mod realm;
+mod realm_groups;
 mod realm_queries;
 mod realm_reader;
 mod realm_writer;
@@ -39,8 +42,10 @@ mod scrub;
 mod side_record;
 
 pub use applied::{AppliedBatch, AppliedCommit, AppliedRun, CommitNotice};
-pub use batch::{ApplyOutcome, BuildOutcome, LedgerBatch};
+pub use apply::{ApplyOutcome, RunInput};
+pub use batch::LedgerBatch;
 pub use bodies::BodyStatus;
+pub use build::{BuildOutcome, CommitInput};
 pub use changes::ChangeCursor;
 pub use checkpoint::PendingCheckpoint;
 pub use copies::{CopiedRun, CopyDecoder, CopyFrame};

@@ -17,34 +17,35 @@ use crate::keys::Key;
 use crate::realm::{Realm, ResidentState};
 
 impl Content {
-    /// Calls `reduce` with the state and history of a loaded realm. If reading the history fails,
-    /// the check has left the state unchanged and the storage error is returned.
-    pub fn reduce_state<R>(
-        &self,
-        realm: &mut Realm,
-        reduce: impl FnOnce(&mut RealmState, &LedgerHistory) -> R,
-    ) -> Result<R> {
+    /// Returns the state and the history of a loaded realm.
+    pub fn split_realm<'a>(
+        &'a self,
+        realm: &'a mut Realm,
+    ) -> (&'a mut RealmState, LedgerHistory<'a>) {
         let ResidentState::Loaded(state) = &mut realm.state else {
             unreachable!("a realm is loaded while it is written")
         };
-        let history = LedgerHistory::new(self, &realm.summary.view, &realm.recent_commits);
-        let result = reduce(state, &history);
-        history.into_result().map(|()| result)
+        (state, LedgerHistory::new(self, &realm.summary.view, &realm.recent_commits))
     }
 
-    /// Stores a commit that the realm's state has just accepted, and adds it to `frame` and `run`.
+    /// Stores a commit that the realm's state has just accepted, and adds it to `run`. `copy` is
+    /// the frame for siblings, and the state writes of the commit.
     pub fn store_checked_commit(
         &self,
         realm: &mut Realm,
         applied: AppliedCommit,
         certificate: Option<CommitCertificate>,
-        frame: Option<&mut FrameWriter>,
+        copy: Option<(&mut FrameWriter, &[u8])>,
         run: &mut AppliedRun,
     ) -> Result<()> {
         let facts = CommitFacts::new(&applied.commit, &applied.bodies);
-        let templates = frame.map(|frame| {
+        let templates = copy.map(|(frame, state_writes)| {
             let genesis_state = realm.get_loaded_state().filter(|_| facts.header.number == 0);
-            frame.write_commit(&facts, genesis_state.and_then(|state| state.find_station_at(0)));
+            frame.write_commit(
+                &facts,
+                state_writes,
+                genesis_state.and_then(|state| state.find_station_at(0)),
+            );
             &mut frame.templates
         });
         self.store_commit(realm, &facts, templates, |fields, encoder, output| {

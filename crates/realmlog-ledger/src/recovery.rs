@@ -15,7 +15,7 @@ use crate::commit_facts::CommitFacts;
 use crate::commit_record::{ChunkHeader, decode_chunk, parse_predecessor};
 use crate::content::{Content, read_snapshot};
 use crate::error::{LedgerError, Result};
-use crate::evidence_closure::load_closure;
+use crate::evidence_closure::{EvidenceReloader, load_closure};
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
 use crate::realm::{Realm, ResidentState};
@@ -244,14 +244,15 @@ impl<'a> TailReplay<'a> {
         realm: &mut Realm,
         commit: &VerifiedCommit,
     ) -> Result<Result<(), CommitError>> {
-        let content = self.content;
+        let mut reloader = EvidenceReloader::default();
         loop {
-            match content
-                .reduce_state(realm, |state, history| state.apply_commit(commit, history))?
-            {
+            let (state, history) = self.content.split_realm(realm);
+            let verdict = state.apply_commit(commit, &history);
+            history.into_result()?;
+            match &verdict {
                 Err(CommitError::Pending(Pending::MissingEvidence(id)))
-                    if !self.evidence_cache.contains(&id) && self.load_evidence(&id).is_ok() => {}
-                verdict => return Ok(verdict),
+                    if reloader.reload_evidence(self.content, self.evidence_cache, id)? => {}
+                _ => return Ok(verdict),
             }
         }
     }

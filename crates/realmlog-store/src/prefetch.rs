@@ -4,25 +4,19 @@ use realmlog_protocol::Entry;
 
 use crate::codec::ValueClass::{Identifier, Transient};
 use crate::index::IndexKey;
-use crate::store::Store;
+use crate::writer::StoreWriter;
 
-impl Store {
-    /// Speeds up inserting `keys` and encoding `entries` next. It changes nothing.
-    pub fn prefetch_appends<'a>(
-        &self,
-        keys: &[IndexKey],
-        entries: impl Iterator<Item = &'a Entry>,
-    ) {
-        let mut state = self.state.lock();
-        for Entry { event, admission } in entries {
-            let checkpoint = &admission.checkpoint;
-            for id in [&event.circle.0, &event.evidence_id.0, &checkpoint.revocation_hash.0] {
-                state.literals.prefetch_slot(Identifier, &id.0);
-            }
-            for hash in admission.batch.path.siblings.iter() {
-                state.literals.prefetch_slot(Transient, &hash.0);
-            }
+impl StoreWriter<'_> {
+    /// Speeds up looking for `key` and encoding `entry` soon. It changes nothing.
+    #[inline]
+    pub fn prefetch_entry(&mut self, key: IndexKey, Entry { event, admission }: &Entry) {
+        let (state, checkpoint) = (&mut *self.state, &admission.checkpoint);
+        state.memtable.prefetch_slot(key.0);
+        for id in [&event.circle.0, &event.evidence_id.0, &checkpoint.revocation_hash.0] {
+            state.literals.prefetch_slot(Identifier, &id.0);
         }
-        keys.iter().for_each(|key| state.memtable.prefetch_slot(key.0));
+        for hash in &admission.batch.path.siblings {
+            state.literals.prefetch_slot(Transient, &hash.0);
+        }
     }
 }

@@ -19,7 +19,7 @@ const MAX_BUFFERED_BYTES: usize = 64 * 1024 * 1024;
 /// Exclusive access for appends. They go to memory, cannot fail, and are readable as soon as the
 /// writer is dropped. Reads block until then.
 pub struct StoreWriter<'a> {
-    state: MutexGuard<'a, StoreState>,
+    pub(crate) state: MutexGuard<'a, StoreState>,
 }
 
 impl Store {

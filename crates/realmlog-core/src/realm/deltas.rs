@@ -8,12 +8,12 @@ use realmlog_protocol::{
 };
 
 use super::{
-    History, RealmState, RunJob,
+    RealmState,
     leaf_update::{EncodedWrite, hash_writes},
     state_map::StateMap,
     write_log::TYPICAL_WRITE_BYTES,
 };
-use crate::{CommitError, Head, VerifiedCommit};
+use crate::Head;
 
 /// The effect of consecutive commits on a realm's state.
 #[derive(Clone, Debug, Default)]
@@ -33,19 +33,6 @@ pub struct StateDelta {
 }
 
 impl RealmState {
-    /// Like [`Self::apply_commit`], and appends the commit's map writes to `writes` if it is valid.
-    pub fn apply_commit_recording_writes(
-        &mut self,
-        commit: &VerifiedCommit,
-        history: &impl History,
-        writes: &mut Vec<u8>,
-    ) -> Result<(), CommitError> {
-        let commits = std::slice::from_ref(commit);
-        Self::apply_run(RunJob { state: self, commits, history, writes: Some(writes) })
-            .failure
-            .map_or(Ok(()), Err)
-    }
-
     /// Applies `delta`, and checks that the resulting state has the digest that the last commit
     /// hashes. After an error the state must not be used.
     pub fn apply_delta(&mut self, delta: &StateDelta) -> Result<(), Rejection> {

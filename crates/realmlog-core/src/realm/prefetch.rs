@@ -3,28 +3,13 @@
 use realmlog_crypto::prefetch_value;
 
 use super::RealmState;
-use crate::{VerifiedCommit, VerifiedEntry, table::prefetch_item};
-
-/// The commits of a long run that are prefetched together.
-const GROUP_LENGTH: usize = 32;
+use crate::{VerifiedEntry, table::prefetch_item};
 
 impl RealmState {
-    /// Speeds up a long run. Call it before each commit with all later ones. Returns those that
-    /// this call has prefetched.
-    pub fn prefetch_commits<'a>(&self, remaining: &'a [VerifiedCommit]) -> &'a [VerifiedCommit] {
-        if remaining.is_empty() || !remaining.len().is_multiple_of(GROUP_LENGTH) {
-            return &[];
-        }
-        let group = &remaining[..GROUP_LENGTH];
-        let entries = group.iter().flat_map(|commit| &commit.entries).take(2 * GROUP_LENGTH);
-        Self::prefetch_entries(&Vec::from_iter(entries.map(|entry| (self, entry))));
-        group
-    }
-
     /// Speeds up applying each entry to the state beside it.
     ///
     /// Each loop takes one dependent step for all entries, so that their cache misses overlap.
-    pub fn prefetch_entries(items: &[(&Self, &VerifiedEntry)]) {
+    pub(super) fn prefetch_entries(items: &[(&Self, &VerifiedEntry)]) {
         if items.len() <= 1 {
             return;
         }

@@ -2,14 +2,40 @@
 
 use std::sync::Arc;
 
+use foldhash::{HashSet, HashSetExt};
 use realmlog_core::{CommitError, Pending, SignaturePolicy, VerifiedCommit};
-use realmlog_ledger::LedgerBatch;
+use realmlog_ledger::{ApplyOutcome, LedgerBatch, RunInput};
 use realmlog_protocol::{Action, OrganizationId, RealmId};
+use realmlog_transport::Link;
 
 use super::{MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
 use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::Result;
+
+/// Keeps the frame that a group adds for siblings far below the transport's limit.
+const MAX_GROUP_BYTES: usize = 1 << 20;
+
+/// A run's realm, its sender, and its last commit number.
+type Claim = (RealmId, Link, u64);
+
+/// Runs of distinct realms, each of which follows its realm's head.
+struct DeliveryGroup {
+    /// Each with its first commit number.
+    deliveries: Vec<(Claim, u64, VerifiedDelivery)>,
+    realms: HashSet<RealmId>,
+    byte_count: usize,
+}
+
+impl DeliveryGroup {
+    fn with_capacity(capacity: usize) -> Self {
+        Self {
+            deliveries: Vec::with_capacity(capacity),
+            realms: HashSet::with_capacity(capacity),
+            byte_count: 0,
+        }
+    }
+}
 
 impl Context {
     /// Returns false for a stopped realm and for one that the own station governs. A sibling may
@@ -33,64 +59,100 @@ impl Context {
         self: &Arc<Self>,
         deliveries: Vec<VerifiedDelivery>,
     ) -> Vec<VerifiedDelivery> {
-        // Runs from a sibling are not copied back.
-        let is_foreign = |delivery: &VerifiedDelivery| {
-            self.select_signature_policy(delivery.origin) == SignaturePolicy::Verify
-        };
-        let has_foreign_run = deliveries.iter().any(is_foreign);
-        let has_siblings = !self.list_sibling_links().is_empty();
-        let mut early = Vec::new();
+        let has_foreign_run = deliveries.iter().any(|delivery| self.is_foreign(delivery));
         let mut batch = self.ledgers.mirror.begin_batch();
-        for delivery in deliveries {
-            let (realm, link, last_number) =
-                (delivery.get_realm(), delivery.origin.link, delivery.get_last_number());
+        let (mut early, mut group) = (Vec::new(), DeliveryGroup::with_capacity(deliveries.len()));
+        for mut delivery in deliveries {
+            let realm = delivery.get_realm();
+            if group.byte_count > MAX_GROUP_BYTES || !group.realms.insert(realm) {
+                self.apply_group(&mut batch, &mut group);
+                group.realms.insert(realm);
+            }
             let next_number = self.get_next_number(&realm);
             if delivery.get_first_number() > next_number {
                 early.push(delivery);
                 continue;
             }
-            batch.set_copying(has_siblings && is_foreign(&delivery));
-            let result = self.apply_delivery(&mut batch, delivery, next_number);
-            self.send_copy_frame_if_full(&batch);
-            let is_applied =
-                result.inspect_err(|error| tracing::warn!(%realm, %error, "cannot apply a run"));
-            if !is_applied.unwrap_or(false) {
-                self.counters.runs_discarded.add(1);
-                self.record_claim(realm, link, last_number);
+            let claim = (realm, delivery.origin.link, delivery.get_last_number());
+            match self.remove_repeated_commits(&mut batch, &mut delivery, next_number) {
+                Ok(true) if !delivery.run.commits.is_empty() => {
+                    group.byte_count += delivery.estimate_bytes();
+                    group.deliveries.push((claim, next_number, delivery));
+                }
+                result => self.conclude_delivery(claim, result),
             }
         }
+        self.apply_group(&mut batch, &mut group);
         self.finish_mirror_batch(batch, has_foreign_run);
         early
     }
 
-    /// Returns whether the mirror now holds every commit of `delivery`.
-    fn apply_delivery(
+    /// Runs from a sibling are neither relayed nor copied back.
+    fn is_foreign(&self, delivery: &VerifiedDelivery) -> bool {
+        self.select_signature_policy(delivery.origin) == SignaturePolicy::Verify
+    }
+
+    /// Removes the commits before `next_number`. Returns `false` if `delivery` must be discarded.
+    fn remove_repeated_commits(
         self: &Arc<Self>,
         batch: &mut LedgerBatch<'_>,
-        mut delivery: VerifiedDelivery,
+        delivery: &mut VerifiedDelivery,
         next_number: u64,
     ) -> Result<bool> {
-        let realm = delivery.get_realm();
-        if !self.is_admissible(&delivery, next_number) || self.detect_fork(batch, &delivery)? {
+        if !self.is_admissible(delivery, next_number) || self.detect_fork(batch, delivery)? {
             return Ok(false);
         }
         if delivery.get_last_number() < next_number {
-            self.refresh_certificate(batch, &delivery)?;
-            return Ok(true);
+            self.refresh_certificate(batch, delivery)?;
+            delivery.run.commits.clear();
+        } else if let repeated_count @ 1.. = (next_number - delivery.get_first_number()) as usize {
+            let repeated = delivery.run.commits.drain(..repeated_count);
+            let entry_count: usize = repeated.map(|commit| commit.get_entries().len()).sum();
+            delivery.bodies.drain(..entry_count);
         }
-        let repeated =
-            delivery.run.commits.drain(..(next_number - delivery.get_first_number()) as usize);
-        let repeated_entry_count: usize = repeated.map(|commit| commit.get_entries().len()).sum();
-        delivery.bodies.drain(..repeated_entry_count);
+        Ok(true)
+    }
 
-        let (commits, bodies) =
-            (std::mem::take(&mut delivery.run.commits), std::mem::take(&mut delivery.bodies));
-        let outcome =
-            batch.apply_commits(&realm, commits, bodies, Some(delivery.run.certificate.clone()))?;
-        let Some(failure) = outcome.failure else { return Ok(true) };
-        delivery.run.commits = outcome.unapplied;
-        self.handle_failed_commit(batch, delivery, next_number, failure)?;
-        Ok(false)
+    /// Applies the runs of `group` with one call to the ledger, and empties it.
+    fn apply_group(self: &Arc<Self>, batch: &mut LedgerBatch<'_>, group: &mut DeliveryGroup) {
+        let has_siblings = !group.deliveries.is_empty() && !self.list_sibling_links().is_empty();
+        let inputs = group.deliveries.iter_mut().map(|((realm, ..), _, delivery)| RunInput {
+            realm: *realm,
+            commits: std::mem::take(&mut delivery.run.commits),
+            bodies: std::mem::take(&mut delivery.bodies),
+            certificate: Some(delivery.run.certificate.clone()),
+            is_for_siblings: has_siblings && self.is_foreign(delivery),
+        });
+        let outcomes = batch.apply_runs(inputs.collect());
+        let outcomes = outcomes.inspect_err(|error| tracing::warn!(%error, "cannot apply runs"));
+        let mut outcomes = outcomes.unwrap_or_default().into_iter();
+        self.send_copy_frame_if_full(batch);
+        for (claim, first_number, mut delivery) in group.deliveries.drain(..) {
+            let result = match outcomes.next() {
+                Some(ApplyOutcome { failure: Some(failure), unapplied, .. }) => {
+                    delivery.run.commits = unapplied;
+                    self.handle_failed_commit(batch, delivery, first_number, failure)
+                        .map(|()| false)
+                }
+                outcome => Ok(outcome.is_some()),
+            };
+            self.conclude_delivery(claim, result);
+        }
+        group.realms.clear();
+        group.byte_count = 0;
+    }
+
+    /// Pulls a run again unless `is_applied`.
+    fn conclude_delivery(
+        self: &Arc<Self>,
+        (realm, link, last_number): Claim,
+        is_applied: Result<bool>,
+    ) {
+        let log_error = |error: &_| tracing::warn!(%realm, %error, "cannot apply a run");
+        if !is_applied.inspect_err(log_error).unwrap_or(false) {
+            self.counters.runs_discarded.add(1);
+            self.record_claim(realm, link, last_number);
+        }
     }
 
     /// Returns whether `delivery` would extend the mirror on the word of a retired key.

@@ -121,9 +121,6 @@ impl Context {
                 }
             }
         }
-        self.ledgers
-            .mirror
-            .prefetch_commits(verified.iter().flat_map(|delivery| &delivery.run.commits));
         self.submit_deliveries(verified);
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use realmlog_core::testing::TestRealm;
 use realmlog_core::{EvidenceCache, SignaturePolicy, VerifiedRun, Verifier};
-use realmlog_ledger::{CopyDecoder, CopyFrame, Ledger, LedgerKind, LedgerOptions};
+use realmlog_ledger::{CopyDecoder, CopyFrame, Ledger, LedgerKind, LedgerOptions, RunInput};
 use realmlog_protocol::CertifiedRun;
 use realmlog_store::disk::Disk;
 use rustix::time::{ClockId, clock_gettime};
@@ -90,14 +90,16 @@ fn open_mirror(traffic: &Traffic) -> (TempDir, Arc<Ledger>) {
 
 #[inline(never)]
 fn apply_runs(ledger: &Ledger, runs: Vec<VerifiedRun>, is_copying: bool, frame: &mut Vec<u8>) {
-    ledger.prefetch_commits(runs.iter().flat_map(|run| &run.commits));
     let (mut batch, body) = (ledger.begin_batch(), TestRealm::build_default_body());
-    batch.set_copying(is_copying);
-    for run in runs {
-        let (realm, bodies) = (run.commits[0].get_header().realm, vec![Some(body.clone())]);
-        let outcome = batch.apply_commits(&realm, run.commits, bodies, Some(run.certificate));
-        assert_eq!(outcome.unwrap().failure, None);
-    }
+    let inputs = runs.into_iter().map(|run| RunInput {
+        realm: run.commits[0].get_header().realm,
+        commits: run.commits,
+        bodies: vec![Some(body.clone())],
+        certificate: Some(run.certificate),
+        is_for_siblings: is_copying,
+    });
+    let outcomes = batch.apply_runs(inputs.collect()).unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.failure.is_none()));
     batch.finish().unwrap();
     frame.clear();
     ledger.take_copy_frame(frame);

@@ -6,9 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::{Basis, CircleId, CommitHeader, EventId, Hash, OrganizationId, RealmId};
 use realmlog_store::codec::{
-    CodecError, decode_list, read_array, read_borsh, read_varint, write_borsh, write_varint,
+    CodecError, read_array, read_borsh, read_varint, write_borsh, write_varint,
 };
 use realmlog_store::{BodyLog, TemplateBuffer, Templates};
+use smallvec::SmallVec;
 
 use crate::commit_facts::{CommitFacts, EntryBody, EntryFacts};
 use crate::commit_record::{MAX_CHUNK_ENTRIES, SALT_BYTES};
@@ -41,8 +42,6 @@ pub(crate) struct FrameWriter {
     facts: Vec<u8>,
     pub templates: TemplateBuffer,
     bodies: Vec<u8>,
-    /// The state writes of the commit that is being applied.
-    pub state_writes: Vec<u8>,
     is_run_open: bool,
 }
 
@@ -53,7 +52,12 @@ impl FrameWriter {
     }
 
     /// Adds `commit` and `state_writes` to the open run, or begins a run with them.
-    pub fn write_commit(&mut self, commit: &CommitFacts, genesis_station: Option<OrganizationId>) {
+    pub fn write_commit(
+        &mut self,
+        commit: &CommitFacts,
+        state_writes: &[u8],
+        genesis_station: Option<OrganizationId>,
+    ) {
         let (header, output) = (&commit.header, &mut self.facts);
         if !std::mem::replace(&mut self.is_run_open, true) {
             output.extend_from_slice(header.realm.as_bytes());
@@ -66,8 +70,8 @@ impl FrameWriter {
         for hash in [&header.entries_hash, &header.state_digest, &commit.hash] {
             output.extend_from_slice(&hash.0);
         }
-        write_varint(self.state_writes.len() as u64, output);
-        output.append(&mut self.state_writes);
+        write_varint(state_writes.len() as u64, output);
+        output.extend_from_slice(state_writes);
         write_varint(commit.entries.len() as u64, output);
         commit.entries.iter().for_each(|entry| self.write_entry(entry));
     }
@@ -90,7 +94,6 @@ impl FrameWriter {
             output.append(section);
             section.shrink_to(RETAINED_SECTION_BYTES);
         }
-        self.state_writes.shrink_to(RETAINED_SECTION_BYTES);
     }
 
     fn write_entry(&mut self, entry: &EntryFacts) {
@@ -191,7 +194,10 @@ impl<'a> FrameReader<'a> {
             };
             let (hash, write_bytes) = (read_hash(input)?, read_varint(input)?);
             let state_writes = read_slice(input, write_bytes)?;
-            let entries = decode_list(input, |input| self.read_entry(input))?;
+            let mut entries = SmallVec::new();
+            for _ in 0..read_varint(input)? {
+                entries.push(self.read_entry(input)?);
+            }
             if entries.is_empty() {
                 return Err(build_value_error("entry count", 0));
             }

@@ -259,8 +259,9 @@ impl Fixture {
         let run = verifier.verify_runs(vec![self.station.certify_run(run)]).remove(0).unwrap();
         let realm = run.commits[0].get_header().realm;
         mirror.write_batch(|batch| {
-            batch.set_copying(true);
-            batch.apply_commits(&realm, run.commits, bodies, Some(run.certificate))
+            let (commits, certificate) = (run.commits, Some(run.certificate));
+            let input = RunInput { realm, commits, bodies, certificate, is_for_siblings: true };
+            Ok(batch.apply_runs(vec![input])?.remove(0))
         })
     }
 

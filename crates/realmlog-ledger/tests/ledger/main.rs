@@ -5,6 +5,7 @@ mod checkpoints;
 mod copies;
 mod corruption;
 mod fixture;
+mod groups;
 mod missing_bodies;
 mod reads;
 mod revocations;

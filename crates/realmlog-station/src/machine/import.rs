@@ -20,11 +20,6 @@ impl Machine {
             ids.chain([run.certificate.station_certificate]),
         ))?;
         let VerifiedRun { commits, certificate, .. } = self.restore_run(run)?;
-        let entries = commits.iter().flat_map(|commit| commit.get_entries());
-        self.load_frontier_logs(
-            &realm,
-            entries.map(|entry| entry.get_bundle().get_organization()),
-        )?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
         let outcome = batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()))?;
         if outcome.applied_count > 0 {
