@@ -16,8 +16,8 @@ use realmlog_protocol::{
 };
 use realmlog_testkit::{LocalFederation, retry_until_ok};
 use realmlog_transport::{
-    AddressRecord, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry, Frame, Link,
-    NodeAddress, Session, Transport, TransportConfig,
+    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry,
+    Frame, Link, NodeAddress, Session, Transport, TransportConfig, TransportError,
 };
 use tokio::net::TcpListener;
 
@@ -219,14 +219,29 @@ impl MockPeer {
         .await
     }
 
+    /// Returns the result of the first call that its session outlives.
+    pub async fn call_gateway(
+        &self,
+        organization: OrganizationId,
+        channel: Channel,
+        payload: &[u8],
+    ) -> Result<Result<Vec<u8>, TransportError>> {
+        retry_until_ok(TIMEOUT, || async {
+            let session = self.connect(organization).await?;
+            let result = session.call(channel, payload, TIMEOUT).await;
+            ensure!(result.is_ok() || !session.is_closed(), "the session closed during the call");
+            Ok(result.map(Vec::from))
+        })
+        .await
+    }
+
     pub async fn submit_once(
         &self,
         organization: OrganizationId,
         items: &[EventItem],
     ) -> Result<Vec<Outcome>> {
-        let session = self.connect(organization).await?;
-        let outcomes: Vec<Outcome> =
-            decode(&session.call(EVENT_CHANNEL, &encode(&items), TIMEOUT).await?)?;
+        let response = self.call_gateway(organization, EVENT_CHANNEL, &encode(&items)).await??;
+        let outcomes: Vec<Outcome> = decode(&response)?;
         ensure!(
             outcomes.len() == items.len(),
             "{} items got {} outcomes",

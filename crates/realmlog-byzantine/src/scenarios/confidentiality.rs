@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use realmlog_federation::wire::{
     CommitReference, EvidenceRequest, MAX_PAGE_BYTES, Message, MisbehaviourProof, PageRequest,
     Request, Response, RunWithBodies, decode_page,
@@ -12,6 +13,7 @@ use realmlog_protocol::{
 };
 use realmlog_transport::Link;
 
+use crate::exchange::Exchange;
 use crate::fixture::Fixture;
 use crate::harness::{Harness, derive_seed};
 use crate::observer::{Expected, Violation};
@@ -19,6 +21,7 @@ use crate::peer::MockPeer;
 use crate::runs::compute_last_header;
 
 const SECRET: &[u8] = b"content for the members of one circle";
+const MAX_SESSION_COUNT: usize = 5;
 
 fn contains_secret(bytes: &[u8]) -> bool {
     bytes.windows(SECRET.len()).any(|window| window == SECRET)
@@ -91,6 +94,27 @@ impl<'a> PrivateRealm<'a> {
         Ok(fixture.get_head())
     }
 
+    /// Posts the secret in the circle, and waits until the station has pushed that commit to both
+    /// mocks. A station pushes a commit once, so it is posted again if an election ends a session.
+    async fn push_secret_to_members(&mut self) -> Result<CommitHeader> {
+        let (station, peers) =
+            (self.harness.alpha.id(), [self.circle_member.clone(), self.realm_member.clone()]);
+        for _ in 0..MAX_SESSION_COUNT {
+            let sessions = try_join_all(peers.iter().map(|peer| peer.connect(station))).await?;
+            let head = self.post_secret(self.circle).await?;
+            for (peer, session) in peers.iter().zip(&sessions) {
+                let is_decided =
+                    |exchange: &Exchange| exchange.has_commit(&head) || session.is_closed();
+                peer.wait_for(station, "the commit", |exchange| is_decided(exchange).then_some(()))
+                    .await?;
+            }
+            if peers.iter().all(|peer| peer.lock_exchange(station).has_commit(&head)) {
+                return Ok(head);
+            }
+        }
+        bail!("{MAX_SESSION_COUNT} sessions ended before the station had pushed a commit")
+    }
+
     /// Asks every node of the station and the mirror for the head commit. The request for its
     /// bundle cites `named_by`.
     async fn expect_access(
@@ -147,10 +171,8 @@ impl<'a> PrivateRealm<'a> {
 
 pub async fn check_circle_bodies_stay_in_circle(harness: &Harness, seed: u64) -> Result<()> {
     let (mut realm, station) = (PrivateRealm::create(harness, seed).await?, harness.alpha.id());
-    let head = realm.post_secret(realm.circle).await?;
-    realm.circle_member.wait_for_commit(station, &head).await?;
+    let head = realm.push_secret_to_members().await?;
     ensure!(has_received_secret(&realm.circle_member, station), "the circle member got no body");
-    realm.realm_member.wait_for_commit(station, &head).await?;
     Violation::DataLeaked
         .report_if(has_received_secret(&realm.realm_member, station), "the body was pushed")?;
     realm.expect_access(&realm.circle_member, Some(&head), FULL_ACCESS).await?;

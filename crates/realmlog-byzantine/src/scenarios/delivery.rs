@@ -28,8 +28,9 @@ fn build_altered_body() -> Body {
     Body { content: vec![b'x'; build_body().content.len()].into(), ..build_body() }
 }
 
+/// The target has one node: a new leader would lack the buffered runs, which the mock does not serve.
 pub async fn check_reversed_runs_apply_in_order(harness: &Harness, seed: u64) -> Result<()> {
-    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.alpha);
+    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
     let reader = target.enroll_person("order-reader").await?;
     let mut fixture = Fixture::create(&station, station.id, &[], seed).await?;
     fixture
@@ -61,8 +62,9 @@ pub async fn check_reversed_runs_apply_in_order(harness: &Harness, seed: u64) ->
     Ok(())
 }
 
+/// The target has one node: a new leader would pull the commit without having waited for the relay.
 pub async fn check_withholding_relay_is_bypassed(harness: &Harness, seed: u64) -> Result<()> {
-    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.alpha);
+    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.gamma);
     let relay = harness.start_peer(seed, "relay").await?;
     let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
     relay.push_run(target.id(), &fixture.certify_next_post().await?).await?;

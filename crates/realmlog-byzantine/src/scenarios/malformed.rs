@@ -10,7 +10,7 @@ use realmlog_federation::wire::{
     MisbehaviourProof, PageRequest, REQUEST_CHANNEL, Request, STREAM_CHANNEL, encode_page,
 };
 use realmlog_protocol::{CommitHeader, Cursor, OrganizationId, SigningKey, encode};
-use realmlog_testkit::retry_until_ok;
+use realmlog_testkit::{Organization, retry_until_ok};
 use realmlog_transport::testing::send_unchecked_frame;
 use realmlog_transport::{Channel, Link, MAX_FRAME_BYTES, Priority, Session};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -55,11 +55,12 @@ async fn send_payload(
 async fn expect_progress(
     harness: &Harness,
     station: &MockPeer,
+    target: &Organization,
     fixture: &mut Fixture,
 ) -> Result<()> {
     let run = fixture.certify_next_post().await?;
-    station.announce_runs(harness.alpha.id(), HeadsKind::Changed, vec![run]).await?;
-    harness.expect_realm(&harness.alpha, &fixture.get_head(), Expected::Running).await
+    station.announce_runs(target.id(), HeadsKind::Changed, vec![run]).await?;
+    harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
 
 fn mutate_payload(rng: &mut StdRng, payload: &[u8]) -> Vec<u8> {
@@ -110,20 +111,21 @@ pub async fn check_mutated_frames(harness: &Harness, seed: u64) -> Result<()> {
         send_payload(&station, target.id(), Channel::new(number, Priority::Normal), &payload)
             .await?;
     }
-    expect_progress(harness, &station, &mut fixture).await
+    expect_progress(harness, &station, target, &mut fixture).await
 }
 
+/// The target has one node, so that no election closes the session.
 pub async fn check_oversized_frames(harness: &Harness, seed: u64) -> Result<()> {
-    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.alpha);
+    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.gamma);
     let mut fixture = harness.publish_realm(&station, target, &[], seed).await?;
     let unused_channel = Channel::new(CHANNEL_COUNT - 1, Priority::Normal);
     let (session, payload) = (station.connect(target.id()).await?, vec![0; MAX_FRAME_BYTES + 1]);
     send_unchecked_frame(&session, unused_channel, &payload[1..]);
-    expect_progress(harness, &station, &mut fixture).await?;
+    expect_progress(harness, &station, target, &mut fixture).await?;
     ensure!(!session.is_closed(), "a frame of {MAX_FRAME_BYTES} bytes closed the session");
     send_unchecked_frame(&session, unused_channel, &payload);
     wait_until_closed(&session).await?;
-    expect_progress(harness, &station, &mut fixture).await
+    expect_progress(harness, &station, target, &mut fixture).await
 }
 
 /// Lists well-formed messages and requests about the realm of `fixture` that name commit `number`.
@@ -188,7 +190,7 @@ pub async fn check_extreme_values(harness: &Harness, seed: u64) -> Result<()> {
         }
     }
     governed.commit_posts(1).await.context(Violation::RealmStalled)?;
-    expect_progress(harness, &station, &mut mirrored).await
+    expect_progress(harness, &station, target, &mut mirrored).await
 }
 
 /// Siblings skip signature checks for their gateway's runs, and must not do so for anyone else's.
@@ -206,7 +208,7 @@ pub async fn check_followers_trust_no_foreign_run(harness: &Harness, seed: u64) 
         station.send_request(link, &Request::Evidence(Vec::new())).await?;
     }
     harness.wait_for_intake(&station, target).await?;
-    expect_progress(harness, &station, &mut fixture).await
+    expect_progress(harness, &station, target, &mut fixture).await
 }
 
 pub async fn check_unauthenticated_connections(harness: &Harness, seed: u64) -> Result<()> {

@@ -9,6 +9,7 @@ use realmlog_protocol::{
     Action, Admission, AuthorityCheckpoint, Entry, ErrorCode, EventId, EvidenceId, EvidenceObject,
     OrganizationId, Outcome, RevocationEntry, Role, Scope, SigningKey, Submission, encode,
 };
+use realmlog_testkit::retry_until_ok;
 
 use crate::TIMEOUT;
 use crate::exchange::Exchange;
@@ -54,7 +55,7 @@ async fn send_notice(
 ) -> Result<bool> {
     let admission = Admission::sign_batch(key, checkpoint, 0, &[EventId::ZERO]).remove(0);
     let notice = encode(&Notice { event_id: EventId::ZERO, admission });
-    Ok(peer.connect(station).await?.call(NOTICE_CHANNEL, &notice, TIMEOUT).await.is_ok())
+    Ok(peer.call_gateway(station, NOTICE_CHANNEL, &notice).await?.is_ok())
 }
 
 /// The mock station ignores notices, holds an admitted event, and has the revoked agent's key.
@@ -78,7 +79,11 @@ pub async fn check_station_cannot_ignore_revocation(harness: &Harness, seed: u64
     person.revoke_grant(credential.grant_id()).await?;
     let late = sign_post(&agent, &fixture);
     for organization in [home, member] {
-        organization.connect()?.submit_once(std::slice::from_ref(&late)).await?;
+        let connection = organization.connect()?;
+        retry_until_ok(TIMEOUT, || async {
+            Ok(connection.submit_once(std::slice::from_ref(&late)).await?)
+        })
+        .await?;
         let item = EventItem::Bare(Box::new(late.event.clone()), late.body.clone());
         station.submit_items(organization.id(), &[item]).await?;
     }
@@ -146,12 +151,8 @@ pub async fn check_notice_ends_events_in_flight(harness: &Harness, seed: u64) ->
     member.serve_evidence(station, &fixture.list_evidence());
 
     let organization = &fixture.writer_organization;
-    let notice = send_notice(
-        &member,
-        station,
-        &organization.station_key,
-        organization.control.get_checkpoint(),
-    );
+    let (key, checkpoint) = (&organization.station_key, organization.control.get_checkpoint());
+    let notice = send_notice(&member, station, key, checkpoint);
     let batches = try_join_all(
         items.chunks(RACING_BATCH_SIZE).map(|batch| member.submit_items(station, batch)),
     );

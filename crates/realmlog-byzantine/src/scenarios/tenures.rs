@@ -180,11 +180,11 @@ pub async fn check_transfer_to_real_station(harness: &Harness, seed: u64) -> Res
             .await?;
         let identity = &station.directory_entry().addresses.identity;
         fixture.owner_organization.publish_evidence(identity.list_evidence());
-        let leader = station.wait_for_leader().await?;
-        let transfer: Transfer = leader
-            .operator()
-            .post("/operator/station/transfer-acceptance", &fixture.realm.id)
-            .await?;
+        let request_acceptance = || async {
+            let leader = station.wait_for_leader().await?;
+            leader.operator().post("/operator/station/transfer-acceptance", &fixture.realm.id).await
+        };
+        let transfer: Transfer = retry_until_ok(TIMEOUT, request_acceptance).await?;
         anyhow::Ok((fixture, Action::RealmTransfer(Box::new(transfer))))
     };
     let (mut invalid, transfer) = prepare_transfer("invalid").await?;
