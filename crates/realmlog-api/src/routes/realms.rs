@@ -1,9 +1,14 @@
 //! Realms, heads, circles and members.
 
+use std::time::Duration;
+
 use axum::Json;
-use realmlog_client::{CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmView};
+use realmlog_client::{
+    BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmView,
+};
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, Identity, Membership, RealmId, Role};
+use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -12,6 +17,11 @@ use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
+
+/// An organization fetches a circle's name and secret only after its first member has joined, so a
+/// listing waits this long for them.
+const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -95,10 +105,22 @@ async fn list_circles(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<CircleList>> {
     let read = |source: &RealmSource<'_>| build_circle_list(source, &reader.bundle);
-    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+    let started_at = Instant::now();
+    loop {
+        let (list, lacks_descriptor) =
+            reader.read_realm(&state, realm, query.min_commit, read).await?;
+        if !lacks_descriptor || started_at.elapsed() >= DESCRIPTOR_TIMEOUT {
+            return Ok(Json(list));
+        }
+        sleep(MIN_POLL_INTERVAL + started_at.elapsed() / 4).await;
+    }
 }
 
-fn build_circle_list(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<CircleList> {
+/// Also returns whether the node has not received the descriptor of a listed circle.
+fn build_circle_list(
+    source: &RealmSource<'_>,
+    bundle: &VerifiedBundle,
+) -> Result<(CircleList, bool)> {
     let (head, visible_circles) = source.read_state(|state| {
         access::check_realm(state, bundle)?;
         let describe = |id: CircleId| {
@@ -115,15 +137,17 @@ fn build_circle_list(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Resul
         let circles = access::list_visible_circles(state, bundle).into_iter().filter_map(describe);
         Ok((build_head(state)?, Vec::from_iter(circles)))
     })?;
-    let mut circles = Vec::new();
+    let (mut circles, mut lacks_descriptor) = (Vec::new(), false);
     for (mut view, may_hold_secret) in visible_circles {
-        if let Ok(descriptor) = source.get_descriptor(view.id)? {
+        let descriptor = source.get_descriptor(view.id)?;
+        lacks_descriptor |= matches!(descriptor, Err(BodyStatus::Unavailable));
+        if let Ok(descriptor) = descriptor {
             view.name = Some(descriptor.name.clone());
             view.secret = may_hold_secret.then_some(descriptor.secret);
         }
         circles.push(view);
     }
-    Ok(CircleList { head, circles })
+    Ok((CircleList { head, circles }, lacks_descriptor))
 }
 
 /// Lists a circle's members in order of organization and person id.
