@@ -5,6 +5,7 @@
 //! the failed requests take turns to probe with backoff, and all are sent again once a probe succeeds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,8 +14,11 @@ use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 use crate::clock::get_time;
 use crate::model::Micros;
 
-/// Per worker. More would wait at a busy station until they time out, and then be sent yet again.
-const MAX_CONCURRENT_RETRIES_PER_STATION: usize = 128;
+/// The bounds of a [`RetryWindow`].
+const MIN_WINDOW_SIZE: usize = 128;
+const MAX_WINDOW_SIZE: usize = 4_096;
+/// Beyond this latency, more retries would wait at a busy station until they time out.
+const TARGET_RETRY_LATENCY: Micros = 500_000;
 const MIN_PROBE_DELAY: Micros = 10_000;
 const MAX_PROBE_DELAY: Micros = 2_000_000;
 /// A probe waits for the time since the path's first failure, divided by this value.
@@ -27,11 +31,46 @@ struct PathState {
     last_success_time: Micros,
 }
 
+/// Limits one worker's concurrent retries to one station, by how fast they are answered. A fixed
+/// limit would make a backlog's catch-up time a measure of the generator.
+struct RetryWindow {
+    permits: Arc<Semaphore>,
+    size: AtomicUsize,
+}
+
+impl Default for RetryWindow {
+    fn default() -> Self {
+        Self { permits: Arc::new(Semaphore::new(MIN_WINDOW_SIZE)), size: MIN_WINDOW_SIZE.into() }
+    }
+}
+
+struct WindowPermit {
+    window: Arc<RetryWindow>,
+    permit: OwnedSemaphorePermit,
+    start_time: Micros,
+}
+
+impl WindowPermit {
+    /// Grows the window by one after a fast answer, and shrinks it by one otherwise.
+    fn release(self, is_answered: bool) {
+        let is_fast = is_answered && get_time() < self.start_time + TARGET_RETRY_LATENCY;
+        let resize = |size: usize| {
+            Some(if is_fast { size + 1 } else { size - 1 })
+                .filter(|size| (MIN_WINDOW_SIZE..=MAX_WINDOW_SIZE).contains(size))
+        };
+        match self.window.size.fetch_update(Ordering::Relaxed, Ordering::Relaxed, resize) {
+            Ok(_) if is_fast => self.window.permits.add_permits(1),
+            Ok(_) => self.permit.forget(),
+            Err(_) => {}
+        }
+    }
+}
+
 /// The retry state of one worker.
 #[derive(Default)]
 pub(super) struct RetryLimiter {
     paths: parking_lot::Mutex<HashMap<Path, Arc<Mutex<PathState>>>>,
-    permits_by_station: parking_lot::Mutex<HashMap<usize, Arc<Semaphore>>>,
+    windows_by_station: parking_lot::Mutex<HashMap<usize, Arc<RetryWindow>>>,
 }
 
 /// The organization indexes of a signer and a station.
@@ -41,26 +80,25 @@ pub(super) type Path = (usize, usize);
 #[derive(Default)]
 pub(super) struct Retry {
     probed_path: Option<OwnedMutexGuard<PathState>>,
-    permit: Option<OwnedSemaphorePermit>,
+    permit: Option<WindowPermit>,
 }
 
 impl Retry {
     /// Waits until a request that has just failed on `path` may be sent again.
     pub async fn wait_for_turn(&mut self, limiter: &RetryLimiter, path: Path) {
-        (self.probed_path, self.permit) = (None, None);
+        self.probed_path = None;
+        if let Some(permit) = self.permit.take() {
+            permit.release(false);
+        }
         let failure_time = get_time();
         let state = limiter.paths.lock().entry(path).or_default().clone();
         let mut state = state.lock_owned().await;
         if state.last_success_time > failure_time {
             drop(state);
-            let create_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_RETRIES_PER_STATION));
-            let permits = limiter
-                .permits_by_station
-                .lock()
-                .entry(path.1)
-                .or_insert_with(create_permits)
-                .clone();
-            self.permit = permits.acquire_owned().await.ok();
+            let window = limiter.windows_by_station.lock().entry(path.1).or_default().clone();
+            let permit = window.permits.clone().acquire_owned().await.ok();
+            self.permit =
+                permit.map(|permit| WindowPermit { window, permit, start_time: get_time() });
             return;
         }
         let outage_duration =
@@ -73,6 +111,9 @@ impl Retry {
 
 impl Drop for Retry {
     fn drop(&mut self) {
+        if let Some(permit) = self.permit.take() {
+            permit.release(true);
+        }
         if let Some(state) = &mut self.probed_path {
             **state = PathState { first_failure_time: None, last_success_time: get_time() };
         }
