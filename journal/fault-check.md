@@ -67,10 +67,38 @@ where to forward an event.
 ## The repeat at `483e771`
 
 No rule of P1 to P7 failed: 11 separate machines with 5 partitions and 7 power losses, 216 default seeds and 192 dense ones.
-Seeds 81175 and 92046 failed the liveness rule, and **this is open**: after a node discarded the end of its mirror log, a body stayed
-`unavailable`. The likely cause, from reading `bodies/missing.rs`: the record that marks a circle incomplete is written after the commits
-that lack the bodies, so a cut between the two leaves nothing to start a repair. Writing it first needs a bound, since the commits may be invalid.
+Seeds 81175 and 92046 failed the liveness rule: after a node discarded the end of its mirror log, a body stayed `unavailable`.
 
-`check byzantine` failed 2 of 12 seeds in `withholding_relay_is_bypassed`. After the mocks stopped gossiping, that scenario passed in 18 of 18
-runs, but `circle_bodies_stay_in_circle` timed out waiting for a push in 3 of them.
-Mocks now subscribe again on each new session, as real peers do. It still timed out in 1 of 14 runs, so the cause is open.
+## Missing bodies
+
+The federation layer recorded an incomplete circle after the commits that lacked its bodies. Reading the code gave four ways to lose that record:
+a truncated tail or a checkpoint between the two, a write that failed on a full disk, and a mirror reset that the layer noticed up to 2 s late.
+The two seeds were not reproduced; their logs fit the first.
+
+| Option | Verdict |
+|---|---|
+| Write the record before the commits | Rejected without building it: any member could make a node write records for runs that then fail, and the other races stay |
+| Derive the set in the ledger while it indexes each entry, and save it with checkpoints | Chosen. Tail replay uses the same code, so no ordering is left to get wrong, and no record or flush is needed |
+
+`missing_bodies_are_known_wherever_the_tail_is_truncated` cuts the log every 150 bytes.
+
+## Intermittent test failures
+
+Four of these were defects of the product. Two earlier changes to the mocks, which stopped their gossip and made them subscribe again, did not
+address the first one. A node pushes to a peer whether or not it has subscribed, so the second had no effect and was removed.
+
+| Symptom | Cause and evidence | Fix |
+|---|---|---|
+| `circle_bodies_stay_in_circle`: a commit is never pushed | **Product.** A member that entered the directory by connecting joined its realms' audiences up to 250 ms after its heads were listed. The scenario alone on a release build, which is faster, failed 6 of 16 runs. Load was a wrong guess | Join the audiences when the session opens. 0 of 32 runs failed on a development build |
+| `rotations_fail_no_write...`: a member is `diverged` | **Product.** The station committed between `request-key --resume` and `install-key`. The verdict depended on whether the `Resume` or the next commit arrived first | The member asks the station to certify its head under the new key |
+| `check faults --seed 2`: a restored station lacks a body, in 3 of 24 runs | **Product.** It imported a realm from the first peer that answered, which was outside the circle, and never asked the others | Each peer is asked for the missing bodies before it counts as reported |
+| The example agent finds no circle `tasks` | **Product.** A circle's name is a body, which is fetched after its first member has joined | The listing waits for it |
+| `withholding_relay_is_bypassed`, `resume_undoes_no_commit`, a dropped proof | Mocks sent each message once. With logging, every full run showed a session that ended with unconfirmed messages. The relay failures with logs stop at a commit that fits a mock's first message, when both ends can dial at once. The other two left no logs, so their cause is inferred | Mocks repeat unconfirmed messages |
+| `oversized_frames`, `withholding_relay_is_bypassed`, `reversed_runs_apply_in_order`: 10 of 60 runs, three at a time on 2 cores | They need one unbroken session. The target had an election in all 8 failed runs that were examined, and in none of 28 passed ones | They use a one-node target |
+| `bench run`: one `unknown_grant` | The generator revoked an agent and its person at once | It expects that answer |
+| "Address already in use" | Detached nodes and `bench part` hold no port reservation, and drew from the common range. Inferred from the code | Separate ranges |
+
+## A revocation lost in a restore
+
+`station_restore` revoked one key with `--wait` and then committed more events, so three routes carried that revocation. It now also revokes a
+key while the federation is idle, and restarts the peers' leaders. The planted bug `skip_idle_notice` is the defect that the check had missed.

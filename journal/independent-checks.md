@@ -25,7 +25,7 @@ requires the rule's own code in the quarantine reason.
 | Unanswered history requests held the shared page budget. A one-commit gap fill waited 7.7 s behind 4 such peers, and over 60 s behind 32. | Fixed: each source has a budget of its own. |
 | An outsider who knows a bundle's id can name it in an invalid commit of its own realm, and a member of that realm receives the bundle in the proof. | Not fixed, because the proof needs it. It is a limit in `docs/federation.md`, and its scenario was removed. |
 | A node passes a foreign station's receipt to the client unchecked. | The API tells clients to verify, so the scenario now tests the Rust SDK. |
-| Once (seed 7, load average 125), a node did not quarantine after a proof that was sent a single time. It applied nothing invalid. | Open: not reproduced, cause unknown. A node tries a proof once, and the mock does not resend it on a new session. |
+| Once (seed 7, load average 125), a node did not quarantine after a proof that was sent a single time. It applied nothing invalid. | Not reproduced. Mocks lost messages when a session ended, and now repeat them: see `fault-check.md`. |
 | A genesis needs no consent of the station that it names. | Reported. The `Station` route relies on it. |
 
 Wrong guesses in the check itself:

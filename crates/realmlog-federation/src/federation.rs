@@ -6,8 +6,8 @@ use std::time::Duration;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{
-    CommitCertificate, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
-    Resume, Signed,
+    Body, CommitCertificate, Cursor, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
+    RealmId, Rejection, Resume, Signed,
 };
 use realmlog_transport::{Link, Transport};
 
@@ -156,6 +156,16 @@ impl Federation {
     /// organization is entitled. After a transfer to it, those are all of them.
     pub async fn complete_bodies(&self, realm: RealmId) -> Result<()> {
         self.0.repair_bodies(realm, self.0.list_body_sources(&realm)).await
+    }
+
+    /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.
+    pub async fn request_bodies(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        cursors: &[Cursor],
+    ) -> Result<Vec<Option<Body>>> {
+        self.0.request_bodies(Link::Organization(peer), realm, cursors).await
     }
 
     /// Verifies `resume`, stores it and passes it to the siblings and the realm's members.

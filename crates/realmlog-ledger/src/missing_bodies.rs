@@ -136,6 +136,22 @@ pub struct RepairPlan {
     generation: RealmGeneration,
 }
 
+impl RepairPlan {
+    /// Returns the smallest range of commits that covers `cursors` and `scan_range`.
+    pub fn get_commit_range(&self) -> Range<u64> {
+        let commits =
+            self.cursors.iter().map(|cursor| cursor.commit_number..cursor.commit_number + 1);
+        merge_ranges(commits.chain([self.scan_range.clone()]))
+    }
+}
+
+fn merge_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Range<u64> {
+    ranges
+        .filter(|range| !range.is_empty())
+        .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+        .unwrap_or_default()
+}
+
 impl Ledger {
     /// Returns `None` if every circle of `realm` for which `includes_circle` holds is complete.
     /// It gets the state as in [`Ledger::read_membership`].
@@ -157,11 +173,8 @@ impl Ledger {
                 let mut cursors: Vec<_> =
                     circles.iter().flat_map(|circle| &circle.cursors).copied().collect();
                 cursors.sort_unstable();
-                let ranges = circles.iter().map(|circle| circle.scan_range.clone());
-                let scan_range = ranges
-                    .filter(|range| !range.is_empty())
-                    .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
-                    .unwrap_or_default();
+                let scan_range =
+                    merge_ranges(circles.iter().map(|circle| circle.scan_range.clone()));
                 (!ids.is_empty()).then_some(RepairPlan {
                     circles: ids,
                     cursors,

@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use realmlog_api::NodeView;
 use realmlog_federation::{Federation, StationLink};
 use realmlog_protocol::{
-    CommitCertificate, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
+    Body, CommitCertificate, Cursor, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
 };
 use realmlog_station::{PeerServices, Station};
 use realmlog_transport::NodeId;
@@ -57,6 +57,16 @@ impl PeerServices for FederationAdapter {
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool> {
         let federation = self.0.clone();
         async move { federation.complete_bodies(realm).await.is_ok() }.boxed()
+    }
+
+    fn request_bodies(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        cursors: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>> {
+        let federation = self.0.clone();
+        async move { federation.request_bodies(peer, realm, &cursors).await.ok() }.boxed()
     }
 
     fn recover_from_peer(&self, peer: OrganizationId) -> BoxFuture<'static, bool> {

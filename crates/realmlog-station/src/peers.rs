@@ -1,7 +1,7 @@
 //! What the station needs from the federation layer.
 
 use futures::future::BoxFuture;
-use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, Rejection};
+use realmlog_protocol::{Body, Cursor, EvidenceId, OrganizationId, RealmId, Rejection};
 
 /// Exchanges with other organizations. Only the leader calls these methods.
 pub trait PeerServices: Send + Sync + 'static {
@@ -27,6 +27,15 @@ pub trait PeerServices: Send + Sync + 'static {
 
     /// Returns true once the mirror ledger holds every body of a realm transferred to this station.
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool>;
+
+    /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.
+    /// Returns `None` if `peer` does not answer.
+    fn request_bodies(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        cursors: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
 
     /// Copies the commits of this station's realms that `peer` holds and the governed ledger lacks
     /// into the mirror ledger, with their evidence and bodies. Returns true once all are there.

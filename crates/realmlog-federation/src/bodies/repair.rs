@@ -209,19 +209,11 @@ impl Context {
         for source in sources.clone() {
             let mut unresolved = Vec::new();
             while !cursors.is_empty() {
-                let requested = cursors[..cursors.len().min(MAX_REQUEST_ITEMS)].to_vec();
-                let request = Request::Bodies { realm, cursors: requested.clone() };
-                let answers: Vec<_> = match self.call_peer(source, &request, REQUEST_TIMEOUT).await
-                {
-                    Ok(Response::Bodies(bodies)) if !bodies.is_empty() => {
-                        requested.into_iter().zip(bodies).collect()
-                    }
-                    _ => {
-                        sources.retain(|link| *link != source);
-                        break;
-                    }
+                let Ok(bodies) = self.request_bodies(source, realm, &cursors).await else {
+                    sources.retain(|link| *link != source);
+                    break;
                 };
-                cursors.drain(..answers.len());
+                let answers: Vec<_> = cursors.drain(..bodies.len()).zip(bodies).collect();
                 let (context, is_large) = (self.clone(), answers.len() > MAX_INLINE_BODIES);
                 let store = move || context.store_answers(source, realm, answers);
                 unresolved.extend(self.workers.run_job(is_large, store).await?);
@@ -229,6 +221,23 @@ impl Context {
             cursors.splice(..0, unresolved);
         }
         Ok(cursors.len() as u64)
+    }
+
+    /// Returns one unchecked item for each of the first `cursors`, and at least one.
+    pub async fn request_bodies(
+        &self,
+        source: Link,
+        realm: RealmId,
+        cursors: &[Cursor],
+    ) -> Result<Vec<Option<Body>>> {
+        let cursor_count = cursors.len().min(MAX_REQUEST_ITEMS);
+        let request = Request::Bodies { realm, cursors: cursors[..cursor_count].to_vec() };
+        match self.call_peer(source, &request, REQUEST_TIMEOUT).await? {
+            Response::Bodies(bodies) if (1..=cursor_count).contains(&bodies.len()) => Ok(bodies),
+            _ => Err(FederationError::InvalidResponse(format!(
+                "expected 1 to {cursor_count} bodies"
+            ))),
+        }
     }
 
     /// Stores the bodies in `answers`, and returns the cursors that are neither stored nor redacted.

@@ -2,7 +2,7 @@
 
 use realmlog_core::{CommitError, RunError, SignaturePolicy, Unverified, VerifiedRun, Verifier};
 use realmlog_ledger::{LedgerBatch, LedgerError};
-use realmlog_protocol::{Body, CertifiedRun, Commit, RealmId, reject};
+use realmlog_protocol::{Body, CertifiedRun, Commit, Cursor, RealmId, reject};
 
 use super::{Failure, Machine};
 
@@ -48,6 +48,21 @@ impl Machine {
         let mut state = self.shared.state.write();
         if is_last && state.covers_own_tenures(&realm, last_number) {
             state.incomplete_realms.remove(&realm);
+        }
+        Ok(())
+    }
+
+    pub(super) fn import_bodies(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+        bodies: Vec<(Cursor, Body)>,
+    ) -> Result<(), LedgerError> {
+        // The realm may have been released since the proposal.
+        if self.ledger.get_head(&realm).is_some() {
+            for (cursor, body) in bodies {
+                batch.put_body(&realm, cursor, body)?;
+            }
         }
         Ok(())
     }

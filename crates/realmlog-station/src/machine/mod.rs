@@ -228,6 +228,7 @@ impl Machine {
             Command::ImportRun { run, bodies, is_last } => {
                 self.import_run(batch, *run, bodies, is_last)?
             }
+            Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use realmlog_core::VerifiedEntry;
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
-    Body, CertifiedRun, Entry, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey, RealmId,
-    Rejection, SignedControlEvent, StationIdentity, Timestamp,
+    Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey,
+    RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
 };
 
 use super::state::RecoveryProgress;
@@ -64,6 +64,11 @@ pub(crate) enum Command {
     /// Revokes again the grants of a revocation log that a peer has returned.
     RecoverRevocations(Vec<GrantId>),
     AdvanceRecovery(RecoveryProgress),
+    /// Stores bodies of commits that were imported without them.
+    ImportBodies {
+        realm: RealmId,
+        bodies: Vec<(Cursor, Body)>,
+    },
 }
 
 impl From<Command> for Proposal {

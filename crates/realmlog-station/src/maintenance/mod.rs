@@ -1,5 +1,6 @@
 //! Rare work that runs in the background: key epochs, rules versions, transfers and recovery.
 
+mod body_recovery;
 mod key_epochs;
 mod recovery;
 mod rules_versions;

@@ -118,8 +118,6 @@ impl Node {
             if let Some(frontier) = frontier.flatten() {
                 self.recover_revocations(frontier.checkpoint.revocation_hash).await?;
             }
-            // Bodies that only this station held are lost for good, so the result does not matter.
-            peers.complete_bodies(head.realm).await;
             self.import_realm(head).await?;
             let awaits_next_station =
                 self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);
@@ -127,6 +125,7 @@ impl Node {
                 self.replicate_command(Command::ReleaseRealm(head.realm), Priority::Normal).await?;
             }
         }
+        self.recover_bodies(peer).await?;
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use realmlog_client::Client;
 use realmlog_protocol::{ErrorCode, Outcome, Role};
-use realmlog_testkit::{Organization, retry_until_ok};
+use realmlog_testkit::{Node, Organization, retry_until_ok};
 use serde_json::json;
 
 use crate::partners::*;
@@ -150,4 +150,43 @@ async fn revocation_survives_at_idle_peers_that_restart_before_the_recovery() {
     partners.certify_key(0, "key.json").await;
     partners.run_station_command(0, "recover key.json").await;
     assert_eq!(leaver.list_realms().await.unwrap_err().code(), ErrorCode::GrantRevoked);
+}
+
+#[tokio::test]
+async fn restored_station_gets_circle_bodies_from_a_member_that_reports_last() {
+    let partners = Partners::start(1).await;
+    let Partners { organizations, persons, realm, cli, .. } = &partners;
+    let (owner, node, member) = (&persons[0], organizations[0].node(0), &organizations[1]);
+    partners.run_station_command(0, "backup backup.bin").await;
+    let circle = owner.create_circle(*realm, realm.get_root_circle(), "private").await.unwrap();
+    owner
+        .add_member(*realm, circle, persons[1].credential().identity(), Role::Reader)
+        .await
+        .unwrap();
+    owner.post_message(*realm, circle, "held by one peer").await.unwrap();
+    partners.wait_for_equal_heads().await;
+    let has_all_bodies = async |node: &Node| {
+        let counts = node.operator().count_bodies(*realm).await?;
+        anyhow::ensure!(counts.unavailable == 0, "{node} has {counts:?}");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, || has_all_bodies(member.node(0))).await.unwrap();
+
+    member.node(0).stop().await.unwrap();
+    node.wipe_disk().unwrap();
+    partners.run_station_command(0, "restore backup.bin").await;
+    start_without_quorum(&organizations[0]).await;
+    partners.certify_key(0, "key.json").await;
+    cli.assert_failure(
+        &partners.format_station_command(0, "recover key.json --wait 1"),
+        member.name(),
+    )
+    .await;
+    let operators = [0, 2].map(|index| organizations[index].node(0).operator().clone());
+    wait_for_equal_heads(&operators, *realm).await;
+    has_all_bodies(node).await.unwrap_err();
+
+    member.start().await.unwrap();
+    partners.run_station_command(0, "recover key.json").await;
+    has_all_bodies(node).await.unwrap();
 }
