@@ -8,6 +8,7 @@ use realmlog_transport::Link;
 
 use crate::context::Context;
 use crate::wire::{AnnouncedHead, HeadsKind, Message};
+use crate::workers::run_by_size;
 
 /// How long commits may take to arrive by their usual route after another route announced them.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
@@ -79,8 +80,16 @@ impl Context {
     }
 
     async fn follow_up_heads(self: &Arc<Self>, link: Link, heads: Vec<AnnouncedHead>) {
-        for head in heads {
-            self.follow_up_head(link, head).await;
+        // An earlier commit is read under its realm's lock, for which this thread must not wait.
+        let reads_history = heads
+            .iter()
+            .any(|head| head.number.saturating_add(1) < self.get_next_number(&head.realm));
+        let context = self.clone();
+        let compare = move || {
+            Vec::from_iter(heads.into_iter().map(|head| (head, context.compare_digest(&head))))
+        };
+        for (head, is_equal) in run_by_size(reads_history, compare).await.unwrap_or_default() {
+            self.follow_up_head(link, head, is_equal).await;
         }
     }
 
@@ -96,8 +105,13 @@ impl Context {
         }
     }
 
-    async fn follow_up_head(self: &Arc<Self>, link: Link, head: AnnouncedHead) {
-        match self.compare_digest(&head) {
+    async fn follow_up_head(
+        self: &Arc<Self>,
+        link: Link,
+        head: AnnouncedHead,
+        is_equal: Option<bool>,
+    ) {
+        match is_equal {
             None => _ = self.record_claim(head.realm, link, head.number),
             // The announcement is unsigned. Only the certified commit behind it can prove a fork.
             Some(false) if self.get_stop_condition(&head.realm).is_none() => {

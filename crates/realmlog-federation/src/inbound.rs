@@ -175,6 +175,9 @@ impl Context {
         let is_copy = sender == self.organization;
         match message {
             Message::Subscribe(cursor) => self.answer_subscription(link, cursor),
+            Message::Heads { kind: kind @ (HeadsKind::Comparison | HeadsKind::Relayed), heads } => {
+                return Ok(Some(PushedData::Heads(kind, heads)));
+            }
             Message::Heads { kind, heads } => {
                 if kind == HeadsKind::Complete {
                     self.inbound.cursors.lock().insert(link, ChangeCursor::default());

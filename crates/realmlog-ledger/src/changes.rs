@@ -1,9 +1,12 @@
-//! The order in which realms last changed.
+//! The head of each realm, and the order in which realms last changed.
+//!
+//! Reading a head takes no realm's lock, so it never waits for a writer of lower priority.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::RealmId;
+use foldhash::HashMap;
+use realmlog_protocol::{OrganizationId, RealmId};
 
-use crate::realm::Realm;
+use crate::realm::{Realm, RealmHead};
 
 /// A position in one ledger's sequence of changes. The default precedes every change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,6 +15,28 @@ pub struct ChangeCursor {
     pub epoch: u64,
     /// Increases with every change within the epoch.
     pub sequence: u64,
+}
+
+/// One bit for each organization that a realm has or had. Organizations can share a bit.
+#[derive(Clone, Copy, Default)]
+struct OrganizationFilter {
+    words: [u64; 7],
+    organization_count: usize,
+}
+
+impl OrganizationFilter {
+    fn new<'a>(organizations: impl ExactSizeIterator<Item = &'a OrganizationId>) -> Self {
+        let mut filter = Self { organization_count: organizations.len(), ..Self::default() };
+        for (word_index, mask) in organizations.map(Self::locate_bit) {
+            filter.words[word_index] |= mask;
+        }
+        filter
+    }
+
+    fn locate_bit(organization: &OrganizationId) -> (usize, u64) {
+        let [first, second, ..] = *organization.as_bytes();
+        (usize::from(first) % 7, 1 << (second % 64))
+    }
 }
 
 #[derive(Default)]
@@ -23,7 +48,10 @@ pub(crate) struct ChangeLog {
     /// listing scans 8 bytes per realm.
     sequences: Vec<u64>,
     /// Indexed like `sequences`.
-    realms: Vec<RealmId>,
+    heads: Vec<RealmHead>,
+    /// Indexed like `sequences`.
+    filters: Vec<OrganizationFilter>,
+    indexes: HashMap<RealmId, usize>,
     free_indexes: Vec<usize>,
 }
 
@@ -33,32 +61,63 @@ impl ChangeLog {
         Self { cursor, ..Self::default() }
     }
 
-    /// Moves `realm` to the end of the log.
+    /// Stores the head of `realm` and moves it to the end of the log.
     pub fn record_change(&mut self, realm: &mut Realm) {
+        let head = *realm.get_head();
         if realm.change_sequence == 0 {
             realm.change_index = self.free_indexes.pop().unwrap_or_else(|| {
                 self.sequences.push(0);
-                self.realms.push(RealmId::ZERO);
-                self.realms.len() - 1
+                self.heads.push(head);
+                self.filters.push(OrganizationFilter::default());
+                self.heads.len() - 1
             });
-            self.realms[realm.change_index] = realm.get_head().realm;
+            self.indexes.insert(head.realm, realm.change_index);
         }
         self.cursor.sequence += 1;
         realm.change_sequence = self.cursor.sequence;
-        self.sequences[realm.change_index] = realm.change_sequence;
+        let (index, organizations) = (realm.change_index, &realm.summary.organizations);
+        (self.sequences[index], self.heads[index]) = (realm.change_sequence, head);
+        // A realm never forgets an organization.
+        if self.filters[index].organization_count != organizations.len() {
+            self.filters[index] = OrganizationFilter::new(organizations.keys());
+        }
     }
 
     pub fn remove_realm(&mut self, realm: &Realm) {
-        self.sequences[realm.change_index] = 0;
-        self.free_indexes.push(realm.change_index);
+        let index = realm.change_index;
+        (self.sequences[index], self.filters[index]) = Default::default();
+        self.indexes.retain(|_, other_index| *other_index != index);
+        self.free_indexes.push(index);
     }
 
-    /// Lists the realms that changed after `sequence`, in no particular order.
-    pub fn list_realms_after(&self, sequence: u64) -> Vec<RealmId> {
-        if sequence >= self.cursor.sequence {
-            return Vec::new();
-        }
-        let changes = self.sequences.iter().zip(&self.realms);
-        changes.filter(|(latest, _)| **latest > sequence).map(|(_, realm)| *realm).collect()
+    pub fn get_head(&self, realm: &RealmId) -> Option<RealmHead> {
+        Some(self.heads[*self.indexes.get(realm)?])
+    }
+
+    /// Lists the heads of the realms that changed after `sequence`, in no particular order.
+    pub fn list_heads_after(&self, sequence: u64) -> impl Iterator<Item = &RealmHead> {
+        self.list_indexes_after(sequence).map(|index| &self.heads[index])
+    }
+
+    /// Lists the realms of `organization` that changed after `sequence`, and a few others.
+    pub fn list_candidate_realms(
+        &self,
+        organization: &OrganizationId,
+        sequence: u64,
+    ) -> Vec<RealmId> {
+        let (word_index, mask) = OrganizationFilter::locate_bit(organization);
+        let indexes = self.list_indexes_after(sequence);
+        let indexes = indexes.filter(|index| self.filters[*index].words[word_index] & mask != 0);
+        indexes.map(|index| self.heads[index].realm).collect()
+    }
+
+    /// Returns the sequence number of `cursor`, or zero if it is from another epoch.
+    pub fn resolve_cursor(&self, cursor: ChangeCursor) -> u64 {
+        if cursor.epoch == self.cursor.epoch { cursor.sequence } else { 0 }
+    }
+
+    fn list_indexes_after(&self, sequence: u64) -> impl Iterator<Item = usize> {
+        let count = if sequence < self.cursor.sequence { self.sequences.len() } else { 0 };
+        (0..count).filter(move |index| self.sequences[*index] > sequence)
     }
 }

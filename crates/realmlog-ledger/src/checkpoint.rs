@@ -117,8 +117,10 @@ impl Content {
     pub fn plan_checkpoint(&self, caller_blob: Option<Bytes>) -> CheckpointPlan {
         let _gate = self.write_gate.write();
         let changes = self.changes.lock();
-        let (cursor, changed_ids) =
-            (changes.cursor, changes.list_realms_after(changes.saved_sequence));
+        let (cursor, changed_ids) = (
+            changes.cursor,
+            Vec::from_iter(changes.list_heads_after(changes.saved_sequence).map(|head| head.realm)),
+        );
         drop(changes);
         let register_capture = |realm: SharedRealm| {
             let capture = Arc::new(RealmCapture::default());

@@ -16,9 +16,10 @@ use crate::ledger::Ledger;
 use crate::realm::{Realm, RealmHead, RealmUsage, ResidentState};
 
 impl Ledger {
-    /// Returns the head of `realm`, or `None` if the ledger has no commit of it.
+    /// Returns the head of `realm`, or `None` if the ledger has no commit of it. It does not wait
+    /// for the realm's writer.
     pub fn get_head(&self, realm: &RealmId) -> Option<RealmHead> {
-        self.shared.lock_content().inspect_realm(realm, |realm| *realm.get_head())
+        self.shared.lock_content().changes.lock().get_head(realm)
     }
 
     /// Returns the log bytes of `realm`.
@@ -93,13 +94,30 @@ impl Ledger {
 
     /// Lists the heads of all realms, in no particular order.
     pub fn list_heads(&self) -> Vec<RealmHead> {
-        let realms = self.shared.lock_content().list_realms();
-        realms.iter().map(|realm| *realm.read().get_head()).collect()
+        self.shared.lock_content().changes.lock().list_heads_after(0).copied().collect()
     }
 
     /// Lists the realms of which `organization` is or was a member or the station, in id order.
     pub fn list_realms_of_organization(&self, organization: &OrganizationId) -> Vec<RealmId> {
-        self.filter_realms(|realm| realm.summary.organizations.contains_key(organization))
+        self.list_changed_realms_of_organization(organization, ChangeCursor::default()).0
+    }
+
+    /// Like [`Ledger::list_realms_of_organization`], for the realms of [`Ledger::list_changes_since`].
+    pub fn list_changed_realms_of_organization(
+        &self,
+        organization: &OrganizationId,
+        cursor: ChangeCursor,
+    ) -> (Vec<RealmId>, ChangeCursor) {
+        let content = self.shared.lock_content();
+        let changes = content.changes.lock();
+        let mut ids = changes.list_candidate_realms(organization, changes.resolve_cursor(cursor));
+        let next_cursor = changes.cursor;
+        drop(changes);
+        let has_organization =
+            |realm: &Realm| realm.summary.organizations.contains_key(organization);
+        ids.retain(|id| content.inspect_realm(id, has_organization) == Some(true));
+        ids.sort_unstable();
+        (ids, next_cursor)
     }
 
     /// Lists the realms of which `identity` is a member, in id order.
@@ -137,11 +155,10 @@ impl Ledger {
     pub fn list_changes_since(&self, cursor: ChangeCursor) -> (Vec<RealmHead>, ChangeCursor) {
         let content = self.shared.lock_content();
         let changes = content.changes.lock();
-        let next_cursor = changes.cursor;
-        let sequence = if cursor.epoch == next_cursor.epoch { cursor.sequence } else { 0 };
-        let realms = changes.list_realms_after(sequence);
-        drop(changes);
-        (realms.iter().filter_map(|realm| self.get_head(realm)).collect(), next_cursor)
+        (
+            changes.list_heads_after(changes.resolve_cursor(cursor)).copied().collect(),
+            changes.cursor,
+        )
     }
 
     /// Returns the caller's value `name` for `realm`.

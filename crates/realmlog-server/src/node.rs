@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use realmlog_api::{Api, ApiConfig};
 use realmlog_consensus::{Clock, ConsensusConfig};
 use realmlog_core::EvidenceCache;
-use realmlog_federation::Federation;
+use realmlog_federation::{Federation, FederationConfig};
 use realmlog_ledger::{DiskRevocationArchive, Ledger, LedgerKind, LedgerOptions, Ledgers};
 use realmlog_station::{Station, StationConfig, StationParts};
 use realmlog_store::disk::Disk;
@@ -118,7 +118,7 @@ impl Node {
         let ledgers = Ledgers { governed, mirror: open("mirror", LedgerKind::Mirror)?.0 };
         let mirror_failed = watch_mirror(&ledgers.mirror);
         let federation = Federation::new(
-            config.federation.clone(),
+            build_federation_config(&config),
             ledgers.clone(),
             evidence,
             transport.clone(),
@@ -300,4 +300,12 @@ fn create_evidence_cache(config: &NodeConfig, disk: &Disk) -> Result<Arc<Evidenc
     let archive = DiskRevocationArchive::create(&directory, disk.clone())
         .with_context(|| format!("cannot create {}", directory.display()))?;
     Ok(Arc::new(EvidenceCache::with_revocation_archive(Arc::new(archive))))
+}
+
+fn build_federation_config(config: &NodeConfig) -> FederationConfig {
+    let mut federation = config.federation.clone();
+    if let (0, Some(thread_count)) = (federation.replay_thread_count, config.worker_threads) {
+        federation.replay_thread_count = thread_count.0 as usize;
+    }
+    federation
 }

@@ -27,7 +27,7 @@ impl Context {
                 PushedData::Bodies(realm, bodies) => {
                     late_bodies.push((session.link(), realm, bodies))
                 }
-                PushedData::Runs(_) | PushedData::CompactRuns(_) => {}
+                PushedData::Runs(_) | PushedData::CompactRuns(_) | PushedData::Heads(..) => {}
             }
         }
         self.store_pushed_evidence(&evidence, SignaturePolicy::Trusted);

@@ -15,7 +15,7 @@ use realmlog_transport::{Link, Pacer, Session};
 use tokio::sync::watch;
 
 use crate::evidence::SharedObject;
-use crate::wire::RunWithBodies;
+use crate::wire::{AnnouncedHead, HeadsKind, RunWithBodies};
 
 /// A session with more queued bytes than this is closed, and resynchronizes.
 const MAX_QUEUED_BYTES_PER_LINK: usize = 64 << 20;
@@ -34,6 +34,8 @@ pub(crate) enum PushedData {
     Runs(Vec<RunWithBodies>),
     CompactRuns(Bytes),
     CopiedRuns(Bytes),
+    /// Heads whose commits are expected by push. Comparing them takes the realms' locks.
+    Heads(HeadsKind, Vec<AnnouncedHead>),
     Evidence(Vec<SharedObject>),
     Bodies(RealmId, Vec<(Cursor, Body)>),
 }

@@ -70,6 +70,9 @@ impl IntakeThread {
                         self.context.close_malformed_session(&session, &error);
                     }
                 }
+                PushedData::Heads(kind, heads) => {
+                    self.context.receive_heads(session.link(), kind, heads)
+                }
                 PushedData::CopiedRuns(_) | PushedData::Evidence(_) | PushedData::Bodies(..) => {}
             }
         }

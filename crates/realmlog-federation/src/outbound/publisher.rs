@@ -17,7 +17,8 @@ use crate::workers::run_by_size;
 
 /// About 400 frames per second are published without delay.
 const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(2_500);
-const MAX_INLINE_EVENTS: usize = 128;
+/// Events times receivers. More take over 1 ms to encode.
+const MAX_INLINE_DELIVERIES: usize = 512;
 
 /// Relayed realms are also published in the middle of a longer delay. That costs few frames, and
 /// makes up for their second hop.
@@ -57,7 +58,7 @@ impl Context {
             if delay >= MIN_SPLIT_DELAY && !relayed_realms.is_empty() {
                 tokio::time::sleep(delay / 2).await;
                 let batches = self.outbound.unpublished.lock().clone();
-                let (context, is_large) = (self.clone(), are_batches_large(&batches));
+                let (context, is_large) = (self.clone(), self.are_batches_large(&batches));
                 let publish = move || context.publish_relayed_realms(&batches, &relayed_realms);
                 relayed_realms = run_by_size(is_large, publish).await.unwrap_or_default();
             }
@@ -66,7 +67,7 @@ impl Context {
                 tokio::time::sleep(delay).await;
             }
             let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
-            let (context, is_large) = (self.clone(), are_batches_large(&batches));
+            let (context, is_large) = (self.clone(), self.are_batches_large(&batches));
             let started_at = Instant::now();
             let publish = move || context.publish_batches(&batches, &relayed_realms);
             let (frame_count, next_relayed_realms) =
@@ -74,6 +75,16 @@ impl Context {
             relayed_realms = next_relayed_realms;
             pacer.charge_batch(started_at, frame_count);
         }
+    }
+
+    fn are_batches_large(&self, batches: &[Arc<AppliedBatch>]) -> bool {
+        let mut delivery_count = 0;
+        batches.iter().flat_map(|batch| &batch.runs).any(|run| {
+            let audience = self.topology.get_audience(&run.head.realm);
+            let receiver_count = audience.map_or(0, |audience| audience.organizations.len());
+            delivery_count += count_events(&run.commits) * receiver_count;
+            delivery_count > MAX_INLINE_DELIVERIES
+        })
     }
 
     fn publish_relayed_realms(
@@ -239,11 +250,6 @@ impl Context {
             }
         }
     }
-}
-
-fn are_batches_large(batches: &[Arc<AppliedBatch>]) -> bool {
-    let runs = batches.iter().flat_map(|batch| &batch.runs);
-    runs.map(|run| count_events(&run.commits)).sum::<usize>() > MAX_INLINE_EVENTS
 }
 
 /// Lists the organizations from which `commits` remove a member.

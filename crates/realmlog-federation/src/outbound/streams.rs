@@ -190,13 +190,8 @@ impl Context {
         cursor: ChangeCursor,
     ) -> (Vec<AnnouncedHead>, ChangeCursor) {
         let governed = &self.ledgers.governed;
-        let current_cursor = governed.get_change_cursor();
-        let (heads, new_cursor) = if cursor.epoch == current_cursor.epoch {
-            governed.list_changes_since(cursor)
-        } else {
-            let realms = governed.list_realms_of_organization(peer);
-            (realms.iter().filter_map(|realm| governed.get_head(realm)).collect(), current_cursor)
-        };
-        (heads.iter().filter_map(|head| self.build_visible_head(head, peer)).collect(), new_cursor)
+        let (realms, new_cursor) = governed.list_changed_realms_of_organization(peer, cursor);
+        let heads = realms.iter().filter_map(|realm| governed.get_head(realm));
+        (heads.filter_map(|head| self.build_visible_head(&head, peer)).collect(), new_cursor)
     }
 }
