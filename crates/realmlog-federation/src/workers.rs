@@ -1,15 +1,17 @@
 //! The thread pool for history, which runs at a lower CPU priority than live work.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock, mpsc};
 
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use parking_lot::Mutex;
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use tokio::sync::oneshot;
+
+type Job = Box<dyn FnOnce() + Send>;
 
 /// Starts its threads on first use, so a node that never replays has none.
 pub(crate) struct WorkerPool {
     thread_count: usize,
-    pool: OnceLock<Option<ThreadPool>>,
+    queue: OnceLock<mpsc::Sender<Job>>,
 }
 
 impl WorkerPool {
@@ -17,7 +19,7 @@ impl WorkerPool {
     pub fn new(thread_count: usize) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let thread_count = if thread_count == 0 { core_count.min(16) } else { thread_count };
-        Self { thread_count, pool: OnceLock::new() }
+        Self { thread_count, queue: OnceLock::new() }
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -30,9 +32,11 @@ impl WorkerPool {
         is_large: bool,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let Some(pool) = is_large.then(|| self.get_pool()).flatten() else { return job() };
+        if !is_large {
+            return job();
+        }
         let (sender, receiver) = oneshot::channel();
-        pool.spawn_fifo(move || {
+        self.spawn_job(move || {
             if !sender.is_closed() {
                 let _ = sender.send(job());
             }
@@ -42,23 +46,33 @@ impl WorkerPool {
 
     /// Frees a large `value` on the pool, so that the caller can continue.
     pub fn drop_in_background(&self, value: impl Send + 'static) {
-        if let Some(pool) = self.get_pool() {
-            pool.spawn_fifo(move || drop(value));
-        }
+        self.spawn_job(move || drop(value));
     }
 
-    fn get_pool(&self) -> Option<&ThreadPool> {
-        let build_pool = || {
-            ThreadPoolBuilder::new()
-                .num_threads(self.thread_count)
-                .thread_name(|index| format!("history-{index}"))
-                .start_handler(|_| lower_thread_priority(ThreadPriority::Background))
-                .build()
-                .inspect_err(|error| tracing::warn!(%error, "cannot start history threads"))
-                .ok()
-        };
-        self.pool.get_or_init(build_pool).as_ref()
+    fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
+        let queue = self.queue.get_or_init(|| start_threads(self.thread_count));
+        // Sending fails only if no thread could be started.
+        queue.send(Box::new(job)).unwrap_or_else(|mpsc::SendError(job)| job());
     }
+}
+
+/// The threads end when the returned sender is dropped.
+fn start_threads(thread_count: usize) -> mpsc::Sender<Job> {
+    let (sender, receiver) = mpsc::channel::<Job>();
+    let receiver = Arc::new(Mutex::new(receiver));
+    for index in 0..thread_count {
+        let receiver = receiver.clone();
+        let run_jobs = move || {
+            lower_thread_priority(ThreadPriority::Background);
+            std::iter::from_fn(|| receiver.lock().recv().ok()).for_each(|job| job());
+        };
+        if let Err(error) =
+            std::thread::Builder::new().name(format!("history-{index}")).spawn(run_jobs)
+        {
+            tracing::warn!(index, %error, "cannot start a history thread");
+        }
+    }
+    sender
 }
 
 /// Runs `job` at normal priority: on a blocking thread if `is_large`, and otherwise on this one.

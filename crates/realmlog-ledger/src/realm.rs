@@ -194,7 +194,8 @@ impl Realm {
             view.start_location = location;
         }
         if commit.has_authority_change
-            && let ResidentState::Loaded(state) = &self.state
+            && let ResidentState::Loaded(state) = &mut self.state
+            && state.take_organization_change()
             && let Some(settings) = state.get_settings()
         {
             view.head.station = settings.station;

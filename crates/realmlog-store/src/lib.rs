@@ -10,6 +10,7 @@ mod error;
 mod export;
 mod files;
 mod index;
+mod literal_cache;
 mod manifest;
 mod prefetch;
 mod reader;

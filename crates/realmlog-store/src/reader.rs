@@ -1,10 +1,14 @@
 //! Reading records and bodies, with read-ahead for sequential access.
 
+use std::cell::OnceCell;
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::codec::{CodecError, DecodeDictionary, ValueClass, hash_value, read_array, read_varint};
 use crate::error::{Result, StoreError};
 use crate::files::{compute_checksum, decode_integer};
+use crate::literal_cache::LiteralCache;
 use crate::record::{
     BODY_HEADER_BYTES, BodyLocation, ERASED_BODY_MARKER, PRESENT_BODY_MARKER, RECORD_HEADER_BYTES,
     Record, extend_reference_checksum,
@@ -35,12 +39,13 @@ impl Window {
 pub struct StoreReader<'a> {
     store: &'a Store,
     windows: [Window; LOG_COUNT],
+    literal_cache: OnceCell<Arc<LiteralCache>>,
 }
 
 impl Store {
     /// Creates a reader. It allocates nothing until it is used.
     pub fn create_reader(&self) -> StoreReader<'_> {
-        StoreReader { store: self, windows: Default::default() }
+        StoreReader { store: self, windows: Default::default(), literal_cache: OnceCell::new() }
     }
 
     /// Returns whether retention has removed `body`.
@@ -154,17 +159,21 @@ impl<'a> StoreReader<'a> {
         }
     }
 
+    fn get_literal_cache(&self) -> &LiteralCache {
+        self.literal_cache.get_or_init(|| self.store.literal_cache.lock().clone())
+    }
+
     fn read_literal(&self, class: ValueClass, location: u64) -> Result<[u8; 32]> {
         let in_window = self.windows[RECORD_LOG].get_slice(location, 32);
         let in_window = in_window.and_then(|bytes| bytes.first_chunk().copied());
-        let cache = &self.store.literal_cache;
-        if let Some(value) = in_window.or_else(|| cache.lock().get_value(class, location)) {
+        let cache = self.get_literal_cache();
+        if let Some(value) = in_window.or_else(|| cache.get_value(class, location)) {
             return Ok(value);
         }
         let slice = self.store.state.lock().logs[RECORD_LOG].locate(location, 32)?;
         let value = <[u8; 32]>::try_from(slice.read()?)
             .map_err(|_| self.build_error(RECORD_LOG, location, "extends beyond its segment"))?;
-        cache.lock().insert(class, location, value);
+        cache.insert(class, location, value);
         Ok(value)
     }
 
@@ -192,7 +201,7 @@ impl RecordDecoder<'_, '_> {
     ) -> Result<[u8; 32], CodecError> {
         let location = self.record_end - input.len() as u64;
         let value = read_array(input)?;
-        self.reader.store.literal_cache.lock().insert(class, location, value);
+        self.reader.get_literal_cache().insert(class, location, value);
         Ok(value)
     }
 }

@@ -85,32 +85,12 @@ impl LiteralTable {
 }
 
 #[inline]
-fn get_slot_index(class: ValueClass, hash: u32) -> u16 {
+pub(crate) fn get_slot_index(class: ValueClass, hash: u32) -> u16 {
     let (first_index, slot_bits) = match class {
         ValueClass::Identifier => (0, IDENTIFIER_SLOT_BITS),
         ValueClass::Transient => (1 << IDENTIFIER_SLOT_BITS, TRANSIENT_SLOT_BITS),
     };
     first_index + (hash >> (u32::BITS - slot_bits)) as u16
-}
-
-/// Recently read literals by location, which saves readers one system call per reference.
-#[derive(Default)]
-pub(crate) struct LiteralCache(LiteralTable);
-
-impl LiteralCache {
-    pub fn get_value(&mut self, class: ValueClass, location: u64) -> Option<[u8; 32]> {
-        let (value, cached_location) = *self.get_slot(class, location);
-        (cached_location == location).then_some(value)
-    }
-
-    pub fn insert(&mut self, class: ValueClass, location: u64, value: [u8; 32]) {
-        *self.get_slot(class, location) = (value, location);
-    }
-
-    fn get_slot(&mut self, class: ValueClass, location: u64) -> &mut ([u8; 32], u64) {
-        let hash = (location.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
-        self.0.get_slot(get_slot_index(class, hash))
-    }
 }
 
 /// The dictionary for encoding one record. It can also write the record's template.

@@ -11,8 +11,9 @@ use crate::disk::Disk;
 use crate::error::Result;
 use crate::files::StoreDirectory;
 use crate::index::{IndexLevels, KeyHasher, Memtable, Run};
+use crate::literal_cache::LiteralCache;
 use crate::manifest::{MANIFEST_NAME, Manifest};
-use crate::record::{LiteralCache, LiteralTable};
+use crate::record::LiteralTable;
 use crate::segment_log::SegmentLog;
 use crate::snapshots::{SnapshotKey, Snapshots};
 
@@ -95,7 +96,7 @@ pub struct Store {
     /// The durable manifest. Held while files are added or removed; taken before `state`.
     pub(crate) manifest: Mutex<Manifest>,
     pub(crate) merge_lock: Mutex<()>,
-    pub(crate) literal_cache: Mutex<LiteralCache>,
+    pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
     key_hasher: KeyHasher,
     last_file_number: AtomicU64,
 }
@@ -145,7 +146,7 @@ impl Store {
     /// Completes [`Store::open`]: truncates the logs to `ends`, which are not before the last
     /// checkpoint, and removes the files that a crash left behind.
     pub fn discard_tail(&self, ends: LogEnds) -> Result<()> {
-        *self.literal_cache.lock() = LiteralCache::default();
+        *self.literal_cache.lock() = Arc::default();
         let mut kept_names: HashSet<_> =
             self.manifest.lock().list_files().map(|file| file.name).collect();
         kept_names.insert(MANIFEST_NAME.to_owned());

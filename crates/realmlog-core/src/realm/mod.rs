@@ -121,6 +121,11 @@ impl RealmState {
         self.get_root_circle().into_iter().flat_map(|circle| circle.member_counts.keys())
     }
 
+    /// Returns `false` only if the organizations and tenures are the same as at the previous call.
+    pub fn take_organization_change(&mut self) -> bool {
+        std::mem::take(&mut self.map.has_organization_change)
+    }
+
     /// Returns whether `organization` has a member in `circle`, and so may hold its bodies.
     pub fn has_organization_in_circle(
         &self,

@@ -78,6 +78,8 @@ pub(super) struct StateMap {
     circles: Table<CircleId, Circle>,
     frontiers: Table<OrganizationId, Frontier>,
     record_count: usize,
+    /// Set when the settings change, or the root circle gains or loses an organization.
+    pub has_organization_change: bool,
 }
 
 impl StateMap {
@@ -149,6 +151,7 @@ impl StateMap {
         use {StateKey as Key, StateValue as Value};
         match (key, value) {
             (Key::Settings, Some(Value::Settings(settings))) => {
+                self.has_organization_change = true;
                 self.settings.replace(settings).map(Value::Settings)
             }
             (Key::Settings, None) => self.settings.take().map(Value::Settings),
@@ -159,10 +162,10 @@ impl StateMap {
             (Key::Circle(id), Some(Value::Circle(record))) => self.insert_circle(id, record),
             (Key::Circle(id), None) => self.remove_circle(id),
             (Key::Member(id, member), Some(Value::Member(membership))) => {
-                self.get_circle_mut(&id).replace_member(member, Some(membership)).map(Value::Member)
+                self.replace_member(&id, member, Some(membership)).map(Value::Member)
             }
             (Key::Member(id, member), None) => {
-                self.get_circle_mut(&id).replace_member(member, None).map(Value::Member)
+                self.replace_member(&id, member, None).map(Value::Member)
             }
             (Key::Record(id, key), Some(Value::Record(record))) => {
                 let previous = self.get_circle_mut(&id).records.insert(key, record);
@@ -176,6 +179,20 @@ impl StateMap {
             }
             (key, value) => unreachable!("the reducer never writes {value:?} under {key:?}"),
         }
+    }
+
+    fn replace_member(
+        &mut self,
+        id: &CircleId,
+        member: Identity,
+        membership: Option<Membership>,
+    ) -> Option<Membership> {
+        let circle = self.get_circle_mut(id);
+        let organization_count = circle.member_counts.len();
+        let previous = circle.replace_member(member, membership);
+        self.has_organization_change |=
+            circle.parent.is_none() && circle.member_counts.len() != organization_count;
+        previous
     }
 
     fn insert_circle(&mut self, id: CircleId, record: CircleRecord) -> Option<StateValue> {

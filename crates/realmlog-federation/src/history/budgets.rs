@@ -12,8 +12,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::wire::MAX_PAGE_BYTES;
 
-const SHARED_BYTES: usize = 96 << 20;
-const MAX_BYTES_PER_SOURCE: usize = 44 << 20;
+const SHARED_BYTES: usize = 128 << 20;
+const MAX_BYTES_PER_SOURCE: usize = 80 << 20;
+/// Unanswered requests. A source refuses those beyond 48 MiB, requests for evidence included.
+const MAX_REQUESTED_BYTES_PER_SOURCE: usize = 32 << 20;
 /// What each source can use even while others hold all of `SHARED_BYTES`.
 const GUARANTEED_BYTES_PER_SOURCE: usize = MAX_PAGE_BYTES as usize;
 
@@ -23,6 +25,7 @@ pub(super) type Reservation = [OwnedSemaphorePermit; 2];
 struct SourceBudget {
     limit: Arc<Semaphore>,
     guaranteed: Arc<Semaphore>,
+    requested: Arc<Semaphore>,
 }
 
 impl Default for SourceBudget {
@@ -30,6 +33,7 @@ impl Default for SourceBudget {
         Self {
             limit: Arc::new(Semaphore::new(MAX_BYTES_PER_SOURCE)),
             guaranteed: Arc::new(Semaphore::new(GUARANTEED_BYTES_PER_SOURCE)),
+            requested: Arc::new(Semaphore::new(MAX_REQUESTED_BYTES_PER_SOURCE)),
         }
     }
 }
@@ -46,6 +50,16 @@ impl Default for PageBudgets {
 }
 
 impl PageBudgets {
+    /// Waits until a request for `byte_count` may be sent. Hold the result until it is answered.
+    pub(super) async fn reserve_request(
+        &self,
+        source: OrganizationId,
+        byte_count: u32,
+    ) -> Option<OwnedSemaphorePermit> {
+        let requested = self.by_source.lock().entry(source).or_default().requested.clone();
+        requested.acquire_many_owned(byte_count).await.ok()
+    }
+
     /// Reserves `byte_count`. Without `may_wait` it returns `None` if the budget is in use.
     pub(super) async fn reserve_bytes(
         &self,
@@ -53,7 +67,7 @@ impl PageBudgets {
         byte_count: u32,
         may_wait: bool,
     ) -> Option<Reservation> {
-        let SourceBudget { limit, guaranteed } =
+        let SourceBudget { limit, guaranteed, .. } =
             self.by_source.lock().entry(source).or_default().clone();
         let acquire = async |budget: Arc<Semaphore>| match may_wait {
             true => budget.acquire_many_owned(byte_count).await.ok(),

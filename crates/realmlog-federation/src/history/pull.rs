@@ -22,6 +22,8 @@ const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
 /// Bounds how long one page holds its realm's write lock.
 const MAX_COMMITS_PER_PAGE: u64 = 1_024;
 const MAX_PAGES_PER_BATCH: usize = 6;
+/// Keeps a thread busy while each page waits several round trips for itself and its evidence.
+const MAX_PAGES_PER_THREAD: usize = 24;
 /// A source counts an entry as about this much more than its compact encoding.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
@@ -138,6 +140,8 @@ impl Context {
                 .run_job(true, move || context.serve_history(&context.organization, request))
                 .await
         } else {
+            let source = self.get_link_organization(origin.link);
+            let _permit = self.page_budgets.reserve_request(source, request.max_bytes).await;
             self.call_peer(origin.link, &Request::History(request), timeout).await?
         };
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
@@ -224,7 +228,8 @@ impl Pull {
             let byte_count =
                 page.byte_count + page.delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
             self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
-            self.window = (2 * self.window).min(6 * self.context.workers.get_thread_count() + 16);
+            self.window = (2 * self.window)
+                .min(MAX_PAGES_PER_THREAD * self.context.workers.get_thread_count());
             deliveries.push(page.delivery);
 
             let first_number =

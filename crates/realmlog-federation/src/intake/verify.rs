@@ -68,7 +68,10 @@ impl Context {
                     }
                 },
             };
-            let requests = list_evidence_requests(&certified, is_certified);
+            let is_available = |id: &EvidenceId| {
+                self.evidence_cache.contains(id) && self.ensure_mirror_evidence(id, mirror_epoch)
+            };
+            let requests = list_evidence_requests(&certified, is_certified, is_available);
             let delivery =
                 Delivery { origin, run: RunWithBodies { certified, bodies }, invalid_evidence };
             outcomes.push(Err(VerifyFailure::MissingEvidence(Box::new(delivery), requests)));
@@ -165,8 +168,13 @@ impl Context {
     }
 }
 
-/// Lists the evidence of the certificate and, once that is known to hold, of every commit.
-fn list_evidence_requests(certified: &CertifiedRun, is_certified: bool) -> Vec<EvidenceRequest> {
+/// Lists the evidence of the certificate and, once that is known to hold, the unavailable
+/// evidence of every commit.
+fn list_evidence_requests(
+    certified: &CertifiedRun,
+    is_certified: bool,
+    is_available: impl Fn(&EvidenceId) -> bool,
+) -> Vec<EvidenceRequest> {
     let run = &certified.run;
     let build_request = |id, offset: usize| {
         let number = run.first_number.saturating_add(offset as u64);
@@ -175,7 +183,8 @@ fn list_evidence_requests(certified: &CertifiedRun, is_certified: bool) -> Vec<E
     let mut requests = vec![build_request(certified.certificate.station_certificate, 0)];
     let mut listed_ids = HashSet::default();
     for (offset, commit) in run.commits.iter().enumerate().filter(|_| is_certified) {
-        let ids = commit.list_evidence_ids().filter(|id| listed_ids.insert(*id));
+        let ids =
+            commit.list_evidence_ids().filter(|id| listed_ids.insert(*id) && !is_available(id));
         requests.extend(ids.map(|id| build_request(id, offset)));
     }
     requests
