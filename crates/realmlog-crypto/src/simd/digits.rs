@@ -1,13 +1,10 @@
-//! Recoding of a scalar into signed digits of `WIDTH` bits, in groups of eight.
+//! Recoding of a scalar into signed digits, in groups of eight digits of equal width.
 //!
-//! Adding 2^(WIDTH - 1) to every window of the scalar, with carries, and subtracting it from each
-//! window of the sum gives digits in `-2^(WIDTH - 1)..2^(WIDTH - 1)` with the same value.
+//! Adding 2^(width - 1) to every window of the scalar, with carries, and subtracting it from each
+//! window of the sum gives digits in `-2^(width - 1)..2^(width - 1)` with the same value.
 
 use super::vector::{LANE_COUNT, Mask, Simd, Vector};
 use crate::verify::ScalarBytes;
-
-/// The number of groups at the smallest width, 4.
-const MAX_GROUP_COUNT: usize = 8;
 
 /// One signed digit per lane.
 #[derive(Clone, Copy)]
@@ -16,58 +13,76 @@ pub struct Digits<S: Simd> {
     pub negative: Mask,
 }
 
-/// A recoded scalar. Digit `i` of group `g` has weight 2^(WIDTH (8 g + i)).
-pub struct RecodedScalar<const WIDTH: usize> {
-    /// Eight biased digits per word, least significant first.
-    pub groups: [u64; MAX_GROUP_COUNT],
+/// Eight consecutive windows in one half of a scalar.
+#[derive(Clone, Copy)]
+pub struct DigitGroup {
+    pub first_bit: u64,
+    pub width: u64,
 }
 
-impl<const WIDTH: usize> RecodedScalar<WIDTH> {
-    /// A group covers `WIDTH` bytes. A scalar is below 2^253, so the last group has no carry.
-    pub const GROUP_COUNT: usize = 32usize.div_ceil(WIDTH);
-    /// The bias of a digit, which is also its largest magnitude.
-    pub const DIGIT_BIAS: u64 = 1 << (WIDTH - 1);
-    const DIGIT_MASK: u64 = (1 << WIDTH) - 1;
-    const GROUP_MASK: u64 = u64::MAX >> (64 - LANE_COUNT * WIDTH);
-    /// `DIGIT_BIAS` in all eight windows: the group whose digits are all zero.
-    const GROUP_BIAS: u64 = Self::GROUP_MASK / Self::DIGIT_MASK * Self::DIGIT_BIAS;
+/// The windows of a 128-bit half of a scalar. They fill all lanes of all groups.
+pub struct Layout {
+    /// Least significant first.
+    pub groups: &'static [DigitGroup],
+    /// The highest bit of every window, which is the recoded half whose digits are all zero.
+    pub bias: u128,
+}
 
-    pub const ZERO: Self = Self { groups: [Self::GROUP_BIAS; MAX_GROUP_COUNT] };
+impl Layout {
+    pub const NARROW: Self = Self::new(&list_groups([4, 4, 4, 4]));
+    pub const MEDIUM: Self = Self::new(&list_groups([5, 5, 6]));
+    pub const WIDE: Self = Self::new(&list_groups([8, 8]));
 
-    #[inline(always)]
-    pub fn new(scalar: &ScalarBytes) -> Self {
-        const { assert!(WIDTH >= 4 && WIDTH <= 8) };
-        let mut groups = Self::ZERO.groups;
-        let mut carry = 0;
-        for (group, bytes) in groups.iter_mut().zip(scalar.chunks(WIDTH)) {
-            let mut word = [0; 8];
-            word[..bytes.len()].copy_from_slice(bytes);
-            let sum = u128::from(u64::from_le_bytes(word)) + u128::from(Self::GROUP_BIAS) + carry;
-            (*group, carry) = (sum as u64 & Self::GROUP_MASK, sum >> (LANE_COUNT * WIDTH));
+    const fn new(groups: &'static [DigitGroup]) -> Self {
+        let (mut bias, mut end_bit, mut window) = (0, 0, 0);
+        while window < groups.len() * LANE_COUNT {
+            end_bit += groups[window / LANE_COUNT].width;
+            bias |= 1 << (end_bit - 1);
+            window += 1;
         }
-        Self { groups }
+        assert!(end_bit == 128);
+        Self { groups, bias }
     }
+}
 
-    /// Returns whether all digits from the group `group_index` on are zero.
-    pub fn is_zero_from(&self, group_index: usize) -> bool {
-        self.groups[group_index..].iter().all(|group| *group == Self::GROUP_BIAS)
+const fn list_groups<const COUNT: usize>(widths: [u64; COUNT]) -> [DigitGroup; COUNT] {
+    let (mut groups, mut first_bit, mut index) =
+        ([DigitGroup { first_bit: 0, width: 0 }; COUNT], 0, 0);
+    while index < COUNT {
+        groups[index] = DigitGroup { first_bit, width: widths[index] };
+        first_bit += LANE_COUNT as u64 * widths[index];
+        index += 1;
     }
+    groups
+}
 
-    /// Returns the eight digits of a group, or `None` if all are zero.
+/// Returns the lower and the upper half of `scalar` with the biases of `layouts` added.
+///
+/// A scalar is below 2^253, so the upper half has no carry. One below 2^126 has none in the lower.
+#[inline(always)]
+pub fn recode_scalar(scalar: &ScalarBytes, layouts: [&Layout; 2]) -> [u128; 2] {
+    let halves = scalar.as_chunks().0;
+    let (lower, carry) = u128::from_le_bytes(halves[0]).overflowing_add(layouts[0].bias);
+    [lower, u128::from_le_bytes(halves[1]) + layouts[1].bias + u128::from(carry)]
+}
+
+impl DigitGroup {
     #[inline(always)]
-    pub fn get_digits<S: Simd>(&self, simd: S, group_index: usize) -> Option<Digits<S>> {
-        let group = self.groups[group_index];
-        if group == Self::GROUP_BIAS {
-            return None;
-        }
-        let shifts = simd.load_lanes(std::array::from_fn(|lane| (lane * WIDTH) as u64));
-        Some(Self::extract_digits(simd.splat(group) >> shifts))
+    pub fn get_max_magnitude(self) -> u64 {
+        1 << (self.width - 1)
     }
 
-    /// Returns the digit in the lowest `WIDTH` bits of each lane.
+    /// Returns this group's digits of a recoded half.
     #[inline(always)]
-    pub fn extract_digits<S: Simd>(shifted_groups: Vector<S>) -> Digits<S> {
-        let digits = (shifted_groups & Self::DIGIT_MASK) - Self::DIGIT_BIAS;
+    pub fn get_digits<S: Simd>(self, simd: S, half: u128) -> Digits<S> {
+        let shifts = simd.load_lanes(std::array::from_fn(|lane| lane as u64 * self.width));
+        self.extract_digits(simd.splat((half >> self.first_bit) as u64) >> shifts)
+    }
+
+    /// Returns the digit in the lowest `width` bits of each lane.
+    #[inline(always)]
+    pub fn extract_digits<S: Simd>(self, windows: Vector<S>) -> Digits<S> {
+        let digits = (windows & ((1 << self.width) - 1)) - self.get_max_magnitude();
         let negative = S::find_negative(digits);
         Digits { magnitudes: S::blend(digits, negative, digits.simd.splat(0) - digits), negative }
     }

@@ -6,6 +6,7 @@
 //! implement a backend's operations. Only `ifma` and `avx2` use `unsafe`, and neither uses pointers.
 
 mod avx2;
+mod buckets;
 mod decompress;
 mod digits;
 mod field;

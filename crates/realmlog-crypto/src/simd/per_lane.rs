@@ -1,20 +1,18 @@
 //! Eight independent signature equations, one per lane. This finds the invalid signatures of a
 //! failed batch at a cost that does not depend on how many there are.
 
-use super::digits::{Digits, RecodedScalar};
+use super::digits::{Digits, Layout, recode_scalar};
 use super::point::{Addends, AffinePoint, Points};
-use super::vector::{LANE_COUNT, Mask, Simd};
+use super::vector::{Mask, Simd};
 use crate::verify::Equation;
-
-const WIDTH: usize = 4;
-type Recoded = RecodedScalar<WIDTH>;
 
 /// Evaluates one to eight `equations` and returns the lanes of those that hold.
 pub fn find_valid_equations<S: Simd>(simd: S, equations: &[Equation<'_, AffinePoint>]) -> Mask {
     let operands = [0, 1].map(|index| {
         let terms =
             equations.iter().map(|equation| [&equation.key_term, &equation.base_term][index]);
-        let scalars: Vec<_> = terms.clone().map(|term| Recoded::new(&term.scalar)).collect();
+        let scalars: Vec<_> =
+            terms.clone().map(|term| recode_scalar(&term.scalar, [&Layout::NARROW; 2])).collect();
         (scalars, Points::from_affine(simd, terms.map(|term| term.point)).compute_multiples())
     });
     let commitments =
@@ -23,13 +21,13 @@ pub fn find_valid_equations<S: Simd>(simd: S, equations: &[Equation<'_, AffinePo
         #[inline(always)]
         || {
             let mut totals = Points::identity(simd);
-            for window in (0..Recoded::GROUP_COUNT * LANE_COUNT).rev() {
-                totals.double_repeatedly(WIDTH);
+            let group = Layout::NARROW.groups[0];
+            for bit in (0..256).step_by(group.width as usize).rev() {
+                totals.double_repeatedly(group.width as usize);
                 for (scalars, multiples) in &operands {
-                    let groups =
-                        simd.gather_lanes(scalars, |scalar| scalar.groups[window / LANE_COUNT]);
-                    let digits =
-                        Recoded::extract_digits(groups >> (window % LANE_COUNT * WIDTH) as u64);
+                    let windows = simd
+                        .gather_lanes(scalars, |halves| (halves[bit / 128] >> (bit % 128)) as u64);
+                    let digits = group.extract_digits(windows);
                     totals.add_signed(&select_per_lane(multiples, digits), digits.negative);
                 }
             }

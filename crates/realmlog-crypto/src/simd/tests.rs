@@ -9,6 +9,7 @@ use num_bigint::BigUint;
 use rand::prelude::*;
 use sha2::{Digest, Sha512};
 
+use super::digits::Layout;
 use super::field::{Elements, FIELD_BOUND, Field, PRODUCT_BOUND, Product, combine};
 use super::multiscalar::{sum_with_buckets, sum_with_tables};
 use super::vector::{LANE_COUNT, Simd, Vector};
@@ -173,8 +174,9 @@ kernel_test!(multiscalar_methods_match_dalek, |backend, rng| {
             from_fn(|index| Field::splat(backend, to_affine(expected).0.as_chunks().0[index]));
         for sum in [
             sum_with_tables(backend, &terms),
-            sum_with_buckets::<S, 6>(backend, &terms),
-            sum_with_buckets::<S, 8>(backend, &terms),
+            sum_with_buckets(backend, &terms, [&Layout::MEDIUM, &Layout::NARROW]),
+            sum_with_buckets(backend, &terms, [&Layout::WIDE, &Layout::MEDIUM]),
+            sum_with_buckets(backend, &terms, [&Layout::NARROW, &Layout::WIDE]),
         ] {
             let sum = sum.unpack();
             let z = sum.z.reduce();
