@@ -71,10 +71,12 @@ impl Station {
         let organization = keys.identity.genesis.compute_id();
         let (shared_state, counters) =
             (Arc::new(SharedState::new(organization)), Arc::<Counters>::default());
+        let workers = Workers::new(config.get_worker_count());
         let machine = Machine::open(
             ledgers.governed.clone(),
             shared_state.clone(),
             counters.clone(),
+            (config.core_count > 2).then(|| workers.clone()),
             governed_corruption,
         )?;
         let (consensus, proposer) =
@@ -90,7 +92,7 @@ impl Station {
             keys: KeyRing::new(keys),
             peers: OnceLock::new(),
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
-            workers: Workers::new(config.get_worker_count()),
+            workers,
             auxiliary_workers: Workers::new(2),
             pacing: Pacing::new(config.max_cycle_interval),
             deferred_proposals: Default::default(),

@@ -1,6 +1,7 @@
 //! Runs the station's computation beside the async threads, in order of arrival.
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
@@ -53,6 +54,31 @@ impl Workers {
         }
     }
 
+    /// Maps `inputs` on the calling thread, helped by the workers that are free. Blocks.
+    pub fn map_in_parallel<Input: Send + 'static, Output: Send + 'static>(
+        &self,
+        inputs: Vec<Input>,
+        convert: impl Fn(Input) -> Output + Clone + Send + 'static,
+    ) -> Vec<Output> {
+        let helper_count = self.max_thread_count.min(inputs.len()).saturating_sub(1);
+        // Only inputs hold senders, so a helper that starts too late is not waited for.
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let input_count = inputs.len();
+        let tasks =
+            Arc::new(Mutex::new(inputs.into_iter().enumerate().zip(repeat_n(sender, input_count))));
+        let run_tasks = move || {
+            for ((index, input), sender) in std::iter::from_fn(|| tasks.lock().next()) {
+                let _ = sender.send((index, convert(input)));
+            }
+        };
+        (0..helper_count).for_each(|_| self.spawn_job(run_tasks.clone()));
+        run_tasks();
+        let mut outputs = Vec::from_iter(receiver);
+        assert_eq!(outputs.len(), input_count, "a worker panicked");
+        outputs.sort_unstable_by_key(|(index, _)| *index);
+        outputs.into_iter().map(|(_, output)| output).collect()
+    }
+
     /// Runs `job` on a worker if `is_long`, and otherwise inline, which saves two wake-ups.
     pub async fn run_job<T: Send + 'static>(
         &self,
@@ -75,6 +101,18 @@ impl Workers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_parallel_map_keeps_the_order_and_needs_no_free_worker() {
+        let (workers, barrier) = (Workers::new(2), Arc::new(std::sync::Barrier::new(3)));
+        let map_inputs = || workers.map_in_parallel(Vec::from_iter(0..999), |input| input + 1);
+        assert_eq!(map_inputs(), Vec::from_iter(1..1000));
+        for barrier in [barrier.clone(), barrier.clone()] {
+            workers.spawn_job(move || _ = barrier.wait());
+        }
+        assert_eq!(map_inputs(), Vec::from_iter(1..1000));
+        barrier.wait();
+    }
 
     #[tokio::test]
     async fn one_thread_runs_jobs_in_order_and_survives_a_panic() {

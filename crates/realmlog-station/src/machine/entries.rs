@@ -1,14 +1,20 @@
 //! Prepares the entries of one proposal: decodes them, and applies the station's own rules.
 
+use std::io;
+
+use borsh::BorshDeserialize;
 use realmlog_core::{
     CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, VerifiedEntry, Verifier,
 };
 use realmlog_protocol::{Action, AuthorityCheckpoint, Body, Entry, Rejection, reject, require};
 
 use super::{
-    EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
+    EntryPosition, EntryWithBody, Failure, Machine, PART_ENTRIES, SignedCheckpoint, StationState,
     list_entry_evidence,
 };
+
+/// Consecutive entries of a proposal, and their bodies.
+type Part = (Vec<Entry>, Vec<Option<Body>>);
 
 impl Machine {
     pub(super) fn observe_pushed_checkpoint(
@@ -40,9 +46,21 @@ impl Machine {
             self.require_evidence(&ids)?;
             return Ok(entries);
         }
-        let decoded: Vec<(Entry, Option<Body>)> =
-            borsh::from_slice(encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
-        let (entries, bodies): (Vec<_>, Vec<_>) = decoded.into_iter().unzip();
+        let parts = decode_parts(encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
+        let (machine, entry_count) = (self.clone(), parts.iter().map(|part| part.0.len()).sum());
+        let restore_part = move |part| machine.restore_part(part);
+        let results = match self.select_helpers(entry_count) {
+            Some(helpers) => helpers.map_in_parallel(parts, restore_part),
+            None => parts.into_iter().map(restore_part).collect(),
+        };
+        let mut entries = Vec::with_capacity(entry_count);
+        for result in results {
+            entries.extend(result?);
+        }
+        Ok(entries)
+    }
+
+    fn restore_part(&self, (entries, bodies): Part) -> Result<Vec<EntryWithBody>, Failure> {
         self.load_required_evidence(&list_entry_evidence(entries.iter()))?;
         let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
         let conclude_entry = |(mut result, body): (Result<_, Box<Unverified<Entry>>>, _)| loop {
@@ -110,6 +128,21 @@ impl Machine {
         );
         Ok(())
     }
+}
+
+/// Decodes a `Vec<(Entry, Option<Body>)>` into parts of [`PART_ENTRIES`].
+fn decode_parts(mut input: &[u8]) -> io::Result<Vec<Part>> {
+    let (entry_count, mut parts) = (u32::deserialize(&mut input)? as usize, Vec::new());
+    for first_index in (0..entry_count).step_by(PART_ENTRIES) {
+        let length = PART_ENTRIES.min(entry_count - first_index);
+        let (mut entries, mut bodies) = (Vec::with_capacity(length), Vec::with_capacity(length));
+        for _ in 0..length {
+            entries.push(Entry::deserialize(&mut input)?);
+            bodies.push(Option::deserialize(&mut input)?);
+        }
+        parts.push((entries, bodies));
+    }
+    borsh::from_slice(input).map(|()| parts)
 }
 
 /// Refuses an entry that was in flight when its organization revoked a grant or rotated its key.

@@ -38,6 +38,8 @@ use crate::workers::Workers;
 
 /// Larger proposals take over 1 ms to apply, and leave the async threads.
 const MAX_INLINE_BYTES: usize = 80 << 10;
+/// The entries that one thread takes at a time from a proposal that several apply.
+const PART_ENTRIES: usize = 192;
 
 /// Why a proposal did not take its full effect.
 enum Failure {
@@ -88,6 +90,8 @@ pub(crate) struct Machine {
     shared: Arc<SharedState>,
     counters: Arc<Counters>,
     worker: Workers,
+    /// Those that are free share the work of a large proposal.
+    helpers: Option<Workers>,
     /// Set while the ledger is an empty replacement for a corrupt one.
     corruption: Option<String>,
 }
@@ -98,11 +102,19 @@ impl Machine {
         ledger: Arc<Ledger>,
         shared: Arc<SharedState>,
         counters: Arc<Counters>,
+        helpers: Option<Workers>,
         corruption: Option<String>,
     ) -> io::Result<Self> {
         let organization = shared.state.read().control.get_organization();
-        let mut machine =
-            Self { organization, ledger, shared, counters, worker: Workers::new(1), corruption };
+        let mut machine = Self {
+            organization,
+            ledger,
+            shared,
+            counters,
+            worker: Workers::new(1),
+            helpers,
+            corruption,
+        };
         match machine.load_state() {
             Ok(()) => {}
             Err(StateMachineError::Corrupt(description)) => machine.corruption = Some(description),
@@ -158,6 +170,10 @@ impl Machine {
         let uncached_ids = self.ledger.get_evidence_cache().list_missing(ids);
         let mut uncached_ids = uncached_ids.iter().filter(|id| **id != EvidenceId::ZERO);
         Ok(uncached_ids.try_for_each(|id| self.load_evidence(id))?)
+    }
+
+    fn select_helpers(&self, entry_count: usize) -> Option<&Workers> {
+        self.helpers.as_ref().filter(|_| entry_count >= 2 * PART_ENTRIES)
     }
 
     fn apply_proposals(

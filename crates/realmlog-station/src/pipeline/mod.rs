@@ -70,11 +70,11 @@ impl Cycle {
 type AdmissionTime = Option<Result<Timestamp, Rejection>>;
 
 /// Gives every event of `batch` an outcome, or sends it on to another organization.
-pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, permit: CyclePermit) {
+pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, mut permit: CyclePermit) {
     node.counters.cycles.add(1);
     node.transport.delay_flush(MAX_FLUSH_DELAY);
     node.queue.shed_stale_jobs(&mut batch);
-    let is_long = batch.byte_count > MAX_INLINE_BYTES;
+    let (batch_bytes, is_long) = (batch.byte_count, batch.byte_count > MAX_INLINE_BYTES);
     let Some(sequence) = prepare_cycle(&node, batch, permit.is_isolated).await else {
         node.submit_deferred_proposals();
         return node.transport.flush_now();
@@ -83,9 +83,10 @@ pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, permit: CyclePe
         node.transport.flush_now();
     }
     let Sequence { proposal, byte_count, waiting } = sequence;
+    permit.shrink_to(byte_count);
     let result = node.replicate_encoded(proposal, Priority::Normal).await;
     if let Ok(applied) = &result {
-        node.queue.record_apply(byte_count, applied.duration);
+        node.queue.record_apply(batch_bytes, applied.duration);
     }
     drop(permit);
     let job_node = node.clone();

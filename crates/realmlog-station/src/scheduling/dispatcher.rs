@@ -1,6 +1,7 @@
 //! Takes requests from the queue and starts cycles, as often as pacing and their limit allow.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
@@ -11,24 +12,32 @@ use crate::pipeline::run_cycle;
 
 /// Cycles that hold only urgent requests may exceed the limit on content by this many.
 const URGENT_CYCLE_COUNT: usize = 2;
-
-/// Returns how many cycles of content may be between their start and their Raft commit. The limit
-/// bounds the work that is ahead of a revocation, and keeps the backlog in the fair queue.
-fn get_max_content_cycles(node: &Node) -> usize {
-    node.config.get_worker_count() + 2
-}
+/// After this long without a new cycle, the running ones count as stalled, as by a slow fsync.
+const STALL_DURATION: Duration = Duration::from_millis(25);
+const MAX_STALLED_CYCLES: usize = 64;
 
 /// Occupies one of the limited cycles until it is dropped.
 pub(crate) struct CyclePermit {
     node: Arc<Node>,
-    max_content_cycles: usize,
+    byte_count: usize,
     pub is_isolated: bool,
+}
+
+impl CyclePermit {
+    /// Records that only `byte_count` bytes of the cycle are left to order.
+    pub fn shrink_to(&mut self, byte_count: usize) {
+        let released_bytes = self.byte_count.saturating_sub(byte_count);
+        self.byte_count -= released_bytes;
+        self.node.queue.state.lock().running_bytes -= released_bytes;
+    }
 }
 
 impl Drop for CyclePermit {
     fn drop(&mut self) {
         let mut state = self.node.queue.state.lock();
-        let was_at_limit = self.is_isolated || state.shared_cycle_count >= self.max_content_cycles;
+        state.running_bytes -= self.byte_count;
+        let was_at_limit =
+            self.is_isolated || state.shared_cycle_count >= get_max_content_cycles(&self.node);
         match self.is_isolated {
             true => state.has_isolated_cycle = false,
             false => state.shared_cycle_count -= 1,
@@ -40,6 +49,12 @@ impl Drop for CyclePermit {
     }
 }
 
+/// Returns how many full cycles of content may be between their start and their Raft commit. The
+/// limit bounds the work that is ahead of a revocation, and keeps the backlog in the fair queue.
+fn get_max_content_cycles(node: &Node) -> usize {
+    node.config.get_worker_count() + 2
+}
+
 enum Decision {
     Start { batch: Batch, is_isolated: bool },
     WaitUntil(Instant),
@@ -49,6 +64,7 @@ enum Decision {
 struct Dispatcher {
     max_content_cycles: usize,
     has_delayed: bool,
+    last_start_time: Instant,
 }
 
 impl Dispatcher {
@@ -59,14 +75,22 @@ impl Dispatcher {
             state.has_isolated_cycle = true;
             return Decision::Start { batch, is_isolated: true };
         }
-        let content_bytes = state.lanes.get_content_bytes();
-        let has_content = content_bytes > 0 && state.shared_cycle_count < self.max_content_cycles;
+        let (now, content_bytes) = (Instant::now(), state.lanes.get_content_bytes());
+        // Small stalled cycles must not hold up the events that other stations order.
+        let stall_time = Some(self.last_start_time + STALL_DURATION).filter(|_| {
+            state.running_bytes < (self.max_content_cycles - 1) * state.cycle_bytes
+                && state.shared_cycle_count < MAX_STALLED_CYCLES
+                && (content_bytes > 0 || state.lanes.has_urgent_request())
+        });
+        let may_start = |max_count| {
+            state.shared_cycle_count < max_count || stall_time.is_some_and(|time| now >= time)
+        };
+        let has_content = content_bytes > 0 && may_start(self.max_content_cycles);
         let has_urgent = state.lanes.has_urgent_request()
-            && state.shared_cycle_count < self.max_content_cycles + URGENT_CYCLE_COUNT;
+            && may_start(self.max_content_cycles + URGENT_CYCLE_COUNT);
         if !has_content && !has_urgent {
-            return Decision::WaitForChange;
+            return stall_time.map_or(Decision::WaitForChange, Decision::WaitUntil);
         }
-        let now = Instant::now();
         let (delay, is_full) =
             (pacing.compute_delay(now), has_content && content_bytes >= state.cycle_bytes);
         if !delay.is_zero() && !is_full {
@@ -75,6 +99,7 @@ impl Dispatcher {
         }
         let batch = state.lanes.take_batch(state.cycle_bytes, has_content);
         state.shared_cycle_count += 1;
+        self.last_start_time = now;
         match std::mem::take(&mut self.has_delayed) && !is_full && batch.has_one_request() {
             true => pacing.refill_bucket(now),
             false => pacing.charge_cycle(now),
@@ -86,12 +111,15 @@ impl Dispatcher {
 /// Starts cycles until the task is aborted.
 pub(crate) async fn run_dispatcher(node: Arc<Node>) {
     let max_content_cycles = get_max_content_cycles(&node);
-    let mut dispatcher = Dispatcher { max_content_cycles, has_delayed: false };
+    let mut dispatcher =
+        Dispatcher { max_content_cycles, has_delayed: false, last_start_time: Instant::now() };
     loop {
         let decision = dispatcher.decide_next_step(&mut node.queue.state.lock(), &node.pacing);
         match decision {
             Decision::Start { batch, is_isolated } => {
-                let permit = CyclePermit { node: node.clone(), max_content_cycles, is_isolated };
+                let byte_count = batch.byte_count;
+                node.queue.state.lock().running_bytes += byte_count;
+                let permit = CyclePermit { node: node.clone(), byte_count, is_isolated };
                 tokio::spawn(run_cycle(node.clone(), batch, permit));
             }
             Decision::WaitUntil(start_time) => {

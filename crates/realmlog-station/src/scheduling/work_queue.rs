@@ -45,6 +45,8 @@ pub(super) struct QueueState {
     pub lanes: Lanes,
     /// The size of a full cycle.
     pub cycle_bytes: usize,
+    /// The size of what the running cycles may still order.
+    pub running_bytes: usize,
     pub shared_cycle_count: usize,
     pub has_isolated_cycle: bool,
     suspects: Suspects<Sender>,
@@ -167,7 +169,7 @@ impl WorkQueue {
         self.push_request(Request { sender: Sender::Peer(station), jobs });
     }
 
-    /// Adapts the size of a full cycle after `byte_count` bytes took `duration` to apply.
+    /// Adapts the size of a full cycle after a cycle of `byte_count` bytes took `duration` to apply.
     pub fn record_apply(&self, byte_count: usize, duration: Duration) {
         if byte_count >= MIN_CYCLE_BYTES / 2 {
             let ideal_bytes = byte_count as f64 * TARGET_APPLY_DURATION.div_duration_f64(duration);
