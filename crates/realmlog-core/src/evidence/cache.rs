@@ -9,7 +9,7 @@ use realmlog_protocol::{
 
 use super::{
     LogHandle, RevocationArchive, VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
-    checkpoint_memo::CheckpointMemo, revocation_forest::RevocationForest,
+    checkpoint_memo::CheckpointMemo, entry_memo::EntryMemo, revocation_forest::RevocationForest,
 };
 use crate::{
     CheckError, Pending,
@@ -42,6 +42,7 @@ pub struct EvidenceCache {
     objects: RwLock<CachedObjects>,
     pub(super) forest: Arc<RwLock<RevocationForest>>,
     pub(super) checkpoint_memo: CheckpointMemo,
+    pub(super) entry_memo: EntryMemo,
     capacity: usize,
     pub(super) ignores_base_logs: bool,
 }
@@ -59,6 +60,7 @@ impl EvidenceCache {
             objects: RwLock::default(),
             forest: Arc::default(),
             checkpoint_memo: CheckpointMemo::default(),
+            entry_memo: EntryMemo::default(),
             capacity,
             ignores_base_logs: false,
         }

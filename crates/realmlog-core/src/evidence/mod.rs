@@ -4,6 +4,7 @@ mod bundle;
 mod cache;
 mod checkpoint;
 mod checkpoint_memo;
+mod entry_memo;
 mod hashed;
 mod intake;
 mod prepared_part;

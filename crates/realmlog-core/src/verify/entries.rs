@@ -30,6 +30,8 @@ pub(super) struct ResolvedEntry {
     admission_message: Option<Hash>,
     /// Whether no other event shares the admission's signature.
     is_admitted_alone: bool,
+    /// Whether this node verified the event and made the admission itself.
+    is_admitted_here: bool,
     checkpoint: Result<Arc<VerifiedCheckpoint>, Box<CheckError>>,
 }
 
@@ -72,7 +74,12 @@ impl Verifier<'_> {
         let checkpoints = self
             .evidence
             .resolve_checkpoints(entries.clone().map(|entry| &entry.admission.checkpoint));
-        let attestation_hashes = Entry::compute_attestation_hashes(entries);
+        let attestation_hashes = Entry::compute_attestation_hashes(entries.clone());
+        let hashes = events.iter().map(|event| event.id).zip(attestation_hashes.iter().copied());
+        let admitted_here = match self.policy {
+            SignaturePolicy::Verify => self.evidence.find_admitted_entries(entries.zip(hashes)),
+            SignaturePolicy::Trusted => Vec::new(),
+        };
         let messages = self.compute_admission_messages(group, &events);
         resolved.extend(events.into_iter().zip(checkpoints).enumerate().map(
             |(index, (event, checkpoint))| {
@@ -83,6 +90,7 @@ impl Verifier<'_> {
                     event,
                     attestation_hash: attestation_hashes[index],
                     is_admitted_alone: admission.batch.path.siblings.is_empty(),
+                    is_admitted_here: admitted_here.get(index) == Some(&true),
                     admission_message,
                     checkpoint,
                 }
@@ -126,6 +134,9 @@ impl ResolvedEntry {
         entry: &'a Entry,
         batch: &mut SignatureBatch<'a>,
     ) -> EntrySlots {
+        if self.is_admitted_here && self.list_errors().next().is_none() {
+            return [SignatureSlot::Decided(true); 2];
+        }
         let producer_slot = self.event.queue_signature(&entry.event, batch);
         let admission_slot = match (self.admission_message, &self.checkpoint) {
             (Some(message), Ok(checkpoint)) => {

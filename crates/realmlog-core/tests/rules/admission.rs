@@ -1,6 +1,7 @@
 //! Rules V4 and V5.
 
 use realmlog_core::testing::START_TIME;
+use realmlog_core::{SignaturePolicy, VerifiedEntry, Verifier};
 use realmlog_protocol::{ErrorCode::*, *};
 
 use crate::fixture::*;
@@ -50,6 +51,28 @@ fn v4_verifies_each_signature_that_claims_one_batch_root() {
     let verdicts: Vec<_> =
         fixture.realm.commit_entries(entries).iter().map(Result::is_ok).collect();
     assert_eq!(verdicts, [true, false, true]);
+}
+
+#[test]
+fn a_remembered_admission_vouches_only_for_the_same_bytes() {
+    let (mut fixture, Signers { agent, .. }) = Fixture::create();
+    let Entry { event, admission } = fixture.build_post(&agent);
+    let verifier = Verifier::new(&fixture.cache, SignaturePolicy::Verify);
+    let events = verifier.verify_events(vec![event]).into_iter().map(Result::unwrap).collect();
+    let checkpoint = fixture.cache.resolve_checkpoint(&admission.checkpoint).unwrap();
+    let key = &fixture.partner.station_key;
+    let admitted = VerifiedEntry::admit_events(events, &checkpoint, admission.time, key);
+    fixture.cache.remember_admitted_entries(admitted.iter());
+
+    let mut entries = [(); 4].map(|()| admitted[0].get_entry().clone());
+    entries[0].event.signature.0[40] ^= 1;
+    entries[1].admission.batch.signature.0[40] ^= 1;
+    entries[2].admission.time += 1;
+    for (entry, code) in entries.iter().zip([InvalidSignature, InvalidAdmission, InvalidAdmission])
+    {
+        fixture.assert_refused(entry.clone(), code);
+    }
+    fixture.commit_entry(entries[3].clone());
 }
 
 #[test]

@@ -178,6 +178,9 @@ fn sign_admissions(
     let (events, remainders): (Vec<_>, Vec<_>) =
         jobs.into_iter().map(|(route, job)| (job.item, (route, job.body, job.slot))).unzip();
     let entries = VerifiedEntry::admit_event_groups(events, &group_lengths, checkpoint, time, key);
+    let routed_entries = entries.iter().zip(&remainders);
+    let leaving = routed_entries.filter(|(_, (route, ..))| route.organization != node.organization);
+    node.evidence.remember_admitted_entries(leaving.map(|(entry, _)| entry));
     for (item, (route, body, slot)) in entries.into_iter().zip(remainders) {
         deliver(route, Job { item, body, slot });
     }
