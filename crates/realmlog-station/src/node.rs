@@ -15,6 +15,7 @@ use crate::counters::Counters;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
+use crate::pipeline::ResponsePool;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue};
 use crate::workers::Workers;
@@ -37,6 +38,7 @@ pub(crate) struct Node {
     pub auxiliary_workers: Workers,
     pub pacing: Pacing,
     pub deferred_proposals: DeferredProposals,
+    pub response_pool: ResponsePool,
     pub send_windows: SendWindows,
     /// Bounds the events that wait for each unreachable station, so that it delays no other.
     pub retry_budget: Arc<Budget<OrganizationId>>,

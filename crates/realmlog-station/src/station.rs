@@ -96,6 +96,7 @@ impl Station {
             auxiliary_workers: Workers::new(2),
             pacing: Pacing::new(config.max_cycle_interval),
             deferred_proposals: Default::default(),
+            response_pool: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
             retry_budget: Budget::new(config.max_queued_bytes / 2),
             control_limits: Default::default(),

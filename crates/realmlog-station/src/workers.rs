@@ -27,11 +27,6 @@ impl Workers {
         Self { max_thread_count, state: Arc::default() }
     }
 
-    /// Returns whether any job is running.
-    pub fn is_busy(&self) -> bool {
-        self.state.lock().thread_count > 0
-    }
-
     /// Queues `job`, which runs in the context of the current runtime.
     pub fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();

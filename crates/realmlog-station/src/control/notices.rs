@@ -187,7 +187,7 @@ impl Node {
                 .get(&organization)
                 .is_none_or(|(pending, _)| compute_rank(pending) < compute_rank(&verified))
             {
-                pending_checkpoints.insert(organization, (verified, notice.clone()));
+                pending_checkpoints.insert(organization, (verified.clone(), notice.clone()));
             }
         }
         let is_long =
@@ -205,20 +205,27 @@ impl Node {
         }
         match responder {
             Some(responder) => responder.respond(&[]),
-            None => self.store_pending_checkpoints().await?,
+            None => self.store_pending_checkpoints(&verified).await?,
         }
         Ok(())
     }
 
     /// Proposes the pending checkpoints unless a cycle soon does. An idle station would otherwise
     /// hold them only in its leader's memory, and a restored peer could not get them back.
-    async fn store_pending_checkpoints(&self) -> Result<(), Rejection> {
+    async fn store_pending_checkpoints(
+        &self,
+        awaited: &VerifiedCheckpoint,
+    ) -> Result<(), Rejection> {
         #[cfg(feature = "planted-bugs")]
         if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_idle_notice") {
             return Ok(());
         }
         loop {
             sleep(MAX_PENDING_DURATION).await;
+            // Every other pending checkpoint has a call of its own.
+            if self.read_state().covers_checkpoint(awaited) {
+                return Ok(());
+            }
             self.require_leadership()?;
             let mut evidence = EvidenceCollector::default();
             let checkpoints = self.collect_pending_checkpoints(&mut evidence);

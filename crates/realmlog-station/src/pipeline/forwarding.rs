@@ -4,21 +4,19 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Rejection, decode, reject};
+use realmlog_protocol::{OrganizationId, Rejection, reject};
 use realmlog_transport::{Link, Priority, TransportError};
 use tokio::time::Instant;
 
 use super::Lookup;
 use super::admission::find_station;
-use super::foreign_receipts::{ExpectedReceipt, replace_invalid_receipts};
+use super::foreign_receipts::ExpectedReceipt;
+use super::responses::handle_response;
 use super::wire::{EVENT_CHANNEL, WireItem, encode_with_capacity};
 use crate::node::Node;
 use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
 
-/// Verifying more receipts than this costs more than waking a worker.
-const MAX_INLINE_RECEIPTS: usize = 32;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -46,7 +44,7 @@ pub(super) enum Outbound {
 
 impl Outbound {
     /// `destination` is the organization to which the event was sent.
-    fn describe_receipt(&self, node: &Node, destination: OrganizationId) -> ExpectedReceipt {
+    pub fn describe_receipt(&self, node: &Node, destination: OrganizationId) -> ExpectedReceipt {
         let (event, event_id) = match self {
             Self::Admitted(entry) => (entry.get_event(), entry.get_event_id()),
             Self::Lookup(event, _) | Self::Bare(event) => (event.get_event(), event.get_event_id()),
@@ -59,7 +57,7 @@ impl Outbound {
         ExpectedReceipt { event_id, realm, station: station.unwrap_or(destination) }
     }
 
-    fn into_event(self) -> VerifiedEvent {
+    pub fn into_event(self) -> VerifiedEvent {
         match self {
             Self::Admitted(entry) => entry.into_verified_event(),
             Self::Lookup(event, _) | Self::Bare(event) => event,
@@ -95,11 +93,7 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         if response.is_ok() && route.class == Class::Content {
             node.send_windows.record_answer(organization, byte_count, start_time.elapsed());
         }
-        if jobs.len() <= MAX_INLINE_RECEIPTS && !node.workers.is_busy() {
-            return deliver_response(&node, organization, jobs, response);
-        }
-        let job_node = node.clone();
-        node.workers.spawn_job(move || deliver_response(&job_node, organization, jobs, response));
+        handle_response(node, Message { route, jobs }, response).await;
     });
 }
 
@@ -109,41 +103,6 @@ fn convert_to_wire_item(job: &Job<Outbound>) -> WireItem<'_> {
         Outbound::Admitted(entry) => WireItem::Admitted(Cow::Borrowed(entry.get_entry()), body),
         Outbound::Lookup(_, lookup) => WireItem::Lookup(Cow::Borrowed(lookup)),
         Outbound::Bare(event) => WireItem::Bare(Cow::Borrowed(event.get_event()), body),
-    }
-}
-
-fn deliver_response(
-    node: &Arc<Node>,
-    organization: OrganizationId,
-    jobs: Vec<Job<Outbound>>,
-    response: Result<Bytes, TransportError>,
-) {
-    jobs.iter().for_each(|job| job.slot.prefetch_request());
-    let decode_outcomes = |payload: Bytes| {
-        let outcomes =
-            decode::<Vec<Outcome>>(&payload).ok().filter(|outcomes| outcomes.len() == jobs.len());
-        outcomes.ok_or(TransportError::NoResponse)
-    };
-    let mut outcomes = response.and_then(decode_outcomes).unwrap_or_else(|error| {
-        vec![Outcome::Unknown(describe_failure(organization, &error)); jobs.len()]
-    });
-    let expected = jobs.iter().map(|job| job.item.describe_receipt(node, organization));
-    replace_invalid_receipts(node, expected, &mut outcomes);
-    let (mut failed_jobs, mut failure) = (Vec::new(), None);
-    for (mut job, outcome) in jobs.into_iter().zip(outcomes) {
-        match outcome {
-            // A station gives this code to all the remaining events of a realm, so a retry keeps
-            // their order.
-            Outcome::Unknown(rejection) if rejection.code == ErrorCode::StationUnavailable => {
-                job.slot.is_in_doubt = true;
-                failed_jobs.push(job.map_item(Outbound::into_event));
-                failure = Some(rejection);
-            }
-            outcome => job.slot.send_outcome(outcome),
-        }
-    }
-    if let Some(failure) = failure {
-        retry_later(node, organization, failed_jobs, || failure);
     }
 }
 
@@ -189,6 +148,6 @@ async fn wait_before_retry(node: &Node, organization: OrganizationId, age: Durat
     tokio::time::sleep((age / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
 }
 
-fn describe_failure(organization: OrganizationId, error: &TransportError) -> Rejection {
+pub(super) fn describe_failure(organization: OrganizationId, error: &TransportError) -> Rejection {
     reject!(StationUnavailable, "organization {organization} did not answer: {error}")
 }

@@ -5,6 +5,7 @@ mod foreign_receipts;
 mod forwarding;
 mod intake;
 mod receipts;
+mod responses;
 mod sequencing;
 mod verification;
 pub(crate) mod wire;
@@ -18,6 +19,7 @@ use realmlog_consensus::Priority;
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{Entry, Rejection, SignedEvent, Timestamp};
 pub(crate) use receipts::Lookup;
+pub(crate) use responses::ResponsePool;
 use tokio::sync::oneshot;
 
 use self::sequencing::Sequence;

@@ -43,8 +43,11 @@ pub(super) struct Lanes {
     urgent: Lane,
     /// The head of the clients' lane. One cycle takes all of it, so it needs no fair order.
     direct_events: Vec<Job<SignedEvent>>,
+    /// The size of `direct_events` and `direct_requests` together.
     direct_bytes: usize,
     previous_direct_count: usize,
+    /// The head of the peers' lane, likewise.
+    direct_requests: Vec<Request>,
     /// They take turns to fill a cycle first, so that other organizations together get as much as
     /// all the signers of this one.
     content: [Lane; 3],
@@ -54,9 +57,11 @@ pub(super) struct Lanes {
 }
 
 impl Lanes {
-    /// Returns whether [`Self::push_direct`] may take `byte_count` bytes.
+    /// Returns whether `byte_count` bytes may bypass the fair lanes.
     pub fn has_direct_space(&self, byte_count: usize, cycle_bytes: usize) -> bool {
-        self.content[CLIENT_LANE].is_empty() && self.direct_bytes + byte_count <= cycle_bytes
+        self.content[CLIENT_LANE].is_empty()
+            && self.content[PEER_LANE].is_empty()
+            && self.direct_bytes + byte_count <= cycle_bytes
     }
 
     pub fn push_direct(&mut self, jobs: impl Iterator<Item = Job<SignedEvent>>, byte_count: usize) {
@@ -69,16 +74,22 @@ impl Lanes {
     }
 
     /// Returns whether `request` went into a lane of content.
-    pub fn push_request(&mut self, request: Request, is_suspect: bool) -> bool {
+    pub fn push_request(&mut self, request: Request, is_suspect: bool, cycle_bytes: usize) -> bool {
+        let byte_count = estimate_job_bytes(&request.jobs);
         let is_resumed = matches!(request.jobs.first(), Some(Job { item: Work::Verified(_), .. }));
         let (lane, is_content) = match request.sender {
             _ if is_suspect && !is_resumed => (&mut self.isolated, false),
             _ if request.jobs.iter().all(|job| job.slot.is_urgent()) => (&mut self.urgent, false),
             _ if is_resumed => (&mut self.content[RESUMED_LANE], true),
+            Sender::Peer(_) if self.has_direct_space(byte_count, cycle_bytes) => {
+                self.direct_requests.push(request);
+                self.direct_bytes += byte_count;
+                return true;
+            }
             Sender::Peer(_) => (&mut self.content[PEER_LANE], true),
             Sender::Client(..) => (&mut self.content[CLIENT_LANE], true),
         };
-        lane.push(request.sender, estimate_job_bytes(&request.jobs), request);
+        lane.push(request.sender, byte_count, request);
         is_content
     }
 
@@ -108,6 +119,7 @@ impl Lanes {
         for index in (self.first_lane_index..self.content.len()).chain(0..self.first_lane_index) {
             if index == CLIENT_LANE && batch.byte_count <= max_bytes {
                 batch.events = take(&mut self.direct_events);
+                batch.requests.append(&mut self.direct_requests);
                 batch.byte_count += take(&mut self.direct_bytes);
                 self.previous_direct_count = batch.events.len();
             }

@@ -25,6 +25,8 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
 const LATENCY_BUDGET: Duration = Duration::from_millis(105);
 /// The interval while no event crosses organizations.
 const LOCAL_INTERVAL: Duration = Duration::from_micros(500);
+/// A shorter wait would cost more for its timer than it saves.
+const MIN_RESPONSE_DELAY: Duration = Duration::from_millis(2);
 /// Cycles that may start without delay after an idle period.
 const BURST_CYCLE_COUNT: u32 = 16;
 
@@ -66,6 +68,16 @@ impl Pacing {
         let state = self.state.lock();
         let interval = state.get_interval(now);
         (state.refilled_at - (now + interval * BURST_CYCLE_COUNT)).min(interval)
+    }
+
+    /// Returns how long the response to events of `age` may wait for other responses: up to half an
+    /// interval while cycles are being paced, and never beyond the latency budget.
+    pub fn compute_response_delay(&self, now: Instant, age: Duration) -> Duration {
+        let state = self.state.lock();
+        let interval = state.get_interval(now);
+        let is_paced = state.refilled_at > now + interval * (BURST_CYCLE_COUNT - 1);
+        let delay = (interval / 2).min(LATENCY_BUDGET.saturating_sub(age));
+        if is_paced && delay >= MIN_RESPONSE_DELAY { delay } else { Duration::ZERO }
     }
 
     pub fn charge_cycle(&self, now: Instant) {
@@ -152,6 +164,17 @@ mod tests {
             delay
         };
         (0..100).map(run_cycle).collect()
+    }
+
+    #[test]
+    fn a_response_waits_only_under_load_and_within_the_latency_budget() {
+        let (pacing, mut now) = (Pacing::new(25 * MILLISECOND), Instant::now());
+        pacing.record_round_trip(40 * MILLISECOND);
+        pacing.claim_probe(now);
+        assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), Duration::ZERO);
+        list_delays(&pacing, &mut now, true);
+        assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), 10 * MILLISECOND);
+        assert_eq!(pacing.compute_response_delay(now, LATENCY_BUDGET), Duration::ZERO);
     }
 
     #[test]

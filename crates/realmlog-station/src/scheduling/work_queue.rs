@@ -147,7 +147,8 @@ impl WorkQueue {
         }
         let (previous_bytes, is_suspect) =
             (state.lanes.get_content_bytes(), state.is_suspect(request.sender));
-        match state.lanes.push_request(request, is_suspect) {
+        let cycle_bytes = state.cycle_bytes;
+        match state.lanes.push_request(request, is_suspect, cycle_bytes) {
             true => self.announce_content(state, previous_bytes),
             false => self.changed.notify_one(),
         }

@@ -31,6 +31,40 @@ async fn a_large_batch_through_a_follower_commits_in_order_on_every_replica() {
 }
 
 #[tokio::test]
+async fn replicas_that_apply_on_one_core_and_on_several_build_the_same_commits() {
+    let build_config = |core_count| StationConfig { core_count, ..StationConfig::default() };
+    let mut cluster = Cluster::start_with_config(3, build_config(4)).await;
+    cluster.restart_node(2, build_config(1), false).await;
+    let mut realms = Vec::new();
+    for _ in 0..7 {
+        realms.push(cluster.create_realm().await);
+    }
+    let posts = realms.iter().cycle().take(1500).map(|(owner, genesis)| build_post(owner, genesis));
+    let mut submissions: Vec<_> = posts.collect();
+    submissions.insert(700, build_post(&realms[0].0, &realms[1].1));
+    let submit_batch = async || {
+        let station = &cluster.nodes[0].station;
+        let outcomes = station.submit(ClientId::generate(), submissions.clone()).await;
+        (!outcomes.iter().any(|outcome| matches!(outcome, Outcome::Unknown(_)))).then_some(outcomes)
+    };
+    let mut outcomes = wait_for("final outcomes", submit_batch).await;
+
+    assert_eq!(expect_refusal(outcomes.remove(700)).get_rule(), Some(8));
+    submissions.remove(700);
+    let receipts: Vec<_> = outcomes.into_iter().map(expect_receipt).collect();
+    for (submission, receipt) in submissions.iter().zip(&receipts) {
+        assert!(receipt.includes_event(&submission.event.compute_id()));
+    }
+    for node in &cluster.nodes {
+        wait_for("a barrier", async || node.station.read_authority().await.ok()).await;
+        for Receipt { header, .. } in &receipts[receipts.len() - realms.len()..] {
+            let head = node.ledgers.governed.get_head(&header.realm).unwrap();
+            assert_eq!(head.commit_hash, header.compute_hash());
+        }
+    }
+}
+
+#[tokio::test]
 async fn bad_input_is_refused_with_its_code_and_takes_no_log_position() {
     let cluster = Cluster::start(1).await;
     let (owner, genesis) = cluster.create_realm().await;

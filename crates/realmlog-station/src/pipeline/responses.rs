@@ -1,0 +1,111 @@
+//! Turns the responses of other organizations into outcomes.
+//!
+//! One response holds few receipts, but costs a signature check and a write to each client's socket.
+//! So under load, responses with latency to spare wait briefly to be handled together.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use realmlog_protocol::{ErrorCode, Outcome, decode};
+use realmlog_transport::TransportError;
+use tokio::time::{Instant, sleep_until};
+
+use super::foreign_receipts::replace_invalid_receipts;
+use super::forwarding::{Class, Message, Outbound, describe_failure, retry_later};
+use crate::node::Node;
+
+/// Verifying more receipts than this costs more than waking a worker.
+const MAX_INLINE_RECEIPTS: usize = 64;
+
+type Response = (Message, Result<Bytes, TransportError>);
+
+/// The responses that wait, and when they are due. Their events hold a share of the queue's budget.
+#[derive(Default)]
+pub(crate) struct ResponsePool(Mutex<(Vec<Response>, Option<Instant>)>);
+
+impl ResponsePool {
+    /// Returns whether `deadline` is now the earliest.
+    fn add_response(&self, response: Response, deadline: Instant) -> bool {
+        let (responses, earliest_deadline) = &mut *self.0.lock();
+        responses.push(response);
+        let is_earliest = earliest_deadline.is_none_or(|earliest| deadline < earliest);
+        if is_earliest {
+            *earliest_deadline = Some(deadline);
+        }
+        is_earliest
+    }
+
+    /// Returns `None` if a response with an earlier deadline has taken over the pool.
+    fn take_responses(&self, deadline: Instant) -> Option<Vec<Response>> {
+        let (responses, earliest_deadline) = &mut *self.0.lock();
+        earliest_deadline.take_if(|earliest| *earliest == deadline)?;
+        Some(std::mem::take(responses))
+    }
+}
+
+/// Answers the events of `message`, or queues them for another attempt.
+pub(super) async fn handle_response(
+    node: Arc<Node>,
+    message: Message,
+    result: Result<Bytes, TransportError>,
+) {
+    let now = Instant::now();
+    let age = message.jobs.iter().map(|job| job.slot.get_age(now)).max().unwrap_or_default();
+    let deadline = match message.route.class {
+        Class::Content => now + node.pacing.compute_response_delay(now, age),
+        Class::Urgent | Class::Relay => now,
+    };
+    if !node.response_pool.add_response((message, result), deadline) {
+        return;
+    }
+    if deadline > now {
+        sleep_until(deadline).await;
+    }
+    let Some(responses) = node.response_pool.take_responses(deadline) else { return };
+    let event_count: usize = responses.iter().map(|(message, _)| message.jobs.len()).sum();
+    match event_count > MAX_INLINE_RECEIPTS {
+        true => node.workers.clone().spawn_job(move || deliver_responses(&node, responses)),
+        false => deliver_responses(&node, responses),
+    }
+}
+
+fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
+    let (mut outcomes, mut expected) = (Vec::new(), Vec::new());
+    for (Message { route, jobs }, result) in &responses {
+        jobs.iter().for_each(|job| job.slot.prefetch_request());
+        expected.extend(jobs.iter().map(|job| job.item.describe_receipt(node, route.organization)));
+        let decoded = result.as_ref().and_then(|payload| {
+            let outcomes = decode::<Vec<Outcome>>(payload).ok();
+            outcomes
+                .filter(|outcomes| outcomes.len() == jobs.len())
+                .ok_or(&TransportError::NoResponse)
+        });
+        outcomes.extend(decoded.unwrap_or_else(|error| {
+            vec![Outcome::Unknown(describe_failure(route.organization, error)); jobs.len()]
+        }));
+    }
+    replace_invalid_receipts(node, expected.into_iter(), &mut outcomes);
+    let mut outcomes = outcomes.into_iter();
+    responses.into_iter().for_each(|(message, _)| answer_message(node, message, &mut outcomes));
+}
+
+/// Takes one of `outcomes` for each event of `message`.
+fn answer_message(node: &Arc<Node>, message: Message, outcomes: impl Iterator<Item = Outcome>) {
+    let (mut failed_jobs, mut failure) = (Vec::new(), None);
+    for (mut job, outcome) in message.jobs.into_iter().zip(outcomes) {
+        match outcome {
+            // A station gives this code to all the remaining events of a realm, so a retry keeps
+            // their order.
+            Outcome::Unknown(rejection) if rejection.code == ErrorCode::StationUnavailable => {
+                job.slot.is_in_doubt = true;
+                failed_jobs.push(job.map_item(Outbound::into_event));
+                failure = Some(rejection);
+            }
+            outcome => job.slot.send_outcome(outcome),
+        }
+    }
+    if let Some(failure) = failure {
+        retry_later(node, message.route.organization, failed_jobs, || failure);
+    }
+}
