@@ -18,6 +18,10 @@ use crate::identity::NodeSecrets;
 
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CLIENT_CONNECTIONS: u64 = 65_536;
+/// What the kernel queues for a client that does not read, instead of its default of up to 4 MiB.
+/// Bytes in flight do not count, so it does not limit throughput.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 32 << 10;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -74,6 +78,8 @@ impl ClientListener {
 
 async fn serve_client(api: Api, socket: TcpStream, acceptor: Option<TlsAcceptor>) -> Result<()> {
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     match acceptor {
         Some(acceptor) => {
             let stream =

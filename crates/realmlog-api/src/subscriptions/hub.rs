@@ -1,43 +1,91 @@
 //! Wakes the readers of a realm when it gets commits, and releases those commits to subscribers.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_client::HEARTBEAT_INTERVAL;
 use realmlog_ledger::{AppliedBatch, Ledgers};
-use realmlog_protocol::{RealmId, Rejection, require};
+use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 
+use super::limits::{Reservation, SubscriptionCounts};
 use super::messages::RecentMessages;
 use crate::error::Result;
 
-const MAX_SUBSCRIPTIONS: usize = 32_768;
+/// The streams that may read a chunk of their backlog in one round of the scheduler.
+const MAX_CATCHING_UP_STREAMS: usize = 2;
 /// How long a read waits for its `min_commit`.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time between barriers while a subscription is open. They detect a lost majority.
 const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
+/// A heartbeat that is due within a second shares the socket write of an event.
+const EARLY_HEARTBEAT_INTERVAL: Duration =
+    HEARTBEAT_INTERVAL.saturating_sub(Duration::from_secs(1));
 /// The pause after a tick for each stream that it woke. With many subscribers, this lets events
 /// share a socket write and leaves CPU time for commits.
 const PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(5);
+
+/// The result of a read barrier.
+type Authority = Result<Arc<AuthorityView>, Rejection>;
 
 /// What subscribers of one realm may send.
 #[derive(Clone)]
 pub(super) struct Release {
     /// The commits below this number arrived before the barrier of `authority` began.
     pub end_commit: u64,
-    pub authority: Result<Arc<AuthorityView>, Rejection>,
+    pub authority: Authority,
     pub heartbeat_count: u64,
 }
 
 /// The state that the readers of one realm share.
-#[derive(Default)]
 pub(super) struct Feed {
     pub release: watch::Sender<Option<Release>>,
     pub recent_messages: Mutex<RecentMessages>,
+    /// The streams that have begun to wait since the last release. A paused stream does not wait.
+    pub waiting_stream_count: AtomicU32,
     commit_applied: Notify,
+    /// The number of heartbeats, and the time of the last one.
+    heartbeat: Mutex<(u64, Instant)>,
+}
+
+impl Feed {
+    fn new() -> Arc<Self> {
+        Arc::new(Self {
+            release: watch::Sender::default(),
+            recent_messages: Mutex::default(),
+            waiting_stream_count: AtomicU32::new(0),
+            commit_applied: Notify::new(),
+            heartbeat: Mutex::new((0, Instant::now())),
+        })
+    }
+
+    pub fn get_heartbeat_count(&self) -> u64 {
+        self.heartbeat.lock().0
+    }
+
+    fn is_heartbeat_due(&self, now: Instant) -> bool {
+        now - self.heartbeat.lock().1 >= HEARTBEAT_INTERVAL - BARRIER_INTERVAL
+    }
+
+    /// Publishes a release and returns the number of streams that it wakes.
+    fn release_commits(&self, end_commit: u64, authority: Authority) -> u32 {
+        let mut heartbeat = self.heartbeat.lock();
+        if heartbeat.1.elapsed() >= EARLY_HEARTBEAT_INTERVAL {
+            *heartbeat = (heartbeat.0 + 1, Instant::now());
+            *self.recent_messages.lock() = RecentMessages::default();
+        }
+        let stream_count = self.waiting_stream_count.swap(0, Ordering::Relaxed);
+        self.release.send_replace(Some(Release {
+            end_commit,
+            authority,
+            heartbeat_count: heartbeat.0,
+        }));
+        stream_count
+    }
 }
 
 pub(crate) struct Hub {
@@ -45,6 +93,7 @@ pub(crate) struct Hub {
     ledgers: Ledgers,
     state: Mutex<HubState>,
     realm_changed: Notify,
+    catch_up_permits: Semaphore,
 }
 
 #[derive(Default)]
@@ -52,7 +101,7 @@ struct HubState {
     /// Each feed and the number of its handles.
     feeds: HashMap<RealmId, (Arc<Feed>, usize)>,
     changed_realms: HashSet<RealmId>,
-    subscription_count: usize,
+    subscriptions: SubscriptionCounts,
     is_ticking: bool,
 }
 
@@ -61,7 +110,8 @@ pub(super) struct FeedHandle {
     pub feed: Arc<Feed>,
     hub: Arc<Hub>,
     realm: RealmId,
-    is_subscription: bool,
+    /// `None` for a read that waits for a commit.
+    reservation: Option<Reservation>,
 }
 
 impl Hub {
@@ -71,6 +121,7 @@ impl Hub {
             ledgers,
             state: Mutex::default(),
             realm_changed: Notify::new(),
+            catch_up_permits: Semaphore::new(MAX_CATCHING_UP_STREAMS),
         });
         let weak_hub = Arc::downgrade(&hub);
         hub.ledgers.add_listener(Arc::new(move |batch| {
@@ -86,7 +137,7 @@ impl Hub {
     }
 
     pub fn get_subscription_count(&self) -> usize {
-        self.state.lock().subscription_count
+        self.state.lock().subscriptions.get_total()
     }
 
     /// Returns the number of commits of `realm` that this node has applied.
@@ -102,7 +153,7 @@ impl Hub {
     ) -> Result<()> {
         let is_applied = |number: u64| number < self.get_commit_count(&realm);
         let Some(number) = min_commit.filter(|number| !is_applied(*number)) else { return Ok(()) };
-        let handle = self.register_reader(&mut self.state.lock(), realm, false);
+        let handle = self.register_reader(&mut self.state.lock(), realm, None);
         let wait = async {
             loop {
                 let notified = handle.feed.commit_applied.notified();
@@ -126,31 +177,34 @@ impl Hub {
     pub(super) fn subscribe(
         self: &Arc<Self>,
         realm: RealmId,
+        grant: &Grant,
     ) -> Result<(FeedHandle, watch::Receiver<Option<Release>>)> {
         let mut state = self.state.lock();
-        require!(
-            state.subscription_count < MAX_SUBSCRIPTIONS,
-            Overloaded,
-            "this node has {MAX_SUBSCRIPTIONS} subscriptions"
-        );
+        let reservation = state.subscriptions.add_subscription(grant)?;
         if !std::mem::replace(&mut state.is_ticking, true) {
             tokio::spawn(self.clone().run_ticks());
         }
-        let handle = self.register_reader(&mut state, realm, true);
+        let handle = self.register_reader(&mut state, realm, Some(reservation));
         let releases = handle.feed.release.subscribe();
         Ok((handle, releases))
+    }
+
+    /// Waits behind the other streams that have a backlog, and then behind all runnable tasks.
+    pub(super) async fn wait_for_catch_up_turn(&self) -> SemaphorePermit<'_> {
+        let permit = self.catch_up_permits.acquire().await.expect("the semaphore is never closed");
+        tokio::task::yield_now().await;
+        permit
     }
 
     fn register_reader(
         self: &Arc<Self>,
         state: &mut HubState,
         realm: RealmId,
-        is_subscription: bool,
+        reservation: Option<Reservation>,
     ) -> FeedHandle {
-        state.subscription_count += usize::from(is_subscription);
-        let (feed, handle_count) = state.feeds.entry(realm).or_default();
+        let (feed, handle_count) = state.feeds.entry(realm).or_insert_with(|| (Feed::new(), 0));
         *handle_count += 1;
-        FeedHandle { feed: feed.clone(), hub: self.clone(), realm, is_subscription }
+        FeedHandle { feed: feed.clone(), hub: self.clone(), realm, reservation }
     }
 
     fn notify_readers(&self, batch: &AppliedBatch) {
@@ -170,7 +224,7 @@ impl Hub {
     /// Runs while any subscription is open.
     async fn run_ticks(self: Arc<Self>) {
         let mut revocations = self.station.watch_revocation_count();
-        let (mut last_heartbeat, mut heartbeat_count) = (Instant::now(), 0);
+        let mut last_heartbeat_scan = Instant::now();
         loop {
             let has_revocation = tokio::select! {
                 biased;
@@ -181,15 +235,14 @@ impl Hub {
             if self.stop_if_unused() {
                 return;
             }
-            let is_heartbeat = last_heartbeat.elapsed() >= HEARTBEAT_INTERVAL - BARRIER_INTERVAL;
-            let feeds = self.take_feeds(is_heartbeat || has_revocation);
-            if is_heartbeat {
-                (last_heartbeat, heartbeat_count) = (Instant::now(), heartbeat_count + 1);
-                feeds
-                    .iter()
-                    .for_each(|(feed, _)| *feed.recent_messages.lock() = RecentMessages::default());
+            let now = Instant::now();
+            if has_revocation {
+                self.mark_feeds(|_| true);
+            } else if now - last_heartbeat_scan >= BARRIER_INTERVAL {
+                last_heartbeat_scan = now;
+                self.mark_feeds(|feed| feed.is_heartbeat_due(now));
             }
-            let pause = PAUSE_PER_WOKEN_STREAM * self.release_commits(feeds, heartbeat_count).await;
+            let pause = PAUSE_PER_WOKEN_STREAM * self.release_commits().await;
             if pause >= Duration::from_millis(1) {
                 tokio::time::sleep(pause).await;
             }
@@ -198,17 +251,21 @@ impl Hub {
 
     fn stop_if_unused(&self) -> bool {
         let mut state = self.state.lock();
-        state.is_ticking = state.subscription_count > 0;
+        state.is_ticking = state.subscriptions.get_total() > 0;
         !state.is_ticking
     }
 
-    /// Returns the changed feeds, or all feeds, each with its realm's commit count.
-    fn take_feeds(&self, include_unchanged: bool) -> Vec<(Arc<Feed>, u64)> {
+    /// Includes the selected feeds in the next release, although their realms have not changed.
+    fn mark_feeds(&self, is_selected: impl Fn(&Feed) -> bool) {
+        let HubState { feeds, changed_realms, .. } = &mut *self.state.lock();
+        let selected = feeds.iter().filter(|(_, (feed, _))| is_selected(feed));
+        changed_realms.extend(selected.map(|(realm, _)| realm));
+    }
+
+    /// Returns the changed and marked feeds, each with its realm's commit count.
+    fn take_feeds(&self) -> Vec<(Arc<Feed>, u64)> {
         let feeds: Vec<_> = {
             let HubState { feeds, changed_realms, .. } = &mut *self.state.lock();
-            if include_unchanged {
-                changed_realms.extend(feeds.keys());
-            }
             let realms = std::mem::take(changed_realms).into_iter();
             realms.filter_map(|realm| Some((realm, feeds.get(&realm)?.0.clone()))).collect()
         };
@@ -217,26 +274,26 @@ impl Hub {
 
     /// Makes one barrier, publishes its result and returns the number of woken streams. A failure
     /// goes to every feed.
-    async fn release_commits(&self, feeds: Vec<(Arc<Feed>, u64)>, heartbeat_count: u64) -> u32 {
+    async fn release_commits(&self) -> u32 {
+        let mut feeds = self.take_feeds();
         let authority = self.station.read_authority().await.map(Arc::new);
-        let feeds = if authority.is_ok() { feeds } else { self.take_feeds(true) };
-        let mut stream_count = 0;
-        for (feed, end_commit) in feeds {
-            feed.release.send_replace(Some(Release {
-                end_commit,
-                authority: authority.clone(),
-                heartbeat_count,
-            }));
-            stream_count += feed.release.receiver_count() as u32;
+        if authority.is_err() {
+            self.mark_feeds(|_| true);
+            feeds = self.take_feeds();
         }
-        stream_count
+        let release = |(feed, end_commit): (Arc<Feed>, u64)| {
+            feed.release_commits(end_commit, authority.clone())
+        };
+        feeds.into_iter().map(release).sum()
     }
 }
 
 impl Drop for FeedHandle {
     fn drop(&mut self) {
         let mut state = self.hub.state.lock();
-        state.subscription_count -= usize::from(self.is_subscription);
+        if let Some(reservation) = self.reservation.take() {
+            state.subscriptions.remove_subscription(reservation);
+        }
         if let Some((_, handle_count)) = state.feeds.get_mut(&self.realm) {
             *handle_count -= 1;
             if *handle_count == 0 {

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+use realmlog_client::EventView;
 use realmlog_protocol::{CircleId, Cursor};
 use serde::Serialize;
 
@@ -11,30 +13,33 @@ use crate::scan::ScanRequest;
 
 /// A chunk ends with the event that takes it over this size.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
+const TYPICAL_MESSAGE_BYTES: usize = 1 << 10;
 const MAX_CHUNK_EVENTS: usize = 128;
 /// Rendered bytes that one realm keeps, besides its newest chunk.
 const MAX_RECENT_BYTES: usize = 512 << 10;
 
 /// The next messages of one stream.
 pub(super) struct Chunk {
-    pub bytes: Vec<u8>,
+    /// Streams share the messages that came from [`RecentMessages`].
+    pub messages: Vec<Bytes>,
     pub skipped_count: u64,
     pub next: Cursor,
 }
 
-pub(super) fn write_message(
-    output: &mut Vec<u8>,
-    name: &str,
-    id: Option<Cursor>,
-    data: &impl Serialize,
-) {
+pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Serialize) -> Bytes {
     let id = id.map(|id| format!("id: {id}\n")).unwrap_or_default();
+    let mut output = Vec::with_capacity(TYPICAL_MESSAGE_BYTES);
     for text in [&id, "event: ", name, "\ndata: "] {
         output.extend_from_slice(text.as_bytes());
     }
     // Compact JSON has no line break, so a body cannot end the message early.
-    serde_json::to_writer(&mut *output, data).expect("API types serialize to JSON");
+    serde_json::to_writer(&mut output, data).expect("API types serialize to JSON");
     output.extend_from_slice(b"\n\n");
+    output.into()
+}
+
+fn render_event(event: &EventView) -> Bytes {
+    render_message("event", Some(event.cursor), event)
 }
 
 fn create_request(start: Cursor, end_commit: u64) -> ScanRequest {
@@ -49,11 +54,8 @@ pub(super) fn render_chunk(
     is_selected: impl Fn(&CircleId) -> bool,
 ) -> Result<Chunk> {
     let scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
-    let mut bytes = Vec::new();
-    for event in &scan.events {
-        write_message(&mut bytes, "event", Some(event.cursor), event);
-    }
-    Ok(Chunk { bytes, skipped_count: scan.skipped_count, next: scan.next })
+    let messages = scan.events.iter().map(render_event).collect();
+    Ok(Chunk { messages, skipped_count: scan.skipped_count, next: scan.next })
 }
 
 /// The rendered events of all circles in the range `start..end` of one realm.
@@ -61,7 +63,7 @@ pub(super) fn render_chunk(
 pub(super) struct RecentMessages {
     start: Cursor,
     end: Cursor,
-    messages: VecDeque<(Cursor, CircleId, Vec<u8>)>,
+    messages: VecDeque<(Cursor, CircleId, Bytes)>,
     byte_count: usize,
 }
 
@@ -84,15 +86,17 @@ impl RecentMessages {
             self.extend_range(source, end_commit)?;
         }
         let end = self.end.min(Cursor { commit_number: end_commit, entry_index: 0 });
-        let mut chunk = Chunk { bytes: Vec::new(), skipped_count: 0, next: end };
+        let mut chunk = Chunk { messages: Vec::new(), skipped_count: 0, next: end };
+        let mut byte_count = 0;
         let first_index = self.messages.partition_point(|(cursor, ..)| *cursor < start);
         for (cursor, circle, bytes) in self.messages.range(first_index..) {
-            if *cursor >= end || chunk.bytes.len() >= MAX_CHUNK_BYTES {
+            if *cursor >= end || byte_count >= MAX_CHUNK_BYTES {
                 chunk.next = end.min(*cursor);
                 break;
             }
             if is_selected(circle) {
-                chunk.bytes.extend_from_slice(bytes);
+                byte_count += bytes.len();
+                chunk.messages.push(bytes.clone());
             } else {
                 chunk.skipped_count += 1;
             }
@@ -109,8 +113,7 @@ impl RecentMessages {
         }
         let scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
         for event in &scan.events {
-            let mut bytes = Vec::new();
-            write_message(&mut bytes, "event", Some(event.cursor), event);
+            let bytes = render_event(event);
             self.byte_count += bytes.len();
             self.messages.push_back((event.cursor, event.circle, bytes));
         }

@@ -2,9 +2,11 @@
 //!
 //! The [`Hub`] makes one read barrier per tick for all streams, and then releases the commits that
 //! had arrived before it. Nothing is queued per subscriber: a stream holds a cursor and reads the
-//! log when its connection can take more.
+//! log when its connection can take more. Streams that are behind take turns, so that they delay
+//! neither the streams that keep up nor commits.
 
 mod hub;
+mod limits;
 mod messages;
 mod stream;
 

@@ -2,19 +2,25 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
+use bytes::Bytes;
 use foldhash::HashSet;
 use realmlog_client::{EventQuery, Problem, Progress};
 use realmlog_protocol::{CircleId, Cursor, RealmId};
 use tokio::sync::watch;
 
 use super::hub::{FeedHandle, Release};
-use super::messages::{Chunk, render_chunk, write_message};
+use super::messages::{Chunk, render_chunk, render_message};
 use crate::error::{ApiError, Result};
 use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::scan::{find_cursor_before, find_start};
 use crate::{ApiState, access};
+
+/// A stream that has been behind for longer takes turns with the others that catch up.
+const MAX_LIVE_LAG: Duration = Duration::from_millis(100);
 
 struct Subscriber {
     api: Arc<ApiState>,
@@ -28,6 +34,8 @@ struct Subscriber {
     /// because a shared rendering can predate a redaction.
     first_live_commit: u64,
     position: Cursor,
+    /// When the stream last had nothing to send.
+    last_current_time: Option<Instant>,
     readable_circles: HashSet<CircleId>,
     /// The realm's last change of membership that `readable_circles` reflects.
     authority_change: Option<u64>,
@@ -45,10 +53,11 @@ pub(crate) async fn open_subscription(
     let position = find_start(query.after)?;
     reader.check_mirroring(&api, &realm).await?;
     let wait_result = api.hub.wait_for_commit(realm, query.get_required_commit()).await;
-    let (handle, releases) = api.hub.subscribe(realm)?;
+    let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
     let end_commit = api.hub.get_commit_count(&realm);
     let authority = Ok(Arc::new(reader.authorize(&api).await?));
     wait_result?;
+    let heartbeat_count = handle.feed.get_heartbeat_count();
     let mut subscriber = Box::new(Subscriber {
         api,
         reader,
@@ -56,9 +65,10 @@ pub(crate) async fn open_subscription(
         only_circle: query.circle,
         handle,
         releases,
-        release: Release { end_commit, authority, heartbeat_count: 0 },
+        release: Release { end_commit, authority, heartbeat_count },
         first_live_commit: end_commit,
         position,
+        last_current_time: None,
         readable_circles: HashSet::default(),
         authority_change: None,
         skipped_count: 0,
@@ -70,41 +80,57 @@ pub(crate) async fn open_subscription(
 
 type StreamState = Option<Box<Subscriber>>;
 
-async fn produce_chunk(state: StreamState) -> Option<(Result<Vec<u8>, Infallible>, StreamState)> {
+async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>, StreamState)> {
     let mut subscriber = state?;
     Some(match subscriber.wait_for_messages().await {
         Ok(bytes) => (Ok(bytes), Some(subscriber)),
         Err(error) => {
             let problem = Problem::from(error.adjust_for_known_realm(&subscriber.realm).0);
-            let mut bytes = Vec::new();
-            write_message(&mut bytes, "close", None, &problem);
-            (Ok(bytes), None)
+            (Ok(render_message("close", None, &problem)), None)
         }
     })
 }
 
 impl Subscriber {
-    async fn wait_for_messages(&mut self) -> Result<Vec<u8>> {
+    async fn wait_for_messages(&mut self) -> Result<Bytes> {
+        let mut messages = Vec::new();
         loop {
-            if self.reported_heartbeat != Some(self.release.heartbeat_count) {
-                return Ok(self.render_progress());
+            if self.reported_heartbeat < Some(self.release.heartbeat_count) {
+                messages.push(self.render_progress());
             }
-            if self.has_backlog() {
-                // A long history must not hold up the other tasks of this thread.
-                tokio::task::yield_now().await;
-            } else {
-                self.releases.changed().await.expect("the handle keeps the sender alive");
-            }
-            self.accept_release();
-            self.check_access()?;
-            if self.has_backlog() {
-                let Chunk { bytes, skipped_count, next } = self.read_chunk()?;
-                (self.position, self.skipped_count) = (next, self.skipped_count + skipped_count);
-                if !bytes.is_empty() {
-                    return Ok(bytes);
-                }
+            match messages.len() {
+                0 => messages = self.wait_for_chunk().await?,
+                1 => return Ok(messages.swap_remove(0)),
+                _ => return Ok(messages.concat().into()),
             }
         }
+    }
+
+    async fn wait_for_chunk(&mut self) -> Result<Vec<Bytes>> {
+        if !self.has_backlog() && !self.releases.has_changed().unwrap_or(false) {
+            self.handle.feed.waiting_stream_count.fetch_add(1, Ordering::Relaxed);
+            self.releases.changed().await.expect("the handle keeps the sender alive");
+            self.last_current_time = Some(Instant::now());
+        } else if self.last_current_time.is_some_and(|time| time.elapsed() < MAX_LIVE_LAG) {
+            tokio::task::yield_now().await;
+        } else {
+            let hub = self.api.hub.clone();
+            let _permit = hub.wait_for_catch_up_turn().await;
+            return self.advance_position();
+        }
+        self.advance_position()
+    }
+
+    /// Checks access under the newest release, and returns the next messages that it covers.
+    fn advance_position(&mut self) -> Result<Vec<Bytes>> {
+        self.accept_release();
+        self.check_access()?;
+        if !self.has_backlog() {
+            return Ok(Vec::new());
+        }
+        let Chunk { messages, skipped_count, next } = self.read_chunk()?;
+        (self.position, self.skipped_count) = (next, self.skipped_count + skipped_count);
+        Ok(messages)
     }
 
     fn has_backlog(&self) -> bool {
@@ -152,13 +178,12 @@ impl Subscriber {
         render_chunk(&source, start, end_commit, is_selected)
     }
 
-    fn render_progress(&mut self) -> Vec<u8> {
+    fn render_progress(&mut self) -> Bytes {
         self.reported_heartbeat = Some(self.release.heartbeat_count);
-        let (cursor, mut bytes) = (find_cursor_before(self.position), Vec::new());
+        let cursor = find_cursor_before(self.position);
         let min_commit = self.release.end_commit.saturating_sub(1);
         let progress =
             Progress { cursor, min_commit, skipped_count: std::mem::take(&mut self.skipped_count) };
-        write_message(&mut bytes, "progress", cursor, &progress);
-        bytes
+        render_message("progress", cursor, &progress)
     }
 }

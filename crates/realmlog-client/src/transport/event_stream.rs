@@ -38,7 +38,7 @@ impl MessageDecoder {
 
     fn pop_line(&mut self) -> Option<BytesMut> {
         let start = std::mem::replace(&mut self.scanned_length, self.buffer.len());
-        let length = start + self.buffer[start..].iter().position(|byte| *byte == b'\n')?;
+        let length = start + memchr::memchr(b'\n', &self.buffer[start..])?;
         self.scanned_length = 0;
         let mut line = self.buffer.split_to(length + 1);
         line.truncate(length);

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use realmlog_client::{
     Client, Connection, ConnectionOptions, Draft, Subscription, SubscriptionItem,
 };
 use realmlog_protocol::{Action, CircleId, ErrorCode, Permission, Role};
 use realmlog_testkit::partition_nodes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::{Project, get_error_code, get_text};
+use super::{HOUR, Project, get_error_code, get_text};
 use crate::support::{Cli, TIMEOUT};
 
 async fn open_subscription(
@@ -99,6 +102,61 @@ async fn paused_subscriber_blocks_nobody_and_misses_nothing() {
     for text in texts {
         assert!(read_text(&mut paused).await == text);
     }
+}
+
+/// Returns the bytes in the kernel's send queue of the socket whose peer is `client`.
+fn read_send_queue_bytes(client: &TcpStream) -> u64 {
+    let ports = [client.peer_addr(), client.local_addr()]
+        .map(|address| format!(":{:04X}", address.unwrap().port()));
+    // The kernel skips rows when other sockets close while it lists them.
+    let find_queue = |_| {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let mut rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        let row = rows.find(|row| row[1].ends_with(&ports[0]) && row[2].ends_with(&ports[1]))?;
+        u64::from_str_radix(row[4].split_once(':')?.0, 16).ok()
+    };
+    (0..100).find_map(find_queue).expect("the connection is open")
+}
+
+#[tokio::test]
+async fn paused_http1_subscriber_holds_little_kernel_memory() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let address = project.federation.organization(0).node(0).listen_addresses().client;
+    let (mut paused, token) =
+        (TcpStream::connect(address).await.unwrap(), alice.credential().create_read_token(HOUR));
+    let request = format!(
+        "GET /v1/realms/{realm}/subscription HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n"
+    );
+    paused.write_all(request.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    paused.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
+
+    let mut active = open_subscription(&project, alice, None).await;
+    for _ in 0..8 {
+        alice.post_message(*realm, *tasks, "x".repeat(1 << 20)).await.unwrap();
+        assert_eq!(read_text(&mut active).await.len(), 1 << 20);
+    }
+
+    let byte_count = read_send_queue_bytes(&paused);
+    assert!(byte_count < 512 << 10, "the send queue has {byte_count} bytes");
+}
+
+#[tokio::test]
+async fn signer_at_its_limit_blocks_no_other_signer() {
+    let project = Project::start(1).await;
+    let agent = project.create_agent(&project.alice, "agent", &[Permission::Read]).await;
+    let streams = stream::iter(0..4_096).map(|_| open_subscription(&project, &agent, None));
+    let mut subscriptions: Vec<_> = streams.buffer_unordered(256).collect().await;
+
+    let path = format!("/v1/realms/{}/subscription", project.realm);
+    let response = project.build_request(&agent, "GET", &path).send().await.unwrap();
+    assert_eq!(response.status(), 429);
+    assert!(response.text().await.unwrap().contains("4096 subscriptions for one signer"));
+    open_subscription(&project, &project.alice, None).await;
+    subscriptions.pop();
+    open_subscription(&project, &agent, None).await;
 }
 
 #[tokio::test]
