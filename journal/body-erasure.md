@@ -29,3 +29,12 @@ rejected: one foreign station with a timestamp in the far future would block the
 - That change made it unsafe to punch a dropped realm's bodies at once: a governed ledger can roll back to before the drop. They now wait for a checkpoint.
 - Keying redactions by the post's event id alone would let any writer erase any post, since the reducer accepts a reference that names the wrong
   author. Each stored post carries a 4-byte fingerprint of its author under the store's secret seed, which avoids loading evidence during a redaction.
+- An export shares the live files. A backup could copy a body's marker, then the erasure ran, and the rest of the body was copied as zeros.
+  Snapshot transfers had the same race, and discarding a dropped realm's bodies damaged any older export. Reading the straddled body ahead for the
+  export would have kept the erasure deadline, but covers neither the concurrent chunk reads of a snapshot transfer nor discarding. All zeroing now
+  waits for the file lock that already postponed retention. The marker is written before that check, so an export that opens later sees it.
+
+## Scrub
+
+The ledger's corruption handler discards the replica, and the first plan sent a scrub's findings there. But replicas restored from one backup or
+snapshot have the same bytes: one bad body, which nobody would have read, would then empty a whole station. A scrub only reports.

@@ -51,7 +51,18 @@ Each event here goes to a connection by itself, so coalescing has nothing to mer
 
 With all streams on one realm and 200,000 messages/s offered, which overloaded the machine, pausing 5 µs per woken stream after each tick gave 132,000 messages/s against 113,000 (one pair).
 
-1,000 paused streams that were each 2 MB behind raised the node's memory from 33 to 67 MiB. The p50 of 10 active streams stayed at 9 to 10 ms. Their p99 rose from 14 to 557 ms (one pair), probably in the first second: until its flow-control window is full, a paused stream costs as much as an active one.
+[subscriber-isolation.md](subscriber-isolation.md) continues with paused subscribers.
+
+## Large inputs
+
+Each command was timed on a local federation with 2,000 realms, 300,000 events and 100,000 records in one circle. Two stood out. Old and new ran alternately, twice, at a load average of 200.
+
+| Command | Cause | Change | Before | After |
+|---|---|---|---|---|
+| `post` by realm name, mean of 30 | The name was resolved from a list of all realms | `GET /v1/realms?reference=` | 53, 47 ms | 27, 29 ms |
+| `record list --prefix` | Each record decodes a chunk of 16 entries (38 µs), on a thread that serves connections | Pages of over 128 records use up to 4 pool threads | 4.7, 4.2, 8.4, 6.3 s | 2.9, 3.0, 4.7, 5.3 s |
+
+A prefix still reads every record of the circle, because the state holds only hashed keys. An index of plaintext keys was not built.
 
 ## Decisions without measurements
 

@@ -83,7 +83,8 @@ export class Client {
   /** Finds `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id. */
   async openCircle(path: string): Promise<Circle> {
     const [realmName, ...circleNames] = path.replace(/\/$/, "").split("/");
-    const request = { path: "/v1/realms", authorization: this.#signer.getAuthorization() };
+    const authorization = this.#signer.getAuthorization();
+    const request = { path: "/v1/realms", query: { reference: realmName }, authorization };
     const realms = await this.connection.fetchJson<(NamedView & { head: Head })[]>(request);
     const realm = selectByName("realm", realmName, realms);
     const circles = await this.#getWriter(realm.id).session.listCircles(realm.head.commit_number);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use axum::Json;
 use realmlog_client::{
-    BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmView,
+    BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmQuery,
+    RealmView,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, Identity, Membership, RealmId, Role};
@@ -33,14 +34,21 @@ pub(super) fn list_routes() -> Routes {
 }
 
 /// Lists the realms of the caller's person that the caller's scope includes, in order of name.
-#[utoipa::path(get, path = "/v1/realms", responses((status = OK, body = Vec<RealmView>)))]
-async fn list_realms(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<RealmView>>> {
+#[utoipa::path(get, path = "/v1/realms", params(RealmQuery), responses((status = OK, body = Vec<RealmView>)))]
+async fn list_realms(
+    state: State,
+    LiveReader(reader): LiveReader,
+    Query(query): Query<RealmQuery>,
+) -> Result<Json<Vec<RealmView>>> {
     let mut views = Vec::new();
     for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
-        match RealmSource::open(&state, realm)
-            .and_then(|source| build_realm_view(&source, &reader.bundle))
-        {
-            Ok(view) => views.push(view),
+        let build_view = |source: RealmSource<'_>| {
+            let is_selected =
+                query.reference.as_ref().map_or(Ok(true), |text| has_reference(&source, text))?;
+            is_selected.then(|| build_realm_view(&source, &reader.bundle)).transpose()
+        };
+        match RealmSource::open(&state, realm).and_then(build_view) {
+            Ok(view) => views.extend(view),
             Err(error) if error.0.code.is_retryable() => return Err(error),
             Err(_) => {}
         }
@@ -49,6 +57,13 @@ async fn list_realms(state: State, LiveReader(reader): LiveReader) -> Result<Jso
     reader.authorize(&state).await?;
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
     Ok(Json(views))
+}
+
+/// Returns whether `reference` is the realm's name or a prefix of its id, without loading its state.
+fn has_reference(source: &RealmSource<'_>, reference: &str) -> Result<bool> {
+    let descriptor = source.get_descriptor(source.realm.get_root_circle())?;
+    Ok(descriptor.is_ok_and(|descriptor| descriptor.name == reference)
+        || source.realm.to_string().starts_with(reference))
 }
 
 /// Returns a realm's name, head and settings.

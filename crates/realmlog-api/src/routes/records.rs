@@ -1,18 +1,28 @@
 //! Records and their state proofs.
 
 use std::ops::Bound;
+use std::sync::Arc;
 
 use axum::Json;
-use realmlog_client::{BodyStatus, RecordListQuery, RecordPage, RecordQuery, RecordResponse};
+use futures::future::try_join_all;
+use realmlog_client::{
+    BodyStatus, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
+};
 use realmlog_core::{Circle, RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, RealmId, Record, RecordKey, StateKey, reject, require};
+use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
 use super::Routes;
+use crate::ApiState;
 use crate::error::Result;
 use crate::extract::{MAX_PAGE_BYTES, Path, Query, State, resolve_limit};
 use crate::reader::{Reader, RealmSource};
 use crate::views::build_head;
+
+/// Each record is a random read of tens of microseconds. A longer page would delay commits.
+const MAX_RECORDS_PER_TASK: usize = 128;
+const MAX_READER_THREADS: usize = 4;
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(get_record)).routes(routes!(list_records))
@@ -87,19 +97,51 @@ async fn list_records(
     Query(query): Query<RecordListQuery>,
 ) -> Result<Json<RecordPage>> {
     let (limit, prefix) = (resolve_limit(query.limit)?, query.prefix.unwrap_or_default());
-    let read = |source: &RealmSource<'_>| {
-        let (head, (selected, next)) = source.read_state(|state| {
-            state.check_read(&reader.bundle, &circle)?;
-            let selection =
-                state.get_circle(&circle).map(|circle| select_records(circle, query.after, limit));
-            Ok((build_head(state)?, selection.unwrap_or_default()))
-        })?;
-        let views = selected.into_iter().map(|(key, record)| source.build_record_view(key, record));
-        let mut records = views.collect::<Result<Vec<_>>>()?;
-        records.retain(|view| view.key.as_ref().is_none_or(|key| key.starts_with(&prefix)));
-        Ok(RecordPage { head, records, next })
+    let select = |state: &RealmState| {
+        state.check_read(&reader.bundle, &circle)?;
+        let selection =
+            state.get_circle(&circle).map(|circle| select_records(circle, query.after, limit));
+        Ok((build_head(state)?, selection.unwrap_or_default()))
     };
-    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+    let read = |source: &RealmSource<'_>| source.read_state(select);
+    let (head, (selected, next)) = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    let mut records = if selected.len() <= MAX_RECORDS_PER_TASK {
+        build_views(&state, realm, selected)?
+    } else {
+        let build_chunk = |chunk: &[_]| build_views_in_pool(state.0.clone(), realm, chunk.to_vec());
+        let chunks = try_join_all(selected.chunks(MAX_RECORDS_PER_TASK).map(build_chunk)).await?;
+        // A body may have arrived after the last barrier began.
+        reader.authorize(&state).await?;
+        chunks.into_iter().flatten().collect()
+    };
+    records.retain(|view| view.key.as_ref().is_none_or(|key| key.starts_with(&prefix)));
+    Ok(Json(RecordPage { head, records, next }))
+}
+
+fn build_views(
+    state: &ApiState,
+    realm: RealmId,
+    records: Vec<(RecordKey, Record)>,
+) -> Result<Vec<RecordView>> {
+    let views = RealmSource::open(state, realm).and_then(|source| {
+        records.into_iter().map(|(key, record)| source.build_record_view(key, record)).collect()
+    });
+    views.map_err(|error| error.adjust_for_known_realm(&realm))
+}
+
+/// Runs [`build_views`] on a thread that serves no connection.
+async fn build_views_in_pool(
+    state: Arc<ApiState>,
+    realm: RealmId,
+    records: Vec<(RecordKey, Record)>,
+) -> Result<Vec<RecordView>> {
+    static PERMITS: Semaphore = Semaphore::const_new(MAX_READER_THREADS);
+    let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        build_views(&state, realm, records)
+    });
+    task.await.map_err(|error| reject!(Internal, "cannot read the records: {error}"))?
 }
 
 /// Returns the records of one page, and its last key if more records follow.

@@ -5,8 +5,8 @@ use realmlog_protocol::{Action, CircleId, EventId, GrantKind, Identity, Organiza
 use crate::transport::Request;
 use crate::{
     CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery, ExplainRequest,
-    Explanation, GrantQuery, Head, MemberList, OrganizationView, ReadQuery, RealmView, Result,
-    Subscription, select_by_name,
+    Explanation, GrantQuery, Head, MemberList, OrganizationView, ReadQuery, RealmQuery, RealmView,
+    Result, Subscription, select_by_name,
 };
 
 impl Client {
@@ -23,6 +23,11 @@ impl Client {
     /// Returns the realms of this client's person that its scope includes.
     pub async fn list_realms(&self) -> Result<Vec<RealmView>> {
         self.get_json("/v1/realms", &()).await
+    }
+
+    /// Like [`Self::list_realms`], but only those whose name or id prefix is `reference`.
+    pub async fn find_realms(&self, reference: &str) -> Result<Vec<RealmView>> {
+        self.get_json("/v1/realms", &RealmQuery { reference: Some(reference.to_owned()) }).await
     }
 
     /// Returns the name and settings of `realm`.
@@ -110,7 +115,7 @@ impl Client {
         if let Ok(id) = reference.parse() {
             return Ok(id);
         }
-        let views = self.list_realms().await?;
+        let views = self.find_realms(reference).await?;
         let view =
             select_by_name("realm", reference, views, |view| (view.id, view.name.as_deref()))?;
         self.observe_head(view.id, &view.head);

@@ -48,6 +48,15 @@ pub struct ReadQuery {
     pub min_commit: Option<u64>,
 }
 
+/// Selects realms.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RealmQuery {
+    /// Omit realms unless they have this name, or their id starts with it.
+    pub reference: Option<String>,
+}
+
 /// A realm of which the caller's person is a member.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RealmView {

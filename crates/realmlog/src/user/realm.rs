@@ -93,7 +93,8 @@ async fn create_realm(
 ) -> Result<()> {
     let name = &arguments.name;
     check_name(name)?;
-    let is_taken = client.list_realms().await?.iter().any(|view| view.name.as_ref() == Some(name));
+    let is_taken =
+        client.find_realms(name).await?.iter().any(|view| view.name.as_ref() == Some(name));
     require!(!is_taken, InvalidRequest, "you are already in a realm named {name:?}");
     let station = match &arguments.station {
         Some(reference) => client.resolve_organization(reference).await?,

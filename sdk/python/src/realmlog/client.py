@@ -70,7 +70,8 @@ class Client:
     async def open_circle(self, path: str) -> Circle:
         """Find `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id."""
         realm_name, *circle_names = path.rstrip("/").split("/")
-        request = Request("/v1/realms", authorization=self._signer.get_authorization())
+        authorization = self._signer.get_authorization()
+        request = Request("/v1/realms", {"reference": realm_name}, authorization=authorization)
         realm = select_by_name("realm", realm_name, await self.connection.fetch_json(request))
         session, _ = self._get_realm(realm["id"])
         listing = await session.fetch_json("/circles", min_commit=realm["head"]["commit_number"])

@@ -106,6 +106,9 @@ async fn list_then_watch_misses_no_concurrent_write() {
         seen.insert(key);
     }
     assert!(seen == BTreeSet::from_iter(keys.clone()));
+    for (reference, expected_count) in [("shared", 1), (&realm.to_string()[..8], 1), ("share", 0)] {
+        assert_eq!(alice.find_realms(reference).await.unwrap().len(), expected_count);
+    }
     assert_eq!(alice.list_records(realm, tasks, "task/129").await.unwrap().records.len(), 11);
 }
 
