@@ -79,6 +79,12 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     write_private_file(path, (text + "\n").as_bytes())
 }
 
+/// Gives a file that holds no secret mode 0644, so that a service's user can read it.
+pub fn make_file_public(path: &Path) -> Result<()> {
+    fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o644))
+        .map_err(|error| ClientError::from_file(path, error))
+}
+
 /// Replaces `path` atomically and durably with a file of mode 0600. Creates missing parent
 /// directories with mode 0700.
 pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {

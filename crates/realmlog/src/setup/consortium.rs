@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
 use realmlog_client::get_current_time;
 use realmlog_protocol::{Signable, SigningKey, reject};
 use realmlog_server::identity::DirectoryFile;
@@ -90,6 +90,7 @@ fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
     save_offline_key(&files.key_file, &key)?;
     let directory = DirectoryFile { consortium_key: Some(key.public_key()), entries: Vec::new() };
     write_json_file(&files.directory_file, &directory)?;
+    make_file_public(&files.directory_file)?;
     let text = format!(
         "Each organization passes this to `realmlog init`:\n--consortium-key {}",
         key.public_key()
@@ -159,5 +160,6 @@ fn save_membership(
     let membership = ConsortiumMembership { organization, name, version }.sign(&key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
     directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });
-    Ok(write_json_file(&files.directory_file, &directory)?)
+    write_json_file(&files.directory_file, &directory)?;
+    Ok(make_file_public(&files.directory_file)?)
 }

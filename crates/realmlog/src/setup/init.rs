@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use realmlog_client::files::{write_json_file, write_private_file};
+use realmlog_client::files::{make_file_public, write_json_file, write_private_file};
 use realmlog_protocol::{PublicKey, Signable, SigningKey, StationIdentity, VerifyingKey};
 use realmlog_server::identity::{DirectoryFile, NodeSecrets, StationSecret};
 use realmlog_server::provisioning::{NodeSetup, check_directory_is_unused};
@@ -54,6 +54,8 @@ pub fn run(Arguments { key_directory, consortium_key, node }: Arguments, json: b
     save_offline_key(&next_root_key_path, &next_root_key)?;
     write_json_file(&request_path, &record.entry)?;
     write_private_file(&certificate_path, secrets.client_authority_certificate_pem.as_bytes())?;
+    make_file_public(&request_path)?;
+    make_file_public(&certificate_path)?;
     let setup = NodeSetup {
         node_index: 0,
         listen,

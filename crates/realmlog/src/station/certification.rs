@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
 use realmlog_protocol::{
     AuthorityCheckpoint, KeyEpoch, RealmId, Resume, RootRotation, Signable, Signed, SigningKey,
     StationCertificate, StationIdentity, hash_root_key,
@@ -90,6 +90,7 @@ pub async fn write_request(arguments: RequestArguments, output: Output) -> Resul
         needs_recovery,
     };
     write_json_file(&arguments.output, &request)?;
+    make_file_public(&arguments.output)?;
     let path = arguments.output.display();
     output.print(&request, format!("wrote {path}; where the root key is, run: realmlog station certify {path} --root-key FILE --output FILE"))
 }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use realmlog_client::files::write_json_file;
+use realmlog_client::files::{make_file_public, write_json_file};
 use realmlog_protocol::{RealmId, Transfer};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,7 @@ async fn accept_transfer(arguments: AcceptArguments, output: Output) -> Result<(
     let transfer = config.connect()?.post("/operator/station/transfer-acceptance", &realm).await?;
     let acceptance = TransferAcceptance { realm, transfer };
     write_json_file(&path, &acceptance)?;
+    make_file_public(&path)?;
     let path = path.display();
     output.print(
         &acceptance,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 
 use anyhow::ensure;
@@ -241,6 +242,18 @@ async fn offline_keys_are_protected_and_never_replaced() {
     )
     .await;
     cli.run_json(admit).await;
+    for (name, expected_mode) in [
+        ("consortium.key", 0o600),
+        ("alpha/root.key", 0o600),
+        ("consortium.json", 0o644),
+        ("alpha/client-ca.pem", 0o644),
+    ] {
+        assert_eq!(
+            fs::metadata(cli.directory().join(name)).unwrap().mode() & 0o777,
+            expected_mode,
+            "{name}"
+        );
+    }
     cli.assert_failure(&admit.replace("alpha/", "beta/"), "name alpha belongs to organization")
         .await;
     cli.assert_failure(&format!("{admit}<b>"), "must be 1 to 63 characters").await;
