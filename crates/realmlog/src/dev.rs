@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 const STATE_FILE_NAME: &str = "dev.json";
 const DEFAULT_COUNT: u16 = 3;
 const PERSON_NAMES: [&str; 6] = ["alice", "bob", "carol", "dave", "erin", "frank"];
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]

@@ -77,7 +77,18 @@ enum Command {
 
 fn main() -> ExitCode {
     user::completions::answer_shell_request(Cli::command);
-    let cli = Cli::parse();
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|text| text == "--json") => {
+            let rejection = realmlog_protocol::reject!(
+                InvalidRequest,
+                "{}",
+                error.to_string().trim_start_matches("error: ").trim_end()
+            );
+            return exit_status::report_error(&rejection.into(), true);
+        }
+        Err(error) => error.exit(),
+    };
     let json = cli.json;
     match run_command(cli) {
         Ok(()) => ExitCode::SUCCESS,

@@ -36,17 +36,23 @@ pub struct ContentSource {
 }
 
 impl ContentSource {
-    pub fn open_reader(self) -> Result<Box<dyn BufRead>> {
+    pub fn open_reader(self) -> Result<Box<dyn BufRead + Send>> {
         Ok(match self.file {
             None => Box::new(io::Cursor::new(self.text.unwrap_or_default())),
-            Some(path) if path.as_os_str() == "-" => Box::new(io::stdin().lock()),
+            Some(path) if path.as_os_str() == "-" => Box::new(BufReader::new(io::stdin())),
             Some(path) => Box::new(BufReader::new(open_file(&path)?)),
         })
     }
 
-    pub fn read_content(self) -> Result<Vec<u8>> {
-        let mut content = Vec::new();
-        self.open_reader()?.take(MAX_BODY_BYTES as u64 + 1).read_to_end(&mut content)?;
+    /// Reads on a detached thread, so that a signal ends a command that waits for standard input.
+    pub async fn read_content(self) -> Result<Vec<u8>> {
+        let mut reader = self.open_reader()?.take(MAX_BODY_BYTES as u64 + 1);
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || {
+            let mut content = Vec::new();
+            sender.send(reader.read_to_end(&mut content).map(|_| content))
+        });
+        let content = receiver.await??;
         require!(
             content.len() <= MAX_BODY_BYTES,
             BodyTooLarge,

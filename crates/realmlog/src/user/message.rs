@@ -1,19 +1,21 @@
 //! `realmlog post` and `realmlog message`.
 
-use std::io::BufRead;
+use std::io::{self, BufRead};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use realmlog_client::{Client, Draft};
 use realmlog_protocol::{Action, CircleId, EventId, MessageReference, RealmId, require};
 use serde_json::json;
+use tokio::sync::mpsc;
 
 use super::Session;
 use super::input::{CirclePath, ContentSource};
-use crate::output::create_progress_bar;
 
 /// Lines in one request of `post --lines`.
 const LINES_PER_REQUEST: usize = 1_024;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Args)]
 pub struct PostArguments {
@@ -62,7 +64,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let message = MessageReference { author: event.author.get_identity(), post: event.event_id };
     session.output.print_commit(&match command {
         Command::Edit { content, .. } => {
-            client.edit_message(realm, event.circle, message, content.read_content()?).await?
+            client.edit_message(realm, event.circle, message, content.read_content().await?).await?
         }
         Command::Redact(_) => client.redact_message(realm, event.circle, message).await?,
     })
@@ -72,49 +74,62 @@ pub async fn post_messages(arguments: PostArguments, session: &Session) -> Resul
     let client = session.create_client()?;
     let (realm, circle) = arguments.circle.resolve(&client).await?;
     if !arguments.lines {
-        let content = arguments.content.read_content()?;
+        let content = arguments.content.read_content().await?;
         return session.output.print_commit(&client.post_message(realm, circle, content).await?);
     }
-    let lines = read_lines(arguments.content.open_reader()?)?;
-    post_lines(&client, realm, circle, &lines).await?;
-    session.output.print(
-        &json!({ "event_count": lines.len() }),
-        format!("committed {} messages", lines.len()),
-    )
+    let (reader, (sender, lines)) =
+        (arguments.content.open_reader()?, mpsc::channel(LINES_PER_REQUEST));
+    std::thread::spawn(move || read_lines(reader, &sender));
+    let event_count = post_lines(&client, realm, circle, lines).await?;
+    session
+        .output
+        .print(&json!({ "event_count": event_count }), format!("committed {event_count} messages"))
 }
 
-/// Returns the non-empty lines with their numbers.
-fn read_lines(reader: impl BufRead) -> Result<Vec<(usize, Vec<u8>)>> {
-    let mut lines = Vec::new();
-    for (line_number, line) in (1..).zip(reader.split(b'\n')) {
-        let mut line = line?;
-        line.pop_if(|byte| *byte == b'\r');
-        if !line.is_empty() {
-            lines.push((line_number, line));
+/// A line's number, and its content without the line break.
+type Line = (usize, io::Result<Vec<u8>>);
+
+/// Sends the non-empty lines, without a byte order mark, until the input or the receiver ends. Blocks.
+fn read_lines(reader: impl BufRead, sender: &mpsc::Sender<Line>) {
+    for (line_number, mut line) in (1..).zip(reader.split(b'\n')) {
+        if let Ok(line) = &mut line {
+            line.pop_if(|byte| *byte == b'\r');
+            if line_number == 1 && line.starts_with(BYTE_ORDER_MARK) {
+                line.drain(..BYTE_ORDER_MARK.len());
+            }
+            if line.is_empty() {
+                continue;
+            }
+        }
+        if sender.blocking_send((line_number, line)).is_err() {
+            return;
         }
     }
-    Ok(lines)
 }
 
+/// Posts the lines as they arrive, so that the input can be an open pipe, and returns their number.
 async fn post_lines(
     client: &Client,
     realm: RealmId,
     circle: CircleId,
-    lines: &[(usize, Vec<u8>)],
-) -> Result<()> {
-    let progress = create_progress_bar(lines.len());
-    for chunk in lines.chunks(LINES_PER_REQUEST) {
+    mut lines: mpsc::Receiver<Line>,
+) -> Result<u64> {
+    let style = ProgressStyle::with_template("{spinner} {pos} lines")?;
+    let progress =
+        ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
+    let mut chunk = Vec::new();
+    while lines.recv_many(&mut chunk, LINES_PER_REQUEST).await > 0 {
+        let (line_numbers, contents): (Vec<_>, Vec<_>) = chunk.drain(..).unzip();
+        let (first_line, last_line) = (line_numbers[0], line_numbers[line_numbers.len() - 1]);
+        let describe_failure = || format!("nothing was sent from line {first_line} on");
         let drafts =
-            chunk.iter().map(|(_, line)| Draft::new(circle, Action::MessagePost, line.clone()));
-        let (first_line, last_line) = (chunk[0].0, chunk[chunk.len() - 1].0);
-        let results = client
-            .send_all(realm, drafts.collect())
-            .await
-            .with_context(|| format!("nothing was sent from line {first_line} on"))?;
-        for ((line_number, _), result) in chunk.iter().zip(results) {
+            contents.into_iter().map(|line| Ok(Draft::new(circle, Action::MessagePost, line?)));
+        let drafts = drafts.collect::<io::Result<_>>().with_context(describe_failure)?;
+        let results = client.send_all(realm, drafts).await.with_context(describe_failure)?;
+        for (line_number, result) in line_numbers.iter().zip(results) {
             result.with_context(|| format!("line {line_number} is the first that failed, and nothing was sent after line {last_line}"))?;
         }
-        progress.inc(chunk.len() as u64);
+        progress.inc(line_numbers.len() as u64);
     }
-    Ok(())
+    Ok(progress.position())
 }

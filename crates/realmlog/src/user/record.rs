@@ -106,7 +106,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                     realm,
                     circle,
                     &record.key,
-                    value.read_content()?,
+                    value.read_content().await?,
                     condition.with_hold(hold),
                 )
                 .await?

@@ -29,6 +29,20 @@ struct Columns {
     email: usize,
     name_parts: Vec<usize>,
     count: usize,
+    delimiter: u8,
+}
+
+impl Columns {
+    /// Returns whether `line` has several cells, with an address in the email column.
+    fn is_person_row(&self, line: &str) -> bool {
+        let cells = Vec::from_iter(line.split(char::from(self.delimiter)));
+        cells.len() > 1 && cells.get(self.email).is_some_and(|cell| cell.contains('@'))
+    }
+}
+
+/// Selects the zero-width characters that text copied from mail programs and web pages holds.
+fn is_invisible(character: char) -> bool {
+    matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 /// Returns each person once, in file order. A byte order mark overrides `encoding`.
@@ -47,7 +61,7 @@ pub fn parse_people(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<Per
             builder.from_reader(text.as_bytes()).into_records().collect::<Result<Vec<_>, _>>()?;
         let mut candidates = rows.iter().take(MAX_HEADER_ROW).enumerate();
         if let Some((index, columns)) =
-            candidates.find_map(|(index, row)| Some((index, find_columns(row)?)))
+            candidates.find_map(|(index, row)| Some((index, find_columns(row, delimiter)?)))
         {
             return parse_rows(&rows[index + 1..], &columns?);
         }
@@ -60,7 +74,7 @@ pub fn parse_people(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<Per
 }
 
 /// Returns `None` if `row` is not a header.
-fn find_columns(row: &StringRecord) -> Option<Result<Columns>> {
+fn find_columns(row: &StringRecord, delimiter: u8) -> Option<Result<Columns>> {
     let find_all = |spellings: &[&str]| {
         let normalize = |cell: &str| {
             cell.replace(|character: char| !character.is_alphanumeric(), "").to_lowercase()
@@ -76,7 +90,7 @@ fn find_columns(row: &StringRecord) -> Option<Result<Columns>> {
     }
     match find_all(EMAIL_HEADERS)[..] {
         [] => None,
-        [email] => Some(Ok(Columns { email, name_parts, count: row.len() })),
+        [email] => Some(Ok(Columns { email, name_parts, count: row.len(), delimiter })),
         _ => Some(Err(
             reject!(InvalidRequest, "the header has several email columns; keep one").into()
         )),
@@ -112,9 +126,19 @@ fn parse_person(row: &StringRecord, columns: &Columns) -> Result<Person, String>
             columns.count
         ));
     }
-    let email = row.get(columns.email).unwrap_or_default().to_lowercase();
+    // An unclosed quotation mark takes the following rows into its cell.
+    let has_row =
+        |cell: &str| cell.split(['\r', '\n']).skip(1).any(|line| columns.is_person_row(line));
+    if let Some(index) = row.iter().position(has_row) {
+        return Err(format!(
+            "column {} holds further rows; close or remove its quotation mark",
+            index + 1
+        ));
+    }
+    let email = row.get(columns.email).unwrap_or_default().replace(is_invisible, "").to_lowercase();
+    let email = email.trim().trim_start_matches("mailto:").to_owned();
     let is_forbidden = |character: char| {
-        character.is_whitespace() || character.is_control() || "@<>,;\"".contains(character)
+        character.is_whitespace() || character.is_control() || "@<>,;:\"".contains(character)
     };
     let is_valid_part = |part: &str| !part.is_empty() && !part.contains(is_forbidden);
     if email.len() > MAX_NAME_BYTES
@@ -163,7 +187,8 @@ mod tests {
             .encode_utf16()
             .flat_map(u16::to_le_bytes)
             .collect();
-        let files: [(Vec<u8>, _); 6] = [
+        let files: [(Vec<u8>, _); 7] = [
+("name,email\nZoë Ito,\u{202a}mailto:zoe@example.org\u{200b}".into(), UTF_8),
             ("name,email\nZoë Ito,zoe@example.org\nZoë Ito,ZOE@example.org".into(), UTF_8),
             ("\u{feff}Staff list;\r\n;\r\nE-Mail;Full Name\r\n Zoe@Example.org ;Zoë  Ito\r\n;\r\n".into(), UTF_8),
             ("Last name,First name,Team,Email address\rIto,Zoë,\"a,\nb\",zoe@example.org,,\r".into(), UTF_8),
@@ -182,6 +207,7 @@ mod tests {
         for (bytes, expected) in [
             (&b"name,email\nZo\xeb,zoe@example.org\n"[..], "--encoding"),
             (b"Zoe,zoe@example.org\n", "no header"),
+            (b"email,name\na@example.org,\"Zoe\nb@example.org,Max\n", "line 2: column 2 holds"),
             (b"email,mail\n", "several email columns"),
             (b"name,email\nZoe,zoe\n", "line 2: \"zoe\""),
             (b"email,name\nzoe@example.org,Ito, Zoe\n", "line 2: \"Zoe\" is beyond"),

@@ -3,8 +3,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
 use super::Project;
@@ -158,6 +160,8 @@ async fn content_is_exact_in_pipes_and_escaped_in_text() {
     cli.run_json("record put shared/tasks key --file binary").await;
     assert_eq!(read_stdout(&mut cli.build_command("record get shared/tasks key")).await, bytes);
 
+    assert_exit_status(&cli, "post --no-such-option", 2, "invalid_request").await;
+
     let hostile = "\x1b[2J\u{9b}\u{202e}text";
     fs::write(cli.directory().join("lines"), format!("first\r\n\n{hostile}\n")).unwrap();
     assert_eq!(cli.run_json("post shared --lines --file lines").await["event_count"], 2);
@@ -192,4 +196,23 @@ async fn completion_offers_contexts_and_safe_circle_names() {
     }
     let script = read_stdout(&mut cli.build_command("completions bash")).await;
     assert!(String::from_utf8(script).unwrap().contains("REALMLOG_COMPLETE"));
+}
+
+#[tokio::test]
+async fn lines_from_an_open_pipe_are_posted_as_they_arrive() {
+    let project = Project::start(1).await;
+    let mut subscription =
+        project.alice.subscribe(project.realm, project.create_live_query(None).await);
+    let cli = project.create_cli();
+    let mut command = cli.build_command("post shared --lines --file -");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+
+    for (input, expected) in [("\u{feff}first\r\n", "first"), ("\r\nsecond\n", "second")] {
+        child.stdin.as_mut().unwrap().write_all(input.as_bytes()).await.unwrap();
+        let event =
+            tokio::time::timeout(TIMEOUT, subscription.next_event()).await.unwrap().unwrap();
+        assert_eq!(super::get_text(&event), expected);
+    }
+
+    assert_eq!(child.wait_with_output().await.unwrap().stdout, b"committed 2 messages\n");
 }
