@@ -157,7 +157,7 @@ impl Context {
         // Held throughout, so that an older state never overwrites a newer one.
         let mut audiences = self.topology.audiences.lock();
         let Some(ledger) = self.ledgers.select_ledger(realm) else { return };
-        let members = ledger.read_state(realm, |state| {
+        let members = ledger.read_membership(realm, |state| {
             let station = state.get_settings()?.station;
             Some((
                 station,

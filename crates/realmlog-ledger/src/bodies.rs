@@ -119,7 +119,7 @@ impl RealmReader<'_> {
         let author_fingerprint =
             hash_identity(self.content.store.get_key_hasher(), &message.author) as u32;
         // The reducer accepts a reference to any event, so the post must be matched here.
-        if let Some(post) = self.find_event(&message.post, 0)?
+        if let Some(post) = self.find_event_without_admission(&message.post, 0)?
             && let event = &post.stored.entry.event
             && (&event.action, event.circle) == (&Action::MessagePost, circle)
             && post.stored.author_fingerprint == author_fingerprint
@@ -164,7 +164,7 @@ impl Content {
                 continue;
             }
             let mut find_stored = || {
-                reader.find_event(&id, commit_location)?.ok_or_else(|| {
+                reader.find_event_without_admission(&id, commit_location)?.ok_or_else(|| {
                     self.build_corruption_error(format!("event {id} is not indexed"))
                 })
             };

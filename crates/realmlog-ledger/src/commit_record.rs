@@ -6,8 +6,8 @@ use realmlog_protocol::{
     Action, Basis, CommitCertificate, Cursor, Entry, Event, EvidenceId, Hash, RealmId,
 };
 use realmlog_store::codec::{
-    self, CodecError, EncodeDictionary, EntryContext, ValueClass, read_array, read_borsh,
-    read_varint, read_varint_u32, write_varint,
+    self, CodecError, DecodeDictionary, EncodeDictionary, EntryContext, ValueClass, read_array,
+    read_borsh, read_varint, read_varint_u32, write_varint,
 };
 use realmlog_store::{
     BodyLocation, BodyLog, KeyHasher, RECORD_HEADER_BYTES, RecordDecoder, RecordEncoder,
@@ -246,10 +246,44 @@ pub(crate) fn encode_chunk(
     }
 }
 
+/// Which dictionary values of a chunk are read. Each can cost a system call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChunkParts {
+    All,
+    /// Referenced values in admissions and certificates decode as zeros.
+    Events,
+}
+
+/// The dictionary for the admissions and certificates of a chunk.
+struct AttestationDecoder<'a, D>(&'a mut D, ChunkParts);
+
+impl<D: DecodeDictionary> DecodeDictionary for AttestationDecoder<'_, D> {
+    fn decode_value(
+        &mut self,
+        class: ValueClass,
+        input: &mut &[u8],
+    ) -> Result<[u8; 32], CodecError> {
+        match (self.1, input.first()) {
+            (ChunkParts::Events, Some(1..)) => read_varint(input).map(|_| [0; 32]),
+            _ => self.0.decode_value(class, input),
+        }
+    }
+}
+
 /// Decodes the chunk at `location`, which belongs to `realm`.
 pub(crate) fn decode_chunk(
     realm: RealmId,
     location: u64,
+    input: &mut &[u8],
+    dictionary: &mut RecordDecoder,
+) -> Result<Chunk, CodecError> {
+    decode_chunk_parts(realm, location, ChunkParts::All, input, dictionary)
+}
+
+pub(crate) fn decode_chunk_parts(
+    realm: RealmId,
+    location: u64,
+    parts: ChunkParts,
     input: &mut &[u8],
     dictionary: &mut RecordDecoder,
 ) -> Result<Chunk, CodecError> {
@@ -259,6 +293,7 @@ pub(crate) fn decode_chunk(
     let mut links = None;
     if flags & IS_CONTINUATION == 0 {
         let predecessor = read_borsh(input)?;
+        let dictionary = &mut AttestationDecoder(dictionary, parts);
         let mut decode_if = |flag| {
             (flags & flag != 0).then(|| codec::decode_certificate(input, dictionary)).transpose()
         };
@@ -267,7 +302,10 @@ pub(crate) fn decode_chunk(
     }
     let context = header.get_entry_context(realm);
     let entries = codec::decode_list(input, |input| {
-        let entry = codec::decode_entry(input, &context, dictionary)?;
+        let event = codec::decode_signed_event(input, &context, dictionary)?;
+        let dictionary = &mut AttestationDecoder(dictionary, parts);
+        let entry =
+            Entry { event, admission: codec::decode_admission(input, &context, dictionary)? };
         let body_location = read_varint(input)?.checked_sub(1);
         let body = body_location.zip(entry.event.body).map(|(location, digest)| BodyLocation {
             log: select_body_log(&entry.event),

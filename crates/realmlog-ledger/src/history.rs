@@ -47,7 +47,8 @@ impl<'a> LedgerHistory<'a> {
         if self.content.store.find_by_key(key, min_location, |_| Ok(Some(())))?.is_none() {
             return Ok(None);
         }
-        let entry = RealmReader::new(self.content, self.view).find_event(id, min_location)?;
+        let entry = RealmReader::new(self.content, self.view)
+            .find_event_without_admission(id, min_location)?;
         Ok(entry.map(|entry| entry.position))
     }
 

@@ -6,7 +6,9 @@ use std::ops::Range;
 use realmlog_protocol::{Cursor, EventId};
 use realmlog_store::{Record, Result, SEQUENCE_GROUP_SIZE, StoreReader};
 
-use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, MAX_CHUNK_ENTRIES, decode_chunk};
+use crate::commit_record::{
+    Chunk, ChunkEntry, ChunkHeader, ChunkParts, MAX_CHUNK_ENTRIES, decode_chunk, decode_chunk_parts,
+};
 use crate::content::Content;
 use crate::keys::Key;
 use crate::realm::{Realm, RealmView, RecentCommit};
@@ -133,6 +135,30 @@ impl<'a> RealmReader<'a> {
     pub fn find_event(&mut self, id: &EventId, min_location: u64) -> Result<Option<LocatedEntry>> {
         self.find_entry(Key::Event(id), min_location, |entry| {
             (entry.stored.entry.event.compute_id() == *id).then_some(entry)
+        })
+    }
+
+    /// Like [`Self::find_event`] with fewer reads. The entry's admission is not valid.
+    pub fn find_event_without_admission(
+        &mut self,
+        id: &EventId,
+        min_location: u64,
+    ) -> Result<Option<LocatedEntry>> {
+        let (content, realm) = (self.content, self.view.head.realm);
+        let min_location = min_location.max(self.view.start_location);
+        let select_entry = |chunk: Chunk| {
+            chunk.into_located_entries().find(|entry| entry.stored.entry.event.compute_id() == *id)
+        };
+        content.store.find_by_key(content.hash_key(Key::Event(id)), min_location, |location| {
+            let Some(chunk) = self.read_chunk_record(location)? else { return Ok(None) };
+            let events = self.reader.decode_unverified(&chunk.record, |input, dictionary| {
+                decode_chunk_parts(realm, location, ChunkParts::Events, input, dictionary)
+            });
+            // The id verifies an event's values. Without a match, only the checksum can show damage.
+            match events.and_then(select_entry) {
+                None => Ok(select_entry(self.decode_chunk(&chunk)?)),
+                found => Ok(found),
+            }
         })
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::error::Result;
-use crate::index::{Memtable, Run, RunDescriptor};
+use crate::index::{Run, RunDescriptor, sort_entries};
 use crate::manifest::Manifest;
 use crate::snapshots::{SnapshotWriter, get_snapshot_file_name};
 use crate::store::{LogEnds, Store};
@@ -44,18 +44,21 @@ impl Store {
         let record_end = position.ends.get_record_end();
         let mut memtables = self.state.lock().index_levels.frozen_memtables.clone();
         memtables.retain(|memtable| memtable.location_end <= record_end);
+        let entries = sort_entries(&memtables);
         let descriptor = RunDescriptor {
             file_number: position.number,
-            entry_count: memtables.iter().map(|memtable| memtable.iter().count() as u64).sum(),
+            entry_count: entries.len() as u64,
             location_end: record_end,
         };
 
         let write_files = || {
+            let write_run =
+                || Run::create(&self.directory, descriptor, entries.into_iter().map(Ok));
             let previous = (*self.get_snapshots()).clone();
             let mut writer = SnapshotWriter::create(&self.directory, previous, position.number)?;
             write_values(&mut writer)?;
             let snapshots = writer.finish(&self.directory)?;
-            let run = self.write_run(descriptor, &memtables)?;
+            let run = (!memtables.is_empty()).then(write_run).transpose()?;
             self.sync()?;
             Ok((snapshots, run))
         };
@@ -103,20 +106,6 @@ impl Store {
         }
         files.iter().try_for_each(|file| self.directory.sync_file(file))?;
         self.directory.sync_names()
-    }
-
-    fn write_run(
-        &self,
-        descriptor: RunDescriptor,
-        memtables: &[Arc<Memtable>],
-    ) -> Result<Option<Run>> {
-        if memtables.is_empty() {
-            return Ok(None);
-        }
-        let mut entries = Vec::with_capacity(descriptor.entry_count as usize);
-        entries.extend(memtables.iter().flat_map(|memtable| memtable.iter()));
-        entries.sort_unstable();
-        Run::create(&self.directory, descriptor, entries.into_iter().map(Ok)).map(Some)
     }
 
     fn build_manifest(&self, previous: &Manifest, position: &CheckpointPosition) -> Manifest {

@@ -21,6 +21,7 @@ mod snapshots;
 mod store;
 mod template;
 mod write_back;
+mod write_thread;
 mod writer;
 
 pub use checkpoint::CheckpointPosition;

@@ -17,6 +17,8 @@ use crate::store::{LOG_COUNT, LOG_EXTENSIONS, RECORD_LOG, Store};
 
 const MIN_READ_AHEAD_BYTES: usize = 1024;
 const MAX_READ_AHEAD_BYTES: usize = 64 * 1024;
+/// A record often refers to several values of one earlier record, such as a signature and its path.
+const LITERAL_READ_BYTES: usize = 512;
 /// A read that skips at most this much counts as sequential and doubles the read-ahead.
 const MAX_SEQUENTIAL_GAP_BYTES: u64 = 4096;
 
@@ -39,13 +41,20 @@ impl Window {
 pub struct StoreReader<'a> {
     store: &'a Store,
     windows: [Window; LOG_COUNT],
+    /// The bytes from the last literal that was read from a file.
+    literal_window: Window,
     literal_cache: OnceCell<Arc<LiteralCache>>,
 }
 
 impl Store {
     /// Creates a reader. It allocates nothing until it is used.
     pub fn create_reader(&self) -> StoreReader<'_> {
-        StoreReader { store: self, windows: Default::default(), literal_cache: OnceCell::new() }
+        StoreReader {
+            store: self,
+            windows: Default::default(),
+            literal_window: Window::default(),
+            literal_cache: OnceCell::new(),
+        }
     }
 
     /// Returns whether retention has removed `body`.
@@ -99,12 +108,7 @@ impl<'a> StoreReader<'a> {
         record: &Record,
         decode: impl FnOnce(&mut &[u8], &mut RecordDecoder<'_, 'a>) -> Result<T, CodecError>,
     ) -> Result<T> {
-        let mut decoder = RecordDecoder {
-            reader: self,
-            record_end: record.next_location,
-            reference_checksum: 0,
-            read_error: None,
-        };
+        let mut decoder = self.create_decoder(record);
         let result = decode(&mut &record.payload[..], &mut decoder);
         let RecordDecoder { reference_checksum, read_error, .. } = decoder;
         let reason = match (result, read_error) {
@@ -114,6 +118,25 @@ impl<'a> StoreReader<'a> {
             (Err(error), _) => format!("cannot be decoded: {error}"),
         };
         Err(self.build_error(RECORD_LOG, record.location, &reason))
+    }
+
+    /// Like [`Self::decode_record`] for a `decode` that skips some references. The values that it
+    /// does read are then unverified. Returns `None` after any error.
+    pub fn decode_unverified<T>(
+        &mut self,
+        record: &Record,
+        decode: impl FnOnce(&mut &[u8], &mut RecordDecoder<'_, 'a>) -> Result<T, CodecError>,
+    ) -> Option<T> {
+        decode(&mut &record.payload[..], &mut self.create_decoder(record)).ok()
+    }
+
+    fn create_decoder(&mut self, record: &Record) -> RecordDecoder<'_, 'a> {
+        RecordDecoder {
+            reader: self,
+            record_end: record.next_location,
+            reference_checksum: 0,
+            read_error: None,
+        }
     }
 
     /// Reads a body. Returns `None` if it has been erased or has expired.
@@ -163,17 +186,23 @@ impl<'a> StoreReader<'a> {
         self.literal_cache.get_or_init(|| self.store.literal_cache.lock().clone())
     }
 
-    fn read_literal(&self, class: ValueClass, location: u64) -> Result<[u8; 32]> {
-        let in_window = self.windows[RECORD_LOG].get_slice(location, 32);
-        let in_window = in_window.and_then(|bytes| bytes.first_chunk().copied());
-        let cache = self.get_literal_cache();
-        if let Some(value) = in_window.or_else(|| cache.get_value(class, location)) {
+    fn read_literal(&mut self, class: ValueClass, location: u64) -> Result<[u8; 32]> {
+        let find_value = |window: &Window| window.get_slice(location, 32)?.first_chunk().copied();
+
+        if let Some(value) = find_value(&self.windows[RECORD_LOG])
+            .or_else(|| self.get_literal_cache().get_value(class, location))
+        {
             return Ok(value);
         }
-        let slice = self.store.state.lock().logs[RECORD_LOG].locate(location, 32)?;
-        let value = <[u8; 32]>::try_from(slice.read()?)
-            .map_err(|_| self.build_error(RECORD_LOG, location, "extends beyond its segment"))?;
-        cache.insert(class, location, value);
+        if find_value(&self.literal_window).is_none() {
+            let slice =
+                self.store.state.lock().logs[RECORD_LOG].locate(location, LITERAL_READ_BYTES)?;
+            self.literal_window =
+                Window { location, bytes: slice.read()?.into(), read_ahead_bytes: 0 };
+        }
+        let value = find_value(&self.literal_window)
+            .ok_or_else(|| self.build_error(RECORD_LOG, location, "extends beyond its segment"))?;
+        self.get_literal_cache().insert(class, location, value);
         Ok(value)
     }
 

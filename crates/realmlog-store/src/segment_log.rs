@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::disk::DiskFile;
 use crate::error::{Result, StoreError};
 use crate::files::{StoreDirectory, format_file_name, read_required};
+use crate::write_thread::{PendingWrite, WriteThread};
 
 /// Open descriptors of checkpointed segments, per log. The least recently used one is closed first.
 const MAX_OPEN_SEGMENTS: usize = 16;
@@ -66,8 +67,10 @@ pub(crate) struct SegmentLog {
     directory: Arc<StoreDirectory>,
     extension: &'static str,
     segment_bytes: u64,
-    /// Covers the bytes written to files. `buffer` follows them.
+    /// Covers the bytes written to files. `pending_write` follows them, and then `buffer`.
     written: LogExtent,
+    /// With the file that it extends.
+    pending_write: Option<(PendingWrite, DiskFile)>,
     pub buffer: Vec<u8>,
     /// Segment starts with their files, most recently used last.
     open_segments: Vec<(u64, DiskFile)>,
@@ -101,6 +104,7 @@ impl SegmentLog {
             extension,
             segment_bytes,
             written: extent,
+            pending_write: None,
             buffer,
             open_segments,
             unsynced_start,
@@ -145,31 +149,77 @@ impl SegmentLog {
     }
 
     /// Returns the location of the next append.
+    #[inline]
     pub fn get_end(&self) -> u64 {
-        self.written.end + self.buffer.len() as u64
+        self.written.end + (self.get_pending_bytes().len() + self.buffer.len()) as u64
+    }
+
+    #[inline]
+    fn get_pending_bytes(&self) -> &[u8] {
+        self.pending_write.as_ref().map_or(&[], |(write, _)| &write.bytes)
     }
 
     /// Writes the buffer with one system call. After an error the bytes stay buffered.
     pub fn flush(&mut self) -> Result<()> {
+        self.finish_pending_write()?;
         if self.buffer.is_empty() {
             return Ok(());
         }
-        let end = self.written.end;
-        match self.written.segment_starts.last() {
-            Some(&start) if end - start < self.segment_bytes => {
-                self.open_segment(start)?.write_all_at(&self.buffer, end - start)?;
-            }
-            _ => {
-                let file = self.directory.create_file(&self.get_name(end))?;
-                file.write_all_at(&self.buffer, 0)?;
-                self.open_segments.push((end, file));
-                self.written.segment_starts.push(end);
-            }
-        }
-        self.written.end = self.get_end();
-        self.buffer.clear();
-        self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        let (file, offset) = self.open_for_append()?;
+        file.write_all_at(&self.buffer, offset)?;
+        let bytes = std::mem::take(&mut self.buffer);
+        self.buffer = self.extend_written(file, bytes);
         Ok(())
+    }
+
+    /// Like [`Self::flush`] on `thread`. The next flush reports the result.
+    pub fn start_flush(&mut self, thread: &mut WriteThread) -> Result<()> {
+        let empty_buffer = self.finish_pending_write()?;
+        if !self.buffer.is_empty() {
+            let (file, offset) = self.open_for_append()?;
+            self.pending_write =
+                Some((thread.start_write(file.clone(), offset, &mut self.buffer)?, file));
+            self.buffer = empty_buffer;
+        }
+        Ok(())
+    }
+
+    /// Returns an empty buffer for reuse.
+    fn finish_pending_write(&mut self) -> Result<Vec<u8>> {
+        let Some((write, file)) = self.pending_write.take() else { return Ok(Vec::new()) };
+        let (mut bytes, result) = write.wait_for_result();
+        if let Err(error) = result {
+            bytes.append(&mut self.buffer);
+            self.buffer = bytes;
+            return Err(error.into());
+        }
+        Ok(self.extend_written(file, bytes))
+    }
+
+    /// Returns the start of the last segment, unless the next write begins a new one.
+    fn get_unfilled_segment(&self) -> Option<u64> {
+        let start = self.written.segment_starts.last().copied();
+        start.filter(|start| self.written.end - start < self.segment_bytes)
+    }
+
+    /// Returns the file and the offset of the next write.
+    fn open_for_append(&mut self) -> Result<(DiskFile, u64)> {
+        Ok(match self.get_unfilled_segment() {
+            Some(start) => (self.open_segment(start)?, self.written.end - start),
+            None => (self.directory.create_file(&self.get_name(self.written.end))?, 0),
+        })
+    }
+
+    /// Records that `bytes` were appended to `file`, and returns the emptied buffer.
+    fn extend_written(&mut self, file: DiskFile, mut bytes: Vec<u8>) -> Vec<u8> {
+        if self.get_unfilled_segment().is_none() {
+            self.open_segments.push((self.written.end, file));
+            self.written.segment_starts.push(self.written.end);
+        }
+        self.written.end += bytes.len() as u64;
+        bytes.clear();
+        bytes.shrink_to(RETAINED_BUFFER_BYTES);
+        bytes
     }
 
     /// Locates up to `max_length` bytes at `location`. The slice stops at the end of its segment
@@ -177,7 +227,11 @@ impl SegmentLog {
     pub fn locate(&mut self, location: u64, max_length: usize) -> Result<LogSlice> {
         if location >= self.written.end {
             let offset = (location - self.written.end) as usize;
-            let bytes = self.buffer.get(offset..).unwrap_or_default();
+            let pending = self.get_pending_bytes();
+            let bytes = match offset.checked_sub(pending.len()) {
+                Some(offset) => self.buffer.get(offset..).unwrap_or_default(),
+                None => &pending[offset..],
+            };
             return Ok(LogSlice::Buffered(bytes[..max_length.min(bytes.len())].to_vec()));
         }
         let starts = &self.written.segment_starts;
@@ -220,5 +274,41 @@ impl SegmentLog {
         };
         self.open_segments.push((start, file.clone()));
         Ok(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{Disk, DiskFaults};
+
+    #[test]
+    fn bytes_stay_readable_and_in_order_while_the_write_thread_fails_and_recovers() {
+        let (root, disk) = (tempfile::tempdir().unwrap(), Disk::with_fault_injection());
+        let directory = Arc::new(StoreDirectory::new(root.path(), disk.clone()));
+        let open_log =
+            || SegmentLog::open(directory.clone(), "log", LogExtent::default(), 50).unwrap();
+        let assert_items = |log: &mut SegmentLog, item_count: u8| {
+            assert_eq!(log.get_end(), 10 * u64::from(item_count));
+            for index in 0..item_count {
+                assert_eq!(
+                    log.locate(10 * u64::from(index), 10).unwrap().read().unwrap(),
+                    [index; 10]
+                );
+            }
+        };
+        let (mut log, mut thread, mut error_count) = (open_log(), WriteThread::default(), 0);
+        for index in 0..100 {
+            disk.set_faults(DiskFaults { is_full: index % 13 > 8, ..DiskFaults::default() });
+            log.buffer.extend([index; 10]);
+            let result = if index % 7 == 0 { log.flush() } else { log.start_flush(&mut thread) };
+            error_count += usize::from(result.is_err_and(|error| error.is_disk_full()));
+            assert_items(&mut log, index + 1);
+        }
+        assert!(error_count >= 7);
+        drop(log);
+        let mut log = open_log();
+        log.include_tail();
+        assert_items(&mut log, 100);
     }
 }

@@ -16,6 +16,7 @@ use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::record::LiteralTable;
 use crate::segment_log::SegmentLog;
 use crate::snapshots::{SnapshotKey, Snapshots};
+use crate::write_thread::WriteThread;
 
 /// The length at which a log continues in a new segment file.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 64 * 1024 * 1024;
@@ -73,6 +74,7 @@ pub(crate) struct StoreState {
     /// The write-back of every byte before these locations has started.
     pub write_back_ends: LogEnds,
     pub is_disk_full: bool,
+    write_thread: WriteThread,
 }
 
 impl StoreState {
@@ -83,6 +85,20 @@ impl StoreState {
     /// Writes all buffers, bodies before the records that refer to them.
     pub fn flush(&mut self) -> Result<()> {
         let result = self.logs.iter_mut().rev().try_for_each(SegmentLog::flush);
+        self.record_flush_result(result)
+    }
+
+    /// Like [`Self::flush`] for `byte_count` buffered bytes, but may return before they are written.
+    pub fn start_flush(&mut self, byte_count: usize) -> Result<()> {
+        if self.is_disk_full || !self.write_thread.record_append(byte_count) {
+            return self.flush();
+        }
+        let result =
+            self.logs.iter_mut().rev().try_for_each(|log| log.start_flush(&mut self.write_thread));
+        self.record_flush_result(result)
+    }
+
+    fn record_flush_result(&mut self, result: Result<()>) -> Result<()> {
         self.is_disk_full = result.as_ref().is_err_and(|error| error.is_disk_full());
         result
     }
@@ -131,6 +147,7 @@ impl Store {
             checkpoint_ends,
             write_back_ends: checkpoint_ends,
             is_disk_full: false,
+            write_thread: WriteThread::default(),
         };
         Ok(Self {
             key_hasher: KeyHasher { seed: manifest.key_seed },

@@ -31,26 +31,32 @@ impl Operation {
     pub const IS_NEW: u32 = 1;
     pub const IS_EVIDENCE_ID: u32 = 2;
 
+    #[inline]
     fn decode(bytes: &[u8; 4]) -> Self {
         Self(u32::from_le_bytes(*bytes))
     }
 
+    #[inline]
     fn get_plain_length(self) -> usize {
         (self.0 >> 20) as usize
     }
 
+    #[inline]
     fn get_kind(self) -> u32 {
         self.0 >> 16 & 15
     }
 
+    #[inline]
     fn get_argument(self) -> u16 {
         self.0 as u16
     }
 
+    #[inline]
     fn is_value_with(self, flags: u32) -> bool {
         self.get_kind() & (Self::VALUE | flags) == Self::VALUE | flags
     }
 
+    #[inline]
     fn count_bytes(self) -> usize {
         self.get_plain_length() + usize::from(self.is_value_with(Self::IS_NEW)) * VALUE_BYTES
     }
@@ -154,7 +160,12 @@ impl TemplateDecoder {
     /// Speeds up decoding `templates` soon. It changes nothing.
     pub fn prefetch_slots(&self, templates: Templates) {
         for operation in templates.operations.iter().map(Operation::decode) {
-            prefetch_value(&self.local_copies[usize::from(operation.get_argument())].location);
+            let slot_index = usize::from(operation.get_argument());
+            prefetch_value(&self.local_copies[slot_index].location);
+            // Slot 0 stands for no value, which avoids an unpredictable branch.
+            prefetch_value(
+                &self.values[slot_index * usize::from(operation.is_value_with(Operation::IS_NEW))],
+            );
         }
     }
 
@@ -194,7 +205,8 @@ impl TemplateDecoder {
             if operation.is_value_with(0) {
                 let slot_index = self.update_slot(operation, new_value);
                 let LocalCopy { location, hash } = &mut self.local_copies[slot_index];
-                *location = encoder.write_value(&self.values[slot_index], *hash, *location, output);
+                let value = new_value.unwrap_or(&self.values[slot_index]);
+                *location = encoder.write_value(value, *hash, *location, output);
             } else if operation.get_kind() == Operation::LOCAL_FIELD {
                 write_local_field(operation.get_argument(), encoder, output);
             } else if operation.get_kind() == Operation::END {

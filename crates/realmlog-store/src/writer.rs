@@ -31,22 +31,21 @@ impl Store {
     /// Writes the buffers if they are large. A caller does this before it changes its own state,
     /// so that a failure leaves both unchanged.
     pub fn reserve_buffer_space(&self) -> Result<()> {
-        self.flush_above(FLUSH_THRESHOLD_BYTES)
+        self.flush_with(|state, byte_count| {
+            if byte_count > FLUSH_THRESHOLD_BYTES { state.start_flush(byte_count) } else { Ok(()) }
+        })
     }
 
     /// Writes the buffers to the page cache. On a full disk they stay in memory, and this fails
     /// only once they reach their bound.
     pub fn flush(&self) -> Result<()> {
-        self.flush_above(0)
+        self.flush_with(|state, _| state.flush())
     }
 
-    fn flush_above(&self, threshold_bytes: usize) -> Result<()> {
+    fn flush_with(&self, flush: impl FnOnce(&mut StoreState, usize) -> Result<()>) -> Result<()> {
         let mut state = self.state.lock();
         let buffered_bytes: usize = state.logs.iter().map(|log| log.buffer.len()).sum();
-        if buffered_bytes <= threshold_bytes {
-            return Ok(());
-        }
-        match state.flush() {
+        match flush(&mut state, buffered_bytes) {
             Err(error) if error.is_disk_full() && buffered_bytes < MAX_BUFFERED_BYTES => Ok(()),
             result => result,
         }
@@ -88,6 +87,7 @@ impl StoreWriter<'_> {
             template,
             plain_start: start + RECORD_HEADER_BYTES,
         };
+        prefetch_spare_capacity(buffer);
         buffer.extend_from_slice(&[0; RECORD_HEADER_BYTES]);
         encode(&mut encoder, buffer);
         encoder.push_operation(Operation::END, 0, buffer);
@@ -120,4 +120,9 @@ impl StoreWriter<'_> {
     pub fn insert_key(&mut self, key: IndexKey, location: u64) {
         self.state.memtable.insert(key.0, location);
     }
+}
+
+/// Loads the part of `buffer` that the record after the next one will fill with many small stores.
+fn prefetch_spare_capacity(buffer: &mut Vec<u8>) {
+    buffer.spare_capacity_mut().get(384..896).into_iter().for_each(realmlog_crypto::prefetch_value);
 }

@@ -114,6 +114,14 @@ impl EvidenceCache {
         self.resolve_station(id, ErrorCode::InvalidCertificate)
     }
 
+    /// Like [`Self::get_station`] for an `id` of any kind, without building an error.
+    pub fn find_station(&self, id: &EvidenceId) -> Option<Arc<VerifiedStation>> {
+        match self.objects.read().by_id.get(id) {
+            Some(CachedObject::Station(station)) => Some(station.clone()),
+            _ => None,
+        }
+    }
+
     /// Checks the part of rule V4 that concerns `checkpoint` alone.
     pub fn resolve_checkpoint(
         &self,

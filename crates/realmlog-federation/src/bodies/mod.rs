@@ -73,7 +73,8 @@ impl Context {
         let BodyStatus::Present(body) = stored.body else { return None };
         let circle = stored.entry.event.get_body_circle(stored.event_id);
         let is_entitled = *caller == self.organization
-            || ledger.read_state(realm, |state| is_entitled_to_circle(state, caller, &circle))?;
+            || ledger
+                .read_membership(realm, |state| is_entitled_to_circle(state, caller, &circle))?;
         is_entitled.then_some(body)
     }
 }

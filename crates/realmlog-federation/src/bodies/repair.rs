@@ -99,7 +99,7 @@ impl Context {
     /// Returns the station, other members, the former station and the siblings.
     pub fn list_body_sources(&self, realm: &RealmId) -> Vec<Link> {
         let mut sources = self.list_fallback_sources(realm);
-        let former = self.ledgers.mirror.read_state(realm, |state| {
+        let former = self.ledgers.mirror.read_membership(realm, |state| {
             state.list_tenures().iter().nth_back(1).map(|(_, station)| *station)
         });
         if let Some(former_station) = former.flatten() {

@@ -82,7 +82,7 @@ impl Context {
         let circles: Vec<_> = entries.map(|entry| find_body_circle(&entry.event)).collect();
         let mut entitlements: HashMap<_, _> =
             circles.iter().map(|circle| (*circle, false)).collect();
-        self.ledgers.select_ledger(&run.realm)?.read_state(&run.realm, |state| {
+        self.ledgers.select_ledger(&run.realm)?.read_membership(&run.realm, |state| {
             for (circle, is_entitled) in &mut entitlements {
                 *is_entitled = is_entitled_to_circle(state, caller, circle);
             }

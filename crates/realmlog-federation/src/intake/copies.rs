@@ -61,7 +61,7 @@ impl Context {
         let mirror = &self.ledgers.mirror;
         let has_evidence = |id: &_| {
             let is_stored = self.ensure_mirror_evidence(id, mirror.get_change_cursor().epoch);
-            if let Ok(station) = self.evidence_cache.get_station(id) {
+            if let Some(station) = self.evidence_cache.find_station(id) {
                 self.observe_key_epoch(station.organization, station.key_epoch);
             }
             is_stored

@@ -17,6 +17,9 @@ use realmlog_store::disk::Disk;
 
 use crate::workload::Workload;
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const EVENTS_PER_CHECKPOINT: usize = 200_000;
 const SAMPLE_COUNT: usize = 10_000;
 const PAGE_ENTRIES: usize = 100;

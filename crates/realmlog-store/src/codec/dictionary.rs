@@ -159,6 +159,7 @@ impl DecodeDictionary for StreamDecoder {
     }
 }
 
+#[inline]
 pub(crate) fn write_literal(value: &[u8; 32], output: &mut Vec<u8>) {
     output.push(0);
     output.extend_from_slice(value);
@@ -166,6 +167,7 @@ pub(crate) fn write_literal(value: &[u8; 32], output: &mut Vec<u8>) {
 
 /// Hashes a dictionary value. A collision costs only compression. The function is part of the
 /// storage format.
+#[inline]
 pub(crate) fn hash_value(value: &[u8; 32]) -> u32 {
     let hash = value
         .chunks_exact(8)

@@ -144,7 +144,17 @@ pub fn decode_entry(
     dictionary: &mut impl DecodeDictionary,
 ) -> Result<Entry, CodecError> {
     let event = decode_signed_event(input, context, dictionary)?;
-    let admission = Admission {
+    Ok(Entry { event, admission: decode_admission(input, context, dictionary)? })
+}
+
+/// Decodes the part of an entry that follows its event.
+#[inline]
+pub fn decode_admission(
+    input: &mut &[u8],
+    context: &EntryContext,
+    dictionary: &mut impl DecodeDictionary,
+) -> Result<Admission, CodecError> {
+    Ok(Admission {
         checkpoint: AuthorityCheckpoint {
             organization: OrganizationId(decode_id(input, dictionary)?),
             station_certificate: EvidenceId(decode_id(input, dictionary)?),
@@ -153,8 +163,7 @@ pub fn decode_entry(
         },
         time: read_delta(input, context.timestamp)?,
         batch: decode_batch_signature(input, dictionary)?,
-    };
-    Ok(Entry { event, admission })
+    })
 }
 
 /// Encodes a batch signature. Others of the same batch cost little more than their own leaf.

@@ -18,6 +18,7 @@ pub enum CodecError {
 }
 
 /// Appends `value` in LEB128.
+#[inline]
 pub fn write_varint(mut value: u64, output: &mut Vec<u8>) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
@@ -27,6 +28,7 @@ pub fn write_varint(mut value: u64, output: &mut Vec<u8>) {
 }
 
 /// Reads an LEB128 integer.
+#[inline]
 pub fn read_varint(input: &mut &[u8]) -> Result<u64, CodecError> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
@@ -58,6 +60,7 @@ pub fn read_varint_u32(input: &mut &[u8], field: &'static str) -> Result<u32, Co
 }
 
 /// Appends `value` as its zigzag-coded, wrapping difference from `base`.
+#[inline]
 pub fn write_delta(value: u64, base: u64, output: &mut Vec<u8>) {
     let delta = value.wrapping_sub(base) as i64;
     write_varint(((delta << 1) ^ (delta >> 63)) as u64, output);

@@ -5,6 +5,7 @@
 //! line has arrived.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use realmlog_crypto::prefetch_value;
@@ -16,7 +17,7 @@ const SHARD_BITS: u32 = 5;
 const MIN_SLOT_COUNT: usize = 16;
 const MAX_QUEUED_ENTRIES: usize = 8;
 
-/// A hash table with linear probing. A slot holds a key and its location plus one, or zeros.
+/// A hash table with linear probing. A slot holds a key and its location plus one, which is 0 if it is empty.
 #[derive(Default)]
 struct Shard {
     slots: Vec<(u64, u64)>,
@@ -56,7 +57,8 @@ impl Shard {
 
     #[cold]
     fn resize(&mut self, slot_count: usize) {
-        let previous_slots = std::mem::replace(&mut self.slots, vec![(0, 0); slot_count]);
+        // Zeroed pages would fault twice: once for the first lookup and once for the insertion.
+        let previous_slots = std::mem::replace(&mut self.slots, vec![(u64::MAX, 0); slot_count]);
         for slot in previous_slots.into_iter().filter(|slot| slot.1 != 0) {
             let index = self.find_index(slot.0);
             self.slots[index] = slot;
@@ -79,8 +81,11 @@ pub(crate) struct Memtable {
 impl Memtable {
     /// Returns an empty table that takes as many keys as this one without a resize.
     pub fn create_successor(&self) -> Self {
-        let key_count: usize = self.shards.iter().map(|shard| shard.key_count).sum();
-        Self { initial_slot_count: (7 * key_count / 4) >> SHARD_BITS, ..Self::default() }
+        Self { initial_slot_count: (7 * self.count_keys() / 4) >> SHARD_BITS, ..Self::default() }
+    }
+
+    fn count_keys(&self) -> usize {
+        self.shards.iter().map(|shard| shard.key_count).sum()
     }
 
     pub fn insert(&mut self, key: u64, location: u64) {
@@ -117,7 +122,7 @@ impl Memtable {
     }
 
     /// Iterates over all entries in no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = IndexEntry> {
+    fn iter(&self) -> impl Iterator<Item = IndexEntry> {
         let slots = self.shards.iter().flat_map(|shard| &shard.slots);
         let older = self.older_locations.iter();
         slots
@@ -129,4 +134,26 @@ impl Memtable {
 
 fn get_shard_index(key: u64) -> usize {
     (key >> (u64::BITS - SHARD_BITS)) as usize
+}
+
+/// Returns the entries of all `memtables` in ascending order.
+pub(crate) fn sort_entries(memtables: &[Arc<Memtable>]) -> Vec<IndexEntry> {
+    let list_entries = || memtables.iter().flat_map(|memtable| memtable.iter());
+    // Keys are uniformly distributed, so a counting sort leaves only short buckets to compare.
+    let bucket_count =
+        memtables.iter().map(|memtable| memtable.count_keys()).sum::<usize>() / 2 + 1;
+    let get_bucket = |key: u64| ((u128::from(key) * bucket_count as u128) >> u64::BITS) as usize;
+    let mut starts = vec![0u32; bucket_count + 1];
+    list_entries().for_each(|entry| starts[get_bucket(entry.0)] += 1);
+    for bucket in 1..=bucket_count {
+        starts[bucket] += starts[bucket - 1];
+    }
+    let mut sorted = vec![(0, 0); starts[bucket_count] as usize];
+    list_entries().for_each(|entry| {
+        let start = &mut starts[get_bucket(entry.0)];
+        *start -= 1;
+        sorted[*start as usize] = entry;
+    });
+    starts.windows(2).for_each(|ends| sorted[ends[0] as usize..ends[1] as usize].sort_unstable());
+    sorted
 }

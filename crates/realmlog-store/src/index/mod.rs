@@ -12,7 +12,7 @@ mod merge;
 mod run;
 
 pub use key::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
-pub(crate) use memtable::Memtable;
+pub(crate) use memtable::{Memtable, sort_entries};
 pub(crate) use run::{Run, RunDescriptor};
 
 use std::sync::Arc;
