@@ -170,6 +170,10 @@ impl Content {
             segment.iter().map(move |commit| (&**realm, commit.get_entries()))
         });
         self.prefetch_entries(commits);
+        let (writer, certificates) =
+            (self.store.lock_writer(), runs.iter().flat_map(|run| &*run.certificate));
+        certificates.for_each(|certificate| writer.prefetch_signature(&certificate.batch));
+        drop(writer);
         let (states, histories): (Vec<_>, Vec<_>) =
             realms.iter_mut().map(|realm| self.split_realm(realm)).unzip();
         let inputs = states.into_iter().zip(&histories).zip(runs.iter_mut());

@@ -99,12 +99,10 @@ impl RealmReader<'_> {
         key: Key,
         is_match: impl Fn(CircleId, &MessageReference) -> bool,
     ) -> Result<bool> {
-        let found = self.find_entry(key, 0, |entry| {
-            let event = &entry.stored.entry.event;
-            matches!(&event.action, Action::MessageRedact(target) if is_match(event.circle, target))
-                .then_some(())
-        })?;
-        Ok(found.is_some())
+        let redactions = self.list_matching_entries(key, 0,
+|stored| matches!(stored.entry.event.action, Action::MessageRedact(_)),
+|event| matches!(&event.action, Action::MessageRedact(target) if is_match(event.circle, target)))?;
+        Ok(!redactions.is_empty())
     }
 
     /// Indexes the redaction in the chunk at `location`, and lists the post and the edits that it
@@ -119,11 +117,17 @@ impl RealmReader<'_> {
         let author_fingerprint =
             hash_identity(self.content.store.get_key_hasher(), &message.author) as u32;
         // The reducer accepts a reference to any event, so the post must be matched here.
-        if let Some(post) = self.find_event_without_admission(&message.post, 0)?
-            && let event = &post.stored.entry.event
-            && (&event.action, event.circle) == (&Action::MessagePost, circle)
-            && post.stored.author_fingerprint == author_fingerprint
-            && !self.is_redacted(event)?
+        let mut posts = self.list_matching_entries(
+            Key::Event(&message.post),
+            0,
+            |stored| {
+                stored.entry.event.action == Action::MessagePost
+                    && stored.author_fingerprint == author_fingerprint
+            },
+            |event| event.circle == circle && event.compute_id() == message.post,
+        )?;
+        if let Some(post) = posts.pop()
+            && !self.is_redacted(&post.stored.entry.event)?
         {
             self.content.insert_key(Key::RedactedPost(&message.post), location);
             covered.push(post);
@@ -131,13 +135,12 @@ impl RealmReader<'_> {
         if !self.is_message_redacted(circle, message)? {
             let message_id = message.compute_message_id(self.view.head.realm, circle);
             self.content.insert_key(Key::Redaction(&message_id), location);
-            self.find_entry(Key::Edit(&message_id), 0, |entry| {
-                let event = &entry.stored.entry.event;
-                if (&event.action, event.circle) == (&Action::MessageEdit(*message), circle) {
-                    covered.push(entry);
-                }
-                None::<()>
-            })?;
+            covered.extend(self.list_matching_entries(
+                Key::Edit(&message_id),
+                0,
+                |stored| stored.entry.event.action == Action::MessageEdit(*message),
+                |event| event.circle == circle,
+            )?);
         }
         Ok(covered)
     }
@@ -164,7 +167,7 @@ impl Content {
                 continue;
             }
             let mut find_stored = || {
-                reader.find_event_without_admission(&id, commit_location)?.ok_or_else(|| {
+                reader.find_event(&id, commit_location)?.ok_or_else(|| {
                     self.build_corruption_error(format!("event {id} is not indexed"))
                 })
             };
@@ -196,7 +199,7 @@ impl Content {
         body: &Body,
     ) -> Result<bool> {
         let mut reader = RealmReader::starting_at(self, realm, position.commit_number);
-        let Some(entry) = reader.read_entry(position)? else { return Ok(false) };
+        let Some(entry) = reader.peek_entry(position)? else { return Ok(false) };
         let event = &entry.stored.entry.event;
         if event.check_body(Some(body)).is_err() || !reader.is_body_missing(&entry)? {
             return Ok(false);

@@ -246,26 +246,39 @@ pub(crate) fn encode_chunk(
     }
 }
 
-/// Which dictionary values of a chunk are read. Each can cost a system call.
+/// Which dictionary references of a chunk are resolved. Each can cost a system call. The others
+/// decode as zeros.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ChunkParts {
     All,
-    /// Referenced values in admissions and certificates decode as zeros.
-    Events,
+    /// Those in the events, without admissions, whose offsets are set in this bit mask.
+    Events(u16),
 }
 
-/// The dictionary for the admissions and certificates of a chunk.
-struct AttestationDecoder<'a, D>(&'a mut D, ChunkParts);
+impl ChunkParts {
+    fn includes_event(self, offset: usize) -> bool {
+        match self {
+            Self::All => true,
+            Self::Events(mask) => offset < MAX_CHUNK_ENTRIES && mask >> offset & 1 == 1,
+        }
+    }
+}
 
-impl<D: DecodeDictionary> DecodeDictionary for AttestationDecoder<'_, D> {
+struct PartDecoder<'a, D> {
+    dictionary: &'a mut D,
+    is_resolved: bool,
+}
+
+impl<D: DecodeDictionary> DecodeDictionary for PartDecoder<'_, D> {
+    #[inline]
     fn decode_value(
         &mut self,
         class: ValueClass,
         input: &mut &[u8],
     ) -> Result<[u8; 32], CodecError> {
-        match (self.1, input.first()) {
-            (ChunkParts::Events, Some(1..)) => read_varint(input).map(|_| [0; 32]),
-            _ => self.0.decode_value(class, input),
+        match input.first() {
+            Some(1..) if !self.is_resolved => read_varint(input).map(|_| [0; 32]),
+            _ => self.dictionary.decode_value(class, input),
         }
     }
 }
@@ -293,7 +306,7 @@ pub(crate) fn decode_chunk_parts(
     let mut links = None;
     if flags & IS_CONTINUATION == 0 {
         let predecessor = read_borsh(input)?;
-        let dictionary = &mut AttestationDecoder(dictionary, parts);
+        let dictionary = &mut PartDecoder { dictionary, is_resolved: parts == ChunkParts::All };
         let mut decode_if = |flag| {
             (flags & flag != 0).then(|| codec::decode_certificate(input, dictionary)).transpose()
         };
@@ -301,9 +314,16 @@ pub(crate) fn decode_chunk_parts(
         links = Some(CommitLinks { predecessor, handoff, certificate });
     }
     let context = header.get_entry_context(realm);
+    let mut offset = 0;
     let entries = codec::decode_list(input, |input| {
-        let event = codec::decode_signed_event(input, &context, dictionary)?;
-        let dictionary = &mut AttestationDecoder(dictionary, parts);
+        let is_resolved = parts.includes_event(offset);
+        offset += 1;
+        let event = codec::decode_signed_event(
+            input,
+            &context,
+            &mut PartDecoder { dictionary, is_resolved },
+        )?;
+        let dictionary = &mut PartDecoder { dictionary, is_resolved: parts == ChunkParts::All };
         let entry =
             Entry { event, admission: codec::decode_admission(input, &context, dictionary)? };
         let body_location = read_varint(input)?.checked_sub(1);

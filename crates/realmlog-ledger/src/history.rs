@@ -47,9 +47,13 @@ impl<'a> LedgerHistory<'a> {
         if self.content.store.find_by_key(key, min_location, |_| Ok(Some(())))?.is_none() {
             return Ok(None);
         }
-        let entry = RealmReader::new(self.content, self.view)
-            .find_event_without_admission(id, min_location)?;
-        Ok(entry.map(|entry| entry.position))
+        let entries = RealmReader::new(self.content, self.view).list_matching_entries(
+            Key::Event(id),
+            min_location,
+            |_| true,
+            |event| event.compute_id() == *id,
+        )?;
+        Ok(entries.first().map(|entry| entry.position))
     }
 
     fn locate_commit(&self, number: u64) -> Result<RecentCommit> {

@@ -16,14 +16,16 @@ impl Content {
     /// Speeds up appending copies of `commits` next.
     pub fn prefetch_copies<'a, 'f: 'a>(&self, commits: impl Iterator<Item = &'a CommitFacts<'f>>) {
         let all_realms = self.realms.read();
-        let mut found = Vec::with_capacity(commits.size_hint().0);
+        let mut found = Vec::with_capacity(MAX_GROUP_ENTRIES);
         found.extend(
             commits.filter_map(|commit| Some((commit, all_realms.get(&commit.header.realm)?))),
         );
         found.iter().for_each(|(_, lock)| prefetch_value(&***lock));
         for (commit, lock) in found {
             let Some(realm) = lock.try_read() else { continue };
-            prefetch_recent_commits(&realm, commit.entries[0].basis.commit_number);
+            for entry in &commit.entries {
+                prefetch_recent_commits(&realm, entry.basis.commit_number);
+            }
             realm.state_delta.commit_hashes.last().into_iter().for_each(prefetch_value);
             realm.state_delta.writes.last().into_iter().for_each(prefetch_value);
         }
@@ -38,7 +40,7 @@ impl Content {
         for entry in groups.clone().flat_map(|(_, entries)| entries).take(2 * MAX_GROUP_ENTRIES) {
             prefetch_value(entry.get_entry());
         }
-        let mut writer = self.store.lock_writer();
+        let writer = self.store.lock_writer();
         for (realm, entries) in groups {
             for entry in entries.iter().take(2 * MAX_GROUP_ENTRIES) {
                 prefetch_recent_commits(realm, entry.get_event().basis.commit_number);

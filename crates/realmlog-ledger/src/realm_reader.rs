@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use realmlog_protocol::{Cursor, EventId};
+use realmlog_protocol::{Cursor, Event, EventId};
 use realmlog_store::{Record, Result, SEQUENCE_GROUP_SIZE, StoreReader};
 
 use crate::commit_record::{
@@ -133,48 +133,74 @@ impl<'a> RealmReader<'a> {
 
     /// Finds an event whose chunk is not before `min_location`.
     pub fn find_event(&mut self, id: &EventId, min_location: u64) -> Result<Option<LocatedEntry>> {
-        self.find_entry(Key::Event(id), min_location, |entry| {
-            (entry.stored.entry.event.compute_id() == *id).then_some(entry)
-        })
-    }
-
-    /// Like [`Self::find_event`] with fewer reads. The entry's admission is not valid.
-    pub fn find_event_without_admission(
-        &mut self,
-        id: &EventId,
-        min_location: u64,
-    ) -> Result<Option<LocatedEntry>> {
-        let (content, realm) = (self.content, self.view.head.realm);
+        let content = self.content;
         let min_location = min_location.max(self.view.start_location);
-        let select_entry = |chunk: Chunk| {
-            chunk.into_located_entries().find(|entry| entry.stored.entry.event.compute_id() == *id)
-        };
         content.store.find_by_key(content.hash_key(Key::Event(id)), min_location, |location| {
             let Some(chunk) = self.read_chunk_record(location)? else { return Ok(None) };
-            let events = self.reader.decode_unverified(&chunk.record, |input, dictionary| {
-                decode_chunk_parts(realm, location, ChunkParts::Events, input, dictionary)
-            });
-            // The id verifies an event's values. Without a match, only the checksum can show damage.
-            match events.and_then(select_entry) {
-                None => Ok(select_entry(self.decode_chunk(&chunk)?)),
-                found => Ok(found),
-            }
+            let mut entries = self.decode_chunk(&chunk)?.into_located_entries();
+            Ok(entries.find(|entry| entry.stored.entry.event.compute_id() == *id))
         })
     }
 
-    /// Offers `select` each entry of the chunks indexed under `key`, until it returns a value.
-    pub fn find_entry<T>(
+    /// Like [`Self::read_entry`] with fewer reads. The admission is not valid, and the event's circle,
+    /// evidence id and basis digest are unverified.
+    pub fn peek_entry(&mut self, position: Cursor) -> Result<Option<LocatedEntry>> {
+        if position.commit_number > self.view.head.number {
+            return Ok(None);
+        }
+        let chunk = self.seek_chunk(position, position.commit_number)?;
+        let mask = 1 << (position.entry_index as usize % MAX_CHUNK_ENTRIES);
+        match self.peek_events(&chunk, mask).find(|entry| entry.position == position) {
+            None => self.read_entry(position),
+            found => Ok(found),
+        }
+    }
+
+    /// Lists the matching entries of the chunks indexed under `key`, without valid admissions.
+    ///
+    /// `is_candidate` sees entries whose circle, evidence id and basis digest may be zero. They are
+    /// read only for candidates, and `is_match` must verify those that the caller uses.
+    pub fn list_matching_entries(
         &mut self,
         key: Key,
         min_location: u64,
-        mut select: impl FnMut(LocatedEntry) -> Option<T>,
-    ) -> Result<Option<T>> {
-        let content = self.content;
+        is_candidate: impl Fn(&ChunkEntry) -> bool,
+        is_match: impl Fn(&Event) -> bool,
+    ) -> Result<Vec<LocatedEntry>> {
+        let (content, mut entries) = (self.content, Vec::new());
         let min_location = min_location.max(self.view.start_location);
+        let is_selected = |entry: &LocatedEntry| {
+            is_candidate(&entry.stored) && is_match(&entry.stored.entry.event)
+        };
         content.store.find_by_key(content.hash_key(key), min_location, |location| {
             let Some(chunk) = self.read_chunk_record(location)? else { return Ok(None) };
-            Ok(self.decode_chunk(&chunk)?.into_located_entries().find_map(&mut select))
-        })
+            let offsets = self.peek_events(&chunk, 0).take(MAX_CHUNK_ENTRIES).enumerate();
+            let mask = offsets
+                .map(|(offset, entry)| u16::from(is_candidate(&entry.stored)) << offset)
+                .sum();
+            let previous_count = entries.len();
+            entries.extend(self.peek_events(&chunk, mask).filter(is_selected));
+            if entries.len() == previous_count {
+                // Only the checksum tells a mismatch from a damaged value.
+                entries
+                    .extend(self.decode_chunk(&chunk)?.into_located_entries().filter(is_selected));
+            }
+            Ok(None::<()>)
+        })?;
+        Ok(entries)
+    }
+
+    /// Decodes [`ChunkParts::Events`]. Yields nothing after an error.
+    fn peek_events(
+        &mut self,
+        chunk: &ChunkRecord,
+        mask: u16,
+    ) -> impl Iterator<Item = LocatedEntry> + use<> {
+        let (realm, location) = (self.view.head.realm, chunk.record.location);
+        let decoded = self.reader.decode_unverified(&chunk.record, |input, dictionary| {
+            decode_chunk_parts(realm, location, ChunkParts::Events(mask), input, dictionary)
+        });
+        decoded.into_iter().flat_map(Chunk::into_located_entries)
     }
 
     /// Returns `None` unless the record at `location` is a chunk of this realm up to the head.

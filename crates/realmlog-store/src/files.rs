@@ -80,6 +80,7 @@ pub(crate) fn compute_checksum(position: u64, bytes: &[u8]) -> u32 {
 }
 
 /// Decodes up to eight little-endian bytes.
+#[inline]
 pub(crate) fn decode_integer(bytes: &[u8]) -> u64 {
     let mut padded = [0; 8];
     padded[..bytes.len()].copy_from_slice(bytes);

@@ -67,8 +67,23 @@ impl BodyLocation {
 pub(crate) struct LiteralTable(Vec<([u8; 32], u64)>);
 
 impl LiteralTable {
-    pub fn prefetch_slot(&mut self, class: ValueClass, value: &[u8; 32]) {
-        realmlog_crypto::prefetch_value(self.get_slot(get_slot_index(class, hash_value(value))));
+    #[inline]
+    pub fn prefetch_slot(&self, class: ValueClass, value: &[u8; 32]) {
+        let slot_index = get_slot_index(class, hash_value(value));
+        self.0.get(usize::from(slot_index)).into_iter().for_each(realmlog_crypto::prefetch_value);
+    }
+
+    /// Returns the slot that holds `value`, or else the older one of the two that can hold it.
+    #[inline]
+    fn select_identifier_slot(&mut self, value: &[u8; 32], hash: u32) -> u16 {
+        let first_index = get_slot_index(ValueClass::Identifier, hash);
+        let (first_value, first_location) = *self.get_slot(first_index);
+        if first_value == *value {
+            return first_index;
+        }
+        let (second_value, second_location) = self.get_slot(first_index ^ 1);
+        let is_older = *second_location & !IS_IN_TEMPLATE < first_location & !IS_IN_TEMPLATE;
+        first_index ^ u16::from((second_value == value) | is_older)
     }
 
     pub fn restart_templates(&mut self) {
@@ -163,7 +178,10 @@ impl RecordEncoder<'_> {
         output: &mut Vec<u8>,
     ) {
         let hash = hash_value(value);
-        let slot_index = get_slot_index(class, hash);
+        let slot_index = match class {
+            ValueClass::Identifier => self.literals.select_identifier_slot(value, hash),
+            ValueClass::Transient => get_slot_index(class, hash),
+        };
         let (literal, location) = self.literals.get_slot(slot_index);
         let location = if literal == value { *location } else { 0 };
         let is_new = location & IS_IN_TEMPLATE == 0;
@@ -172,11 +190,12 @@ impl RecordEncoder<'_> {
         if is_new && let Some(template) = &mut self.template {
             template.bytes.extend_from_slice(value);
         }
-        let location = self.write_value(value, hash, location & !IS_IN_TEMPLATE, output);
+        let written = self.write_value(value, hash, location & !IS_IN_TEMPLATE, output);
         self.plain_start = output.len();
-        let is_in_template = !is_new || self.template.is_some();
-        *self.literals.get_slot(slot_index) =
-            (*value, location + u64::from(is_in_template) * IS_IN_TEMPLATE);
+        let new_location = written + u64::from(!is_new || self.template.is_some()) * IS_IN_TEMPLATE;
+        if new_location != location {
+            *self.literals.get_slot(slot_index) = (*value, new_location);
+        }
     }
 }
 

@@ -57,10 +57,9 @@ impl LedgerBatch<'_> {
         let mut unapplied = Vec::new();
         for group in frame.runs.chunks(GROUP_LENGTH) {
             group.iter().for_each(|run| decoder.templates.prefetch_slots(run.templates));
-            self.ledger
-                .shared
-                .lock_content()
-                .prefetch_copies(group.iter().map(|run| &run.commits[0].0));
+            self.ledger.shared.lock_content().prefetch_copies(
+                group.iter().flat_map(|run| &run.commits).map(|(commit, _)| commit),
+            );
             for run in group {
                 let mut templates = run.templates;
                 let is_unapplied = run.is_certified

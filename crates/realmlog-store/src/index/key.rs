@@ -18,6 +18,7 @@ pub struct KeyHasher {
 
 impl KeyHasher {
     /// Returns the key of `id` in the caller's key space `namespace`.
+    #[inline]
     pub fn hash_id(&self, namespace: u8, id: &[u8; 32]) -> IndexKey {
         let initial = mix(self.seed, u64::from(namespace));
         IndexKey(id.chunks_exact(8).map(decode_integer).fold(initial, mix))

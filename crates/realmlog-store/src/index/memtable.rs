@@ -105,7 +105,12 @@ impl Memtable {
 
     pub fn prefetch_slot(&self, key: u64) {
         let shard = &self.shards[get_shard_index(key)];
-        shard.slots.get(shard.get_first_index(key)).into_iter().for_each(prefetch_value);
+        let index = shard.get_first_index(key);
+        // A probe often continues in the next cache line.
+        [index, index + 4]
+            .iter()
+            .filter_map(|index| shard.slots.get(*index))
+            .for_each(|slot| prefetch_value(&slot.0));
     }
 
     /// Appends the entries of `key` to `output`, newest first. An entry may repeat.
