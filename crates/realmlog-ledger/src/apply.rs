@@ -13,6 +13,7 @@ use crate::content::Content;
 use crate::copies::{FrameWriter, is_copyable};
 use crate::error::Result;
 use crate::evidence_closure::EvidenceReloader;
+use crate::prefetch::prefetch_bodies;
 use crate::realm::Realm;
 use crate::realm_groups::MAX_GROUP_ENTRIES;
 
@@ -169,11 +170,8 @@ impl Content {
         let commits = realms.iter().zip(segments).flat_map(|(realm, segment)| {
             segment.iter().map(move |commit| (&**realm, commit.get_entries()))
         });
-        self.prefetch_entries(commits);
-        let (writer, certificates) =
-            (self.store.lock_writer(), runs.iter().flat_map(|run| &*run.certificate));
-        certificates.for_each(|certificate| writer.prefetch_signature(&certificate.batch));
-        drop(writer);
+        self.prefetch_entries(commits, runs.iter().flat_map(|run| &*run.certificate));
+        prefetch_bodies(runs.iter().map(|run| run.bodies.as_slice()));
         let (states, histories): (Vec<_>, Vec<_>) =
             realms.iter_mut().map(|realm| self.split_realm(realm)).unzip();
         let inputs = states.into_iter().zip(&histories).zip(runs.iter_mut());

@@ -10,6 +10,7 @@ use crate::batch::LedgerBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::evidence_closure::EvidenceReloader;
+use crate::prefetch::prefetch_bodies;
 use crate::realm::Realm;
 
 /// The candidates for the next commit of one realm.
@@ -129,7 +130,9 @@ impl Builder<'_> {
         inputs: &mut [CommitInput],
     ) -> Vec<Result<BuiltCommit>> {
         let pairs = realms.iter().zip(&*inputs);
-        self.content.prefetch_entries(pairs.map(|(realm, input)| (&**realm, &input.entries[..])));
+        self.content
+            .prefetch_entries(pairs.map(|(realm, input)| (&**realm, &input.entries[..])), []);
+        prefetch_bodies(inputs.iter().map(|input| &input.bodies[..]));
         let (states, histories): (Vec<_>, Vec<_>) =
             realms.iter_mut().map(|realm| self.content.split_realm(realm)).unzip();
         let jobs =

@@ -5,12 +5,26 @@
 
 use realmlog_core::VerifiedEntry;
 use realmlog_crypto::prefetch_value;
+use realmlog_protocol::{Body, CommitCertificate};
+use realmlog_store::PrefetchList;
 
 use crate::commit_facts::CommitFacts;
 use crate::content::Content;
 use crate::keys::Key;
 use crate::realm::Realm;
 use crate::realm_groups::MAX_GROUP_ENTRIES;
+
+/// The CPU prefetches the rest of a longer body by itself.
+const PREFETCHED_BODY_BYTES: usize = 192;
+
+/// Speeds up copying the first bodies of each of `lists` soon.
+pub(crate) fn prefetch_bodies<'a>(lists: impl Iterator<Item = &'a [Option<Body>]>) {
+    for list in lists {
+        for body in list.iter().take(MAX_GROUP_ENTRIES).flatten() {
+            prefetch_value(&body.content[..body.content.len().min(PREFETCHED_BODY_BYTES)]);
+        }
+    }
+}
 
 impl Content {
     /// Speeds up appending copies of `commits` next.
@@ -35,24 +49,33 @@ impl Content {
     /// check prefetches the states by itself.
     pub fn prefetch_entries<'a>(
         &self,
-        groups: impl Iterator<Item = (&'a Realm, &'a [VerifiedEntry])> + Clone,
+        groups: impl Iterator<Item = (&'a Realm, &'a [VerifiedEntry])>,
+        certificates: impl IntoIterator<Item = &'a CommitCertificate>,
     ) {
-        for entry in groups.clone().flat_map(|(_, entries)| entries).take(2 * MAX_GROUP_ENTRIES) {
-            prefetch_value(entry.get_entry());
-        }
-        let writer = self.store.lock_writer();
+        let mut items = Vec::with_capacity(2 * MAX_GROUP_ENTRIES);
         for (realm, entries) in groups {
-            for entry in entries.iter().take(2 * MAX_GROUP_ENTRIES) {
-                prefetch_recent_commits(realm, entry.get_event().basis.commit_number);
-                writer.prefetch_entry(
-                    self.hash_key(Key::Event(&entry.get_event_id())),
-                    entry.get_entry(),
-                );
-            }
+            items.extend(
+                entries
+                    .iter()
+                    .map(|entry| (realm, entry))
+                    .take(2 * MAX_GROUP_ENTRIES - items.len()),
+            );
         }
+        items.iter().for_each(|(_, entry)| prefetch_value(entry.get_entry()));
+        for (realm, entry) in &items {
+            prefetch_recent_commits(realm, entry.get_event().basis.commit_number);
+            prefetch_value(&entry.get_entry().admission.batch.path.siblings[..]);
+        }
+        let mut list = PrefetchList::with_capacity(items.len());
+        for (_, entry) in items {
+            list.add_entry(self.hash_key(Key::Event(&entry.get_event_id())), entry.get_entry());
+        }
+        certificates.into_iter().for_each(|certificate| list.add_signature(&certificate.batch));
+        self.store.prefetch_slots(&list);
     }
 }
 
+#[inline]
 fn prefetch_recent_commits(realm: &Realm, basis_number: u64) {
     let basis = realm.get_recent_commit(basis_number);
     basis.into_iter().chain(realm.recent_commits.back()).for_each(prefetch_value);

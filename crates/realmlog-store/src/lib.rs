@@ -29,6 +29,7 @@ pub use error::{Result, StoreError};
 pub use export::{ExportedFile, clear_directory, replace_directory};
 pub use index::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
 pub use manifest::STORAGE_FORMAT_VERSION;
+pub use prefetch::PrefetchList;
 pub use reader::{RecordDecoder, StoreReader};
 pub use record::{BodyLocation, RECORD_HEADER_BYTES, Record, RecordEncoder};
 pub use snapshots::{SnapshotKey, SnapshotWriter};

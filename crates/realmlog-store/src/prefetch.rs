@@ -1,29 +1,60 @@
 //! Loads the index and dictionary slots of upcoming appends into the CPU's cache.
+//!
+//! Misses overlap only if few instructions lie between them, so slots are first listed and then read.
 
 use realmlog_protocol::{BatchSignature, Entry};
 
-use crate::codec::ValueClass::{Identifier, Transient};
+use crate::codec::{ValueClass, hash_value};
 use crate::index::IndexKey;
-use crate::writer::StoreWriter;
+use crate::record::get_slot_index;
+use crate::store::Store;
 
-impl StoreWriter<'_> {
-    /// Speeds up looking for `key` and encoding `entry` soon. It changes nothing.
-    #[inline]
-    pub fn prefetch_entry(&self, key: IndexKey, Entry { event, admission }: &Entry) {
-        let (state, checkpoint) = (&*self.state, &admission.checkpoint);
-        state.memtable.prefetch_slot(key.0);
-        for id in [&event.circle.0, &event.evidence_id.0, &checkpoint.revocation_hash.0] {
-            state.literals.prefetch_slot(Identifier, &id.0);
+/// The slots that some appends will use.
+pub struct PrefetchList {
+    keys: Vec<u64>,
+    literal_slots: Vec<u16>,
+}
+
+impl PrefetchList {
+    /// Creates a list with room for `entry_count` entries.
+    pub fn with_capacity(entry_count: usize) -> Self {
+        Self {
+            keys: Vec::with_capacity(entry_count),
+            literal_slots: Vec::with_capacity(20 * entry_count),
         }
-        self.prefetch_signature(&admission.batch);
     }
 
-    /// Speeds up encoding `batch` soon. It changes nothing.
+    /// Adds what looking for `key` and encoding `entry` reads.
     #[inline]
-    pub fn prefetch_signature(&self, batch: &BatchSignature) {
-        let siblings = batch.path.siblings.iter().map(|hash| &hash.0);
-        siblings
-            .chain(batch.signature.0.as_chunks().0)
-            .for_each(|value| self.state.literals.prefetch_slot(Transient, value));
+    pub fn add_entry(&mut self, key: IndexKey, Entry { event, admission }: &Entry) {
+        self.keys.push(key.0);
+        for id in [&event.circle.0, &event.evidence_id.0, &admission.checkpoint.revocation_hash.0] {
+            self.literal_slots.push(get_slot_index(ValueClass::Identifier, hash_value(&id.0)));
+        }
+        self.add_signature(&admission.batch);
     }
+
+    /// Adds what encoding `batch` reads.
+    #[inline]
+    pub fn add_signature(&mut self, batch: &BatchSignature) {
+        let values =
+            batch.path.siblings.iter().map(|hash| &hash.0).chain(batch.signature.0.as_chunks().0);
+        self.literal_slots
+            .extend(values.map(|value| get_slot_index(ValueClass::Transient, hash_value(value))));
+    }
+}
+
+impl Store {
+    /// Speeds up the appends of `list` if they come next. It changes nothing.
+    pub fn prefetch_slots(&self, list: &PrefetchList) {
+        let state = self.state.lock();
+        state.memtable.prefetch_slots(&list.keys);
+        state.literals.prefetch_slots(&list.literal_slots);
+    }
+}
+
+/// Performs the memory reads of `words`, none of which waits for another.
+#[inline]
+pub(crate) fn load_words(words: impl Iterator<Item = u64>) {
+    std::hint::black_box(words.fold(0, |combined, word| combined ^ word));
 }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use realmlog_protocol::EvidenceId;
 
 use crate::codec::{EncodeDictionary, ValueClass, hash_value, write_literal, write_varint};
+use crate::prefetch::load_words;
 use crate::store::BodyLog;
 use crate::template::{Operation, TemplateBuffer};
 
@@ -67,10 +68,9 @@ impl BodyLocation {
 pub(crate) struct LiteralTable(Vec<([u8; 32], u64)>);
 
 impl LiteralTable {
-    #[inline]
-    pub fn prefetch_slot(&self, class: ValueClass, value: &[u8; 32]) {
-        let slot_index = get_slot_index(class, hash_value(value));
-        self.0.get(usize::from(slot_index)).into_iter().for_each(realmlog_crypto::prefetch_value);
+    pub fn prefetch_slots(&self, slot_indexes: &[u16]) {
+        let slots = slot_indexes.iter().filter_map(|index| self.0.get(usize::from(*index)));
+        load_words(slots.map(|(value, location)| u64::from(value[0] ^ value[31]) ^ location));
     }
 
     /// Returns the slot that holds `value`, or else the older one of the two that can hold it.

@@ -5,10 +5,10 @@
 //! what goes between them. It names a dictionary value by its slot in the sender's table, and carries
 //! the value only the first time, so a [`TemplateDecoder`] must see every template in order.
 
-use realmlog_crypto::prefetch_value;
 use realmlog_protocol::{EvidenceId, Hash};
 
 use crate::codec::{CodecError, hash_value};
+use crate::prefetch::load_words;
 use crate::record::{RecordEncoder, SLOT_COUNT};
 
 const MAX_PLAIN_BYTES: usize = (1 << 12) - 1;
@@ -159,14 +159,12 @@ impl TemplateDecoder {
 
     /// Speeds up decoding `templates` soon. It changes nothing.
     pub fn prefetch_slots(&self, templates: Templates) {
-        for operation in templates.operations.iter().map(Operation::decode) {
+        load_words(templates.operations.iter().map(Operation::decode).map(|operation| {
             let slot_index = usize::from(operation.get_argument());
-            prefetch_value(&self.local_copies[slot_index].location);
             // Slot 0 stands for no value, which avoids an unpredictable branch.
-            prefetch_value(
-                &self.values[slot_index * usize::from(operation.is_value_with(Operation::IS_NEW))],
-            );
-        }
+            let value_index = slot_index * usize::from(operation.is_value_with(Operation::IS_NEW));
+            self.local_copies[slot_index].location ^ u64::from(self.values[value_index][0])
+        }));
     }
 
     /// Returns whether `is_stored` holds for every evidence id in `templates`, which come next. It

@@ -1,21 +1,19 @@
 //! The index entries that are not yet in a run.
 //!
 //! The table is larger than the CPU's cache and its keys are random. A key and its location therefore
-//! share one cache line, which can be prefetched, and an insertion waits in a short queue until its
-//! line has arrived.
+//! share one cache line, and insertions wait in a short queue so that their misses overlap.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_crypto::prefetch_value;
 
 use super::IndexEntry;
+use crate::prefetch::load_words;
 
 /// Sharding by the top key bits bounds the pause of one resize.
 const SHARD_BITS: u32 = 5;
 const MIN_SLOT_COUNT: usize = 16;
-const MAX_QUEUED_ENTRIES: usize = 8;
+const MAX_QUEUED_ENTRIES: usize = 64;
 
 /// A hash table with linear probing. A slot holds a key and its location plus one, which is 0 if it is empty.
 #[derive(Default)]
@@ -69,7 +67,8 @@ impl Shard {
 #[derive(Default)]
 pub(crate) struct Memtable {
     /// The newest entries, oldest first. They are not in `shards` yet.
-    queue: VecDeque<IndexEntry>,
+    queued_keys: Vec<u64>,
+    queued_locations: Vec<u64>,
     shards: [Shard; 1 << SHARD_BITS],
     /// Earlier locations of the few keys that have several, oldest first.
     older_locations: HashMap<u64, Vec<u64>>,
@@ -90,36 +89,39 @@ impl Memtable {
 
     pub fn insert(&mut self, key: u64, location: u64) {
         self.location_end = self.location_end.max(location + 1);
-        self.prefetch_slot(key);
-        if self.queue.len() == MAX_QUEUED_ENTRIES
-            && let Some((key, location)) = self.queue.pop_front()
-        {
-            let min_slot_count = self.initial_slot_count.max(MIN_SLOT_COUNT);
+        self.queued_keys.push(key);
+        self.queued_locations.push(location);
+        if self.queued_keys.len() == MAX_QUEUED_ENTRIES {
+            self.insert_queued_entries();
+        }
+    }
+
+    fn insert_queued_entries(&mut self) {
+        self.prefetch_slots(&self.queued_keys);
+        let min_slot_count = self.initial_slot_count.max(MIN_SLOT_COUNT);
+        for (key, location) in self.queued_keys.drain(..).zip(self.queued_locations.drain(..)) {
             let previous = self.shards[get_shard_index(key)].insert(key, location, min_slot_count);
             if let Some(previous) = previous.filter(|previous| *previous != location) {
                 self.older_locations.entry(key).or_default().push(previous);
             }
         }
-        self.queue.push_back((key, location));
     }
 
-    pub fn prefetch_slot(&self, key: u64) {
-        let shard = &self.shards[get_shard_index(key)];
-        let index = shard.get_first_index(key);
-        // A probe often continues in the next cache line.
-        [index, index + 4]
-            .iter()
-            .filter_map(|index| shard.slots.get(*index))
-            .for_each(|slot| prefetch_value(&slot.0));
+    pub fn prefetch_slots(&self, keys: &[u64]) {
+        load_words(keys.iter().map(|key| {
+            let shard = &self.shards[get_shard_index(*key)];
+            let read_slot = |index: usize| shard.slots.get(index).map_or(0, |slot| slot.0);
+            // A probe often continues in the next cache line.
+            let index = shard.get_first_index(*key);
+            read_slot(index) ^ read_slot(index + 4)
+        }));
     }
 
     /// Appends the entries of `key` to `output`, newest first. An entry may repeat.
     pub fn collect_entries(&self, key: u64, output: &mut Vec<IndexEntry>) {
-        self.queue
-            .iter()
-            .rev()
-            .filter(|entry| entry.0 == key)
-            .for_each(|entry| output.push(*entry));
+        if self.queued_keys.contains(&key) {
+            output.extend(self.list_queued_entries().rev().filter(|entry| entry.0 == key));
+        }
         if let Some(newest) = self.shards[get_shard_index(key)].get_location(key) {
             let older = self.older_locations.get(&key).into_iter().flatten().rev();
             output.extend([&newest].into_iter().chain(older).map(|location| (key, *location)));
@@ -133,7 +135,11 @@ impl Memtable {
         slots
             .filter_map(|(key, location)| Some((*key, location.checked_sub(1)?)))
             .chain(older.flat_map(|(key, locations)| locations.iter().map(|at| (*key, *at))))
-            .chain(self.queue.iter().copied())
+            .chain(self.list_queued_entries())
+    }
+
+    fn list_queued_entries(&self) -> impl DoubleEndedIterator<Item = IndexEntry> {
+        self.queued_keys.iter().copied().zip(self.queued_locations.iter().copied())
     }
 }
 
