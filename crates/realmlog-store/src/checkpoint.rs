@@ -19,6 +19,10 @@ impl Store {
     /// Fixes the content of a checkpoint at the current ends of the logs, without I/O.
     pub fn begin_checkpoint(&self) -> CheckpointPosition {
         let mut state = self.state.lock();
+        // A failed write may have left bytes beyond the segment's end, which its repetition overwrites.
+        if !state.is_disk_full {
+            state.logs[crate::BodyLog::Messages as usize].end_long_segment();
+        }
         if state.memtable.location_end > 0 {
             let successor = state.memtable.create_successor();
             let memtable = Arc::new(std::mem::replace(&mut state.memtable, successor));

@@ -43,7 +43,12 @@ impl Store {
         drop(manifest);
         // With the markers durable first, no crash leaves a body that fails its checksum.
         for bodies in bodies.chunk_by(|left, right| left.log == right.log) {
-            self.write_back_gradually(std::iter::once(bodies[0].log as usize))?;
+            let (log, last_location) = (bodies[0].log as usize, bodies[bodies.len() - 1].location);
+            if self.state.lock().logs[log].get_written_extent().segment_starts.last()
+                <= Some(&last_location)
+            {
+                self.write_back_gradually(std::iter::once(log))?;
+            }
             let markers = bodies.iter().map(|body| body.location..body.location + 1);
             self.modify_ranges(bodies[0].log, markers, |file, range| {
                 file.write_all_at(&[ERASED_BODY_MARKER], range.start)

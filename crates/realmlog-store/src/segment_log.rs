@@ -67,6 +67,8 @@ pub(crate) struct SegmentLog {
     directory: Arc<StoreDirectory>,
     extension: &'static str,
     segment_bytes: u64,
+    /// A segment that starts before this location takes no more appends.
+    min_open_start: u64,
     /// Covers the bytes written to files. `pending_write` follows them, and then `buffer`.
     written: LogExtent,
     /// With the file that it extends.
@@ -103,6 +105,7 @@ impl SegmentLog {
             directory,
             extension,
             segment_bytes,
+            min_open_start: 0,
             written: extent,
             pending_write: None,
             buffer,
@@ -138,6 +141,15 @@ impl SegmentLog {
             }
         }
         Ok(())
+    }
+
+    /// Starts a new segment with the next write, unless the current one is short. The fsync that
+    /// erases a checkpointed body then has no recent appends to write back.
+    pub fn end_long_segment(&mut self) {
+        // A pending write has already chosen its segment.
+        if self.pending_write.is_none() {
+            self.min_open_start = self.written.end.saturating_sub(self.segment_bytes / 4);
+        }
     }
 
     pub fn get_name(&self, segment_start: u64) -> String {
@@ -199,7 +211,9 @@ impl SegmentLog {
     /// Returns the start of the last segment, unless the next write begins a new one.
     fn get_unfilled_segment(&self) -> Option<u64> {
         let start = self.written.segment_starts.last().copied();
-        start.filter(|start| self.written.end - start < self.segment_bytes)
+        start.filter(|start| {
+            *start >= self.min_open_start && self.written.end - start < self.segment_bytes
+        })
     }
 
     /// Returns the file and the offset of the next write.

@@ -173,13 +173,13 @@ mod tests {
         pacing.claim_probe(now);
         assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), Duration::ZERO);
         list_delays(&pacing, &mut now, true);
-        assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), 10 * MILLISECOND);
+        assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), 25 * MILLISECOND / 2);
         assert_eq!(pacing.compute_response_delay(now, LATENCY_BUDGET), Duration::ZERO);
     }
 
     #[test]
     fn the_interval_follows_the_round_trip_within_the_latency_budget() {
-        for (round_trip_ms, expected_us) in [(0, 500), (40, 20_000), (60, 15_000), (90, 9_000)] {
+        for (round_trip_ms, expected_us) in [(0, 500), (40, 30_000), (60, 22_500), (90, 9_000)] {
             let interval = compute_interval(Duration::from_millis(round_trip_ms));
             assert_eq!(interval, Duration::from_micros(expected_us));
         }
@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn delay_starts_at_zero_and_settles_at_a_bounded_fraction_of_the_round_trip() {
         let (pacing, mut now) = (Pacing::new(25 * MILLISECOND), Instant::now());
-        for (round_trip_ms, expected_ms) in [(10, 5), (40, 20), (200, 20), (400, 25)] {
+        for (round_trip_ms, expected_ms) in [(12, 9), (40, 25), (200, 20), (400, 25)] {
             (0..3).for_each(|_| pacing.record_round_trip(round_trip_ms * MILLISECOND));
             now += Duration::from_secs(1);
             let delays = list_delays(&pacing, &mut now, true);
