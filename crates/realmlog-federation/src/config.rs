@@ -24,7 +24,7 @@ impl Default for FederationConfig {
         Self {
             replay_thread_count: 0,
             push_evidence: true,
-            max_publish_interval_ms: 50,
+            max_publish_interval_ms: 66,
             mirror_policy: MirrorPolicy::default(),
             relay: RelayConfig::default(),
         }

@@ -14,8 +14,8 @@ use super::queue::{Backlog, PushedData};
 use crate::context::Context;
 use crate::wire::{RunWithBodies, StreamDecoder, decode_compact_run};
 
-/// Gives signature batches of about 300, and about 300 KiB of decoded entries.
-const ENTRIES_PER_CHUNK: usize = 160;
+/// Gives signature batches of about 600, and about 400 KiB of decoded entries.
+const ENTRIES_PER_CHUNK: usize = 448;
 /// The runs of a peer with a larger backlog are not verified now, but pulled at low priority.
 const MAX_VERIFIED_BYTES_PER_PEER: usize = 16 << 20;
 /// A run that starts further beyond the head is not worth keeping until the gap is filled.

@@ -15,8 +15,8 @@ use crate::topology::Audience;
 use crate::wire::{HeadsKind, Message};
 use crate::workers::run_by_size;
 
-/// About 400 frames per second are published without delay.
-const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(2_500);
+/// About 300 frames per second are published without delay.
+const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(3_300);
 /// Events times receivers. More take over 1 ms to encode.
 const MAX_INLINE_DELIVERIES: usize = 512;
 

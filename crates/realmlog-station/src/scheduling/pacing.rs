@@ -1,7 +1,7 @@
 //! Chooses the interval between cycles under load.
 //!
 //! A cycle costs a read barrier, a Raft round and an fsync on each replica, whatever it holds, so
-//! fewer cycles are cheaper. An event waits for a cycle at most twice. The interval is therefore half of
+//! fewer cycles are cheaper. An event waits for a cycle at most twice. The interval is therefore three quarters of
 //! the round trip that its client pays anyway, or less if a long round trip leaves little of the
 //! latency budget. See `journal/station-cycles.md`.
 
@@ -21,7 +21,7 @@ const PROBE_CHANNEL: Channel = Channel::new(22, Priority::High);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
-/// The aim for a round trip plus three intervals: two waits for a cycle, and the cycles' own work.
+/// The aim for a round trip plus two waits for a cycle.
 const LATENCY_BUDGET: Duration = Duration::from_millis(105);
 /// The interval while no event crosses organizations.
 const LOCAL_INTERVAL: Duration = Duration::from_micros(500);
@@ -115,8 +115,8 @@ impl Pacing {
 
 /// Below a tenth of `round_trip`, more cycles would cost CPU time and save a client little.
 fn compute_interval(round_trip: Duration) -> Duration {
-    let budgeted_interval = LATENCY_BUDGET.saturating_sub(round_trip) / 3;
-    budgeted_interval.clamp(round_trip / 10, round_trip / 2).max(LOCAL_INTERVAL)
+    let budgeted_interval = LATENCY_BUDGET.saturating_sub(round_trip) / 2;
+    budgeted_interval.clamp(round_trip / 10, round_trip * 3 / 4).max(LOCAL_INTERVAL)
 }
 
 pub(crate) fn register_probe_handler(node: &Arc<Node>) {
