@@ -3,13 +3,16 @@
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::pin::pin;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use realmlog_server::config::{LogConfig, LogFormat, LogLevel, NodeConfig};
 use realmlog_server::operator::Faults;
 use realmlog_server::{Exit, RunOptions, run_node};
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -18,6 +21,7 @@ use crate::runtime::listen_for_termination;
 use crate::setup::ConfigArgument;
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 8;
+const SIGNAL_POLL_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -52,13 +56,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
     realmlog_server::process::raise_open_file_limit();
     let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
     let runtime = build_runtime(&config)?;
-    let exit =
-        runtime.block_on(async { run_node(config, options, listen_for_termination()?).await });
+    let exit = runtime.block_on(run_until_terminated(config, options));
     runtime.shutdown_background();
     match exit? {
         Exit::Stopped => Ok(()),
         Exit::Restart(options) => replace_process(&arguments.config.config, &options),
     }
+}
+
+async fn run_until_terminated(config: NodeConfig, options: RunOptions) -> Result<Exit> {
+    let mut termination = pin!(listen_for_termination()?);
+    let exit = run_node(config, options, &mut termination).await?;
+    // A signal that arrived while the node prepared its restart would be lost with the process image.
+    if matches!(exit, Exit::Restart(_)) && timeout(SIGNAL_POLL_DURATION, termination).await.is_ok()
+    {
+        return Ok(Exit::Stopped);
+    }
+    Ok(exit)
 }
 
 /// Runs the server again under the same process id, CPU affinity and parent-death signal.
