@@ -49,7 +49,7 @@ pub async fn record_history(
     for error in [result].into_iter().chain(final_results).filter_map(Result::err) {
         api.recorder.add_failure(format!("{error:#}"));
     }
-    record_panics(&api);
+    injector.check_node_logs();
     Ok(api.recorder.take_records())
 }
 
@@ -90,17 +90,6 @@ async fn save_statuses(api: &RecordedApi) {
                 node.directory().join("status.json"),
                 serde_json::json!(status).to_string(),
             );
-        }
-    }
-}
-
-fn record_panics(api: &RecordedApi) {
-    for node in &api.nodes {
-        let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
-        let lines: Vec<_> =
-            log.lines().skip_while(|line| !line.contains("panicked at")).take(2).collect();
-        if !lines.is_empty() {
-            api.recorder.add_failure(format!("{node}: {}", lines.join(" ")));
         }
     }
 }

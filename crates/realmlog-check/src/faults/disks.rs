@@ -34,6 +34,7 @@ impl FaultInjector<'_> {
         } else {
             self.kill_node(node)?;
             self.damaged_nodes.insert(node.to_string(), Damage::Latent);
+            self.corrupted_nodes.insert(node.to_string());
             damage_random_file(node, kind, rng)?
         };
         self.start_node(node)?;

@@ -7,6 +7,7 @@
 mod basic;
 mod disks;
 mod kinds;
+mod node_logs;
 mod operations;
 mod scenarios;
 
@@ -68,6 +69,8 @@ pub struct FaultInjector<'a> {
     api: &'a RecordedApi,
     /// At most a minority of each station.
     damaged_nodes: BTreeMap<String, Damage>,
+    /// The nodes of which a fault has ever truncated or altered a file.
+    corrupted_nodes: BTreeSet<String>,
     /// At most a minority of each station.
     skewed_nodes: BTreeSet<String>,
     /// The nodes whose writes failed in this episode, which may therefore stop.
@@ -84,6 +87,7 @@ impl<'a> FaultInjector<'a> {
             workload,
             api: &workload.api,
             damaged_nodes: BTreeMap::new(),
+            corrupted_nodes: BTreeSet::new(),
             skewed_nodes: BTreeSet::new(),
             failing_nodes: BTreeSet::new(),
             killed_nodes: BTreeSet::new(),

@@ -1,0 +1,42 @@
+//! Finds the defects that a node logs and then hides from its clients by recovering.
+
+use super::FaultInjector;
+
+/// All organizations of a run are honest, so no node may find misbehaviour.
+const FORBIDDEN_MESSAGES: [&str; 2] = ["panicked at", "stored a misbehaviour proof"];
+const CORRUPTION_MESSAGES: [&str; 2] = ["the ledger has failed", "discarded a corrupt ledger"];
+
+impl FaultInjector<'_> {
+    /// Records a failure for each node whose log has an error that no fault explains.
+    pub fn check_node_logs(&self) {
+        for node in &self.api.nodes {
+            let is_corrupted = self.corrupted_nodes.contains(&node.to_string());
+            let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
+            let lines = log.lines().skip_while(|line| !is_unexplained_error(line, is_corrupted));
+            let lines: Vec<_> = lines.take(2).collect();
+            if !lines.is_empty() {
+                self.api.recorder.add_failure(format!("{node}: {}", lines.join(" ")));
+            }
+        }
+    }
+}
+
+fn is_unexplained_error(line: &str, is_node_corrupted: bool) -> bool {
+    let contains_any = |messages: &[&str]| messages.iter().any(|message| line.contains(message));
+    contains_any(&FORBIDDEN_MESSAGES)
+        || (contains_any(&CORRUPTION_MESSAGES) && !is_node_corrupted && !line.contains("injected"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_unexplained_error;
+
+    #[test]
+    fn ledger_failure_needs_a_disk_fault() {
+        let line = "ERROR the ledger has failed error=the state digest differs";
+        assert!(is_unexplained_error(line, false));
+        assert!(!is_unexplained_error(line, true));
+        assert!(!is_unexplained_error("the ledger has failed error=injected power loss", false));
+        assert!(is_unexplained_error("thread 'main' panicked at src/lib.rs", true));
+    }
+}
