@@ -12,13 +12,25 @@ impl FaultInjector<'_> {
         for node in &self.api.nodes {
             let is_corrupted = self.corrupted_nodes.contains(&node.to_string());
             let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
-            let lines = log.lines().skip_while(|line| !is_unexplained_error(line, is_corrupted));
+            let lines = list_powered_lines(&log)
+                .skip_while(|line| !is_unexplained_error(line, is_corrupted));
             let lines: Vec<_> = lines.take(2).collect();
             if !lines.is_empty() {
                 self.api.recorder.add_failure(format!("{node}: {}", lines.join(" ")));
             }
         }
     }
+}
+
+/// Omits the lines between an injected power loss and the next start: the process still reads the
+/// files that the power loss has truncated.
+fn list_powered_lines(log: &str) -> impl Iterator<Item = &str> {
+    let mut has_power = true;
+    log.lines().filter(move |line| {
+        has_power &= !line.contains("injecting a power loss");
+        has_power |= line.contains("fault injection is enabled");
+        has_power
+    })
 }
 
 fn is_unexplained_error(line: &str, is_node_corrupted: bool) -> bool {
@@ -29,14 +41,21 @@ fn is_unexplained_error(line: &str, is_node_corrupted: bool) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::is_unexplained_error;
+    use super::{is_unexplained_error, list_powered_lines};
+
+    #[test]
+    fn lines_count_again_after_a_restart() {
+        let log = "before\ninjecting a power loss\nduring\nfault injection is enabled\nafter";
+        let lines: Vec<_> = list_powered_lines(log).collect();
+        assert_eq!(lines, ["before", "fault injection is enabled", "after"]);
+    }
 
     #[test]
     fn ledger_failure_needs_a_disk_fault() {
         let line = "ERROR the ledger has failed error=the state digest differs";
         assert!(is_unexplained_error(line, false));
         assert!(!is_unexplained_error(line, true));
-        assert!(!is_unexplained_error("the ledger has failed error=injected power loss", false));
+        assert!(!is_unexplained_error("the ledger has failed error=injected fsync failure", false));
         assert!(is_unexplained_error("thread 'main' panicked at src/lib.rs", true));
     }
 }

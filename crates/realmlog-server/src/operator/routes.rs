@@ -206,6 +206,7 @@ async fn set_faults(State(node): NodeState, Json(faults): Json<Faults>) -> Route
 
 async fn simulate_power_loss(State(node): NodeState) -> RouteResult<()> {
     check_fault_injection(&node)?;
+    tracing::warn!("injecting a power loss");
     Ok(Json(run_blocking(move || Ok(node.disk.simulate_power_loss()?)).await?))
 }
 
