@@ -152,12 +152,18 @@ pub async fn check_notice_ends_events_in_flight(harness: &Harness, seed: u64) ->
 
     let organization = &fixture.writer_organization;
     let (key, checkpoint) = (&organization.station_key, organization.control.get_checkpoint());
-    let notice = send_notice(&member, station, key, checkpoint);
+    // A leader that loses an election does not answer, so a real sender also retries.
+    let notice = retry_until_ok(TIMEOUT, || async {
+        ensure!(
+            send_notice(&member, station, key, checkpoint).await?,
+            "the station did not answer the notice"
+        );
+        Ok(())
+    });
     let batches = try_join_all(
         items.chunks(RACING_BATCH_SIZE).map(|batch| member.submit_items(station, batch)),
     );
-    let (outcomes, is_answered) = tokio::try_join!(batches, notice)?;
-    ensure!(is_answered, "the station did not answer the notice");
+    let (outcomes, ()) = tokio::try_join!(batches, notice)?;
     let mut head = fixture.get_head();
     for outcome in outcomes.into_iter().flatten() {
         match outcome {
