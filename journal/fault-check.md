@@ -102,3 +102,13 @@ address the first one. A node pushes to a peer whether or not it has subscribed,
 
 `station_restore` revoked one key with `--wait` and then committed more events, so three routes carried that revocation. It now also revokes a
 key while the federation is idle, and restarts the peers' leaders. The planted bug `skip_idle_notice` is the defect that the check had missed.
+
+## Errors that a node hides
+
+A node that finds its mirror corrupt fetches it again, so a defect that corrupts it passed the check. The check now reads the node logs, and
+fails on a ledger failure without a disk fault. Its first version reported 64 false failures in 366 seeds: after an injected power loss the process
+lives on briefly and reads its truncated files.
+
+The same run found that **a snapshot spread unread damage** (seeds 110101, 112082, 112097). One flipped bit on the leader replaced a lagging
+follower's intact copy. In 110101 both then discarded their data, and the station needed a forced recovery. The leader now verifies a snapshot before it is
+installed. It hands over leadership and keeps its data: discarding it would cost the majority whenever the target is an empty replacement.

@@ -1,5 +1,6 @@
 //! One Raft replica: the state that lasts as long as one Raft id is in use by this process.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -46,6 +47,8 @@ pub(crate) struct Replica {
     pub visible_index: AtomicU64,
     /// The payload bytes applied since the last checkpoint began.
     pub uncheckpointed_bytes: AtomicU64,
+    /// Per target of a damaged snapshot, how often this replica has handed over leadership.
+    pub handover_counts: Mutex<BTreeMap<RaftId, u32>>,
     /// Once set, the replica sends, accepts and applies nothing.
     pub is_halted: AtomicBool,
     /// Set once a majority has had the chance to show that this disk is stale.
@@ -82,6 +85,7 @@ impl Replica {
             deferred_appends: DeferredAppends::default(),
             visible_index: AtomicU64::new(0),
             uncheckpointed_bytes: AtomicU64::new(0),
+            handover_counts: Mutex::default(),
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
             leader_contact: Mutex::new(None),

@@ -14,17 +14,20 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::machine_host::{AppliedState, MachineHost};
+use crate::membership::transfer_leadership;
 use crate::message::{Body, Response, SnapshotStep};
 use crate::node::run_blocking;
 use crate::raft::{self, Raft};
 use crate::records::{RaftId, Vote};
 use crate::recovery::remove_directory;
 use crate::replica::{Replica, Requester};
-use crate::{ConsensusConfig, SnapshotFile};
+use crate::{ConsensusConfig, SnapshotFile, StateMachineError};
 
 const CHUNK_BYTES: u64 = 512 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+/// If leadership comes back this often, the other voters have damaged checkpoints too.
+const MAX_HANDOVERS_PER_TARGET: u32 = 2;
 
 /// Returns the directory that receives a snapshot's files.
 pub(crate) fn get_incoming_directory(config: &ConsensusConfig) -> PathBuf {
@@ -61,6 +64,10 @@ pub(crate) async fn send_snapshot(
         }
     }
     while chunks.try_next().await?.is_some() {}
+    match run_blocking(snapshot.verify_files).await {
+        Err(StateMachineError::Corrupt(reason)) => sender.handle_damage(reason)?,
+        result => result.map_err(io::Error::other)?,
+    }
     match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await? {
         Response::SnapshotInstalled(vote) => Ok(vote),
         _ => Err(io::Error::other("unexpected response to a snapshot installation")),
@@ -68,6 +75,29 @@ pub(crate) async fn send_snapshot(
 }
 
 impl Sender<'_> {
+    /// Ends the transfer and lets another voter lead, so that one damaged disk does not become a
+    /// majority. Only a learner gets the damaged copy, and only if no voter has a better one.
+    fn handle_damage(&self, reason: String) -> io::Result<()> {
+        let (membership, target) = (self.replica.get_membership(), self.target);
+        let mut handover_counts = self.replica.handover_counts.lock();
+        handover_counts.retain(|id, _| membership.members.contains(id));
+        let is_best_copy = membership.has_quorum(|id| id == self.replica.raft_id)
+            || handover_counts.get(&target) >= Some(&MAX_HANDOVERS_PER_TARGET);
+        let is_sent = is_best_copy && !membership.is_voter(target);
+        tracing::error!(reason, is_sent, "this node's snapshot is damaged");
+        if is_sent {
+            return Ok(());
+        }
+        if let Some(running) = self.replica.node.get_running() {
+            tokio::spawn(async move {
+                if transfer_leadership(&running).await.is_ok() {
+                    *running.replica.handover_counts.lock().entry(target).or_default() += 1;
+                }
+            });
+        }
+        Err(io::Error::other(reason))
+    }
+
     async fn send_chunk(&self, file: Arc<SnapshotFile>, offset: u64) -> io::Result<Response> {
         let read_chunk = move || {
             let mut content = vec![0; CHUNK_BYTES.min(file.byte_count - offset) as usize];

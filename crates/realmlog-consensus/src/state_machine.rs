@@ -61,12 +61,13 @@ pub struct CommittedProposal<Context> {
 }
 
 /// A checkpoint as a set of open files.
-#[derive(Debug)]
 pub struct Snapshot {
     /// The `metadata` that was given to `begin_checkpoint`.
     pub metadata: Bytes,
     /// The files that `install_snapshot` needs.
     pub files: Vec<SnapshotFile>,
+    /// Verifies the files' checksums. Called on a blocking thread, while entries are applied.
+    pub verify_files: Box<dyn FnOnce() -> Result<(), StateMachineError> + Send>,
 }
 
 /// One file of a [`Snapshot`].

@@ -95,7 +95,7 @@ impl StateMachine for RecordingMachine {
                 file,
             },
         ];
-        Ok(Snapshot { metadata, files })
+        Ok(Snapshot { metadata, files, verify_files: Box::new(|| Ok(())) })
     }
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<()> {

@@ -298,7 +298,15 @@ impl StateMachine for Machine {
             file,
             byte_count: length,
         };
-        Ok(Snapshot { metadata, files: files.into_iter().map(convert_file).collect() })
+        let ledger = self.ledger.clone();
+        let verify_files = Box::new(move || {
+            ledger.scrub_files(drop).map_err(|error| convert_storage_error(error.into()))
+        });
+        Ok(Snapshot {
+            metadata,
+            files: files.into_iter().map(convert_file).collect(),
+            verify_files,
+        })
     }
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError> {

@@ -147,3 +147,29 @@ async fn scheduled_and_requested_scrubs_report_a_damaged_body() {
     let report = cli.run_json(&format!("doctor --scrub --config {config}")).await;
     assert!(report.to_string().contains("found no damage"), "{report}");
 }
+
+#[tokio::test]
+async fn snapshot_does_not_copy_unread_damage_from_the_leader() {
+    let federation = start_with_storage_config(3, "").await;
+    let organization = federation.organization(0);
+    let owner = organization.enroll_person("alice").await.unwrap();
+    let realm = owner.create_realm("notes", organization.id()).await.unwrap();
+    owner.post_message(realm, realm.get_root_circle(), "unread body").await.unwrap();
+    let leader = organization.wait_for_leader().await.unwrap();
+    let purge = retry_until_ok(TIMEOUT, || async {
+        let files = find_files_with_text(&leader.data_directory().join("raft"), "unread body");
+        ensure!(files.is_empty(), "a follower could still get the post from {files:?}");
+        Ok(())
+    });
+    purge.await.unwrap();
+    let path = leader.data_directory().join("governed/0000000000000000.messages");
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"?", file.metadata().unwrap().len() - 1).unwrap();
+
+    let follower = organization.nodes().iter().find(|node| node.id() != leader.id()).unwrap();
+    follower.wipe_disk().unwrap();
+    organization.start().await.unwrap();
+
+    let counts = follower.operator().count_bodies(realm).await.unwrap();
+    assert_eq!((counts.present, counts.unavailable), (2, 0));
+}
