@@ -112,3 +112,9 @@ lives on briefly and reads its truncated files.
 The same run found that **a snapshot spread unread damage** (seeds 110101, 112082, 112097). One flipped bit on the leader replaced a lagging
 follower's intact copy. In 110101 both then discarded their data, and the station needed a forced recovery. The leader now verifies a snapshot before it is
 installed. It hands over leadership and keeps its data: discarding it would cost the majority whenever the target is an empty replacement.
+
+## A commit that only the next gateway has
+
+In seed 100048 a follower stayed behind for 30.3 s, until a nearly idle realm's next commit. The gateway had copied a commit to one sibling and
+then lost power. That sibling became the gateway, needed nothing from the station, and had kept its session with the follower, so nobody listed heads.
+A gateway now lists them within 2 s if it holds commits that came from a sibling.

@@ -38,6 +38,7 @@ impl Context {
             self.send_cursors();
             self.store_pooled_evidence();
             self.flush_sibling_outbox();
+            self.announce_commits_from_siblings();
             self.enforce_byte_quota();
             self.refresh_retired_certificates(&mut refreshed_epochs);
             if let Err(error) = self.drop_imported_mirrors() {

@@ -257,6 +257,8 @@ impl Context {
         if has_foreign_run {
             self.forward_relayed_runs(&applied);
             self.announce_uncopied_runs(&applied);
+        } else if !applied.runs.is_empty() {
+            self.record_commits_from_sibling();
         }
         if event_count > MAX_INLINE_ENTRIES * applied.runs.len() {
             // Applying is the serial stage of a replay.

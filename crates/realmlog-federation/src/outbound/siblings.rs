@@ -26,6 +26,8 @@ struct PendingCopies {
 pub(crate) struct SiblingOutbox {
     pending: Mutex<PendingCopies>,
     is_flush_requested: AtomicBool,
+    /// Whether the mirror has commits from one sibling that the others have not been told of.
+    has_unannounced_commits: AtomicBool,
 }
 
 impl Context {
@@ -46,6 +48,21 @@ impl Context {
         let runs =
             batch.runs.iter().filter(|run| !run.is_in_copy_stream && run.certificate.is_some());
         runs.for_each(|run| self.siblings.pending.lock().heads.push((&run.head).into()));
+    }
+
+    pub fn record_commits_from_sibling(&self) {
+        self.siblings.has_unannounced_commits.store(true, Ordering::Release);
+    }
+
+    /// A gateway that fails may have copied a commit to only some siblings. If its successor is
+    /// among them, no peer sends that commit again, so the successor announces it.
+    pub fn announce_commits_from_siblings(&self) {
+        if self.is_gateway() && self.siblings.has_unannounced_commits.swap(false, Ordering::AcqRel)
+        {
+            for link in self.list_sibling_links() {
+                self.answer_subscription(link, Default::default());
+            }
+        }
     }
 
     /// Sends what other threads than the intake thread have applied, on the next flush tick.

@@ -4,7 +4,7 @@ use realmlog_federation::wire::{
     AnnouncedHead, HeadsKind, Message, PageRequest, Request, Response, decode_page,
 };
 use realmlog_protocol::{Action, RealmId, Signable};
-use realmlog_transport::LinkFaults;
+use realmlog_transport::{LinkFaults, PeerSelector};
 
 use crate::support::{Consortium, build_large_body, wait_until};
 
@@ -218,6 +218,26 @@ async fn a_member_that_enters_the_directory_by_connecting_gets_the_next_commit()
     consortium.wait_for_head(&realm, &[1]).await;
 
     consortium.commit_posts(&mut realm, 0, 1);
+
+    consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn a_new_gateway_announces_a_commit_that_its_predecessor_copied_only_to_it() {
+    let mut consortium = Consortium::start(&[1, 3]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let [gateway, successor, follower] = &consortium.organizations[1].nodes[..] else {
+        unreachable!()
+    };
+    let blocked = PeerSelector::Nodes(vec![follower.transport.local_node()]);
+    gateway.transport.set_faults(LinkFaults::block(blocked));
+    consortium.commit_posts(&mut realm, 0, 1);
+    wait_until("the successor has the commit", || successor.get_head_number(&realm) == Some(2))
+        .await;
+
+    gateway.transport.shutdown();
+    consortium.change_gateway(1, 1);
 
     consortium.wait_for_head(&realm, &[1]).await;
 }
