@@ -9,12 +9,12 @@ It now has three phases (control, paused, resuming), and paused clients have the
 caught up, the others waited 4 to 6 s.** Each of them rendered a 64 KiB chunk and then yielded, so every step of a commit queued behind 1,000 chunks.
 
 The first guess, large socket buffers, was wrong for this benchmark: the Rust SDK uses HTTP/2, whose window stops a stream at 256 KiB. It does apply to
-HTTP/1.1 clients, for which Linux queues up to 4 MiB each. `TCP_NOTSENT_LOWAT` now bounds that; a test checks the bound, and its latency was not measured.
+HTTP/1.1 clients, for which Linux queues up to 4 MiB each. `TCP_NOTSENT_LOWAT` cut one paused client's send queue from 4,103,168 to 36,864 bytes; its effect on latency was not measured.
 
 ## Changes, each by itself
 
 `bench subscriptions --subscriptions 10 --paused 1000 --realms 1 --agents 100 --rate 50 --body-bytes 8000 --duration 5`, on a shared 32-core VM with a
-load average above 100. One build with temporary switches ran all variants in turn, three times. Cells are p99 in ms.
+load average of 35 to 200. One build with temporary switches ran all variants in turn, three times. Cells are p99 in ms.
 
 | Variant | Control | Paused | Paused, second half | Resuming | Node MiB, paused |
 |---|---|---|---|---|---|

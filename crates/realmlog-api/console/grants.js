@@ -40,7 +40,7 @@ export async function refreshDenials() {
 export function showChain({ event, chain }) {
   const { organization, organization_name } = event.author;
   const describeLink = ({ id, name, grant }) => [
-    `${grant.kind} ${formatName(name, id)}`,
+    `${grant.kind} ${formatName(name, { person: grant.person, agent: grant.agent }[grant.kind] ?? id)}`,
     `${formatScope(grant.scope)} · ${formatRemainingLife(grant.expires_at)}`,
   ];
   const labels = [

@@ -74,6 +74,12 @@ impl ExportVerifier {
     /// Decodes a page and verifies its evidence.
     fn accept_page(&mut self, frame: &[u8]) -> Result<AuditPage, String> {
         let page = AuditPage::decode_frame(frame).map_err(|error| error.to_string())?;
+        let (realm, expected) = (page.commits.run.realm, self.report.realm);
+        if realm != expected {
+            return Err(format!(
+                "wrong_realm: the export is of realm {realm}, expected {expected}"
+            ));
+        }
         for (id, verdict) in self.evidence.verify_and_insert(&page.evidence) {
             verdict.map_err(|error| format!("evidence {id}: {error}"))?;
         }

@@ -41,6 +41,10 @@ pub struct CertifyArguments {
     /// Make --root-key the root, and write the key that will follow it to this new file
     #[arg(long, value_name = "FILE")]
     rotate_root: Option<PathBuf>,
+    /// Repeat a root rotation that a restored node has lost. FILE is the key that --rotate-root
+    /// wrote then; give one per rotation, oldest first, and the first rotation's --root-key
+    #[arg(long, value_name = "FILE", requires = "counter", conflicts_with = "rotate_root")]
+    repeat_rotation: Vec<PathBuf>,
     /// The key epoch's counter [default: one above the request's]
     #[arg(long)]
     counter: Option<u32>,
@@ -104,14 +108,20 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
     let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery } =
         read_json_file(&arguments.request)?;
     let previous = identity.verify()?;
-    let root_key = load_offline_key(&arguments.root_key)?;
     let next_root = arguments.rotate_root.as_ref().map(|path| (path, SigningKey::generate()));
-    select_root(
-        &mut identity,
-        &root_key,
-        &arguments.root_key,
-        next_root.as_ref().map(|(_, key)| key),
-    )?;
+    let (mut root_path, mut root_key) =
+        (&arguments.root_key, load_offline_key(&arguments.root_key)?);
+    let mut successor = next_root.clone();
+    // Signatures are deterministic, so the same two keys give the same rotation.
+    for path in &arguments.repeat_rotation {
+        if let Some((previous_path, previous_key)) =
+            successor.replace((path, load_offline_key(path)?))
+        {
+            select_root(&mut identity, &root_key, root_path, Some(&previous_key))?;
+            (root_path, root_key) = (previous_path, previous_key);
+        }
+    }
+    select_root(&mut identity, &root_key, root_path, successor.as_ref().map(|(_, key)| key))?;
 
     let (root, station_key) = (identity.verify_root()?, SigningKey::generate());
     let default_counter =
@@ -190,7 +200,11 @@ fn select_root(
             );
         }
         None if is_next => {
-            bail!("{path} is the next root key; add --rotate-root FILE to make it the root")
+            bail!(
+                "{path} is the request's next root key. If it became the root after the node's \
+                 backup, add --repeat-rotation with the file that --rotate-root wrote then. Only \
+                 if it has never been the root, add --rotate-root FILE"
+            )
         }
         Some(_) if is_current => {
             bail!("{path} is the current root key; --rotate-root needs the next one")

@@ -3,6 +3,7 @@
 use std::fs;
 
 use realmlog_client::Client;
+use realmlog_client::files::save_key;
 use realmlog_protocol::{ErrorCode, Outcome, Role};
 use realmlog_testkit::{Node, Organization, retry_until_ok};
 use serde_json::json;
@@ -150,6 +151,44 @@ async fn revocation_survives_at_idle_peers_that_restart_before_the_recovery() {
     partners.certify_key(0, "key.json").await;
     partners.run_station_command(0, "recover key.json").await;
     assert_eq!(leaver.list_realms().await.unwrap_err().code(), ErrorCode::GrantRevoked);
+}
+
+#[tokio::test]
+async fn backup_from_before_two_root_rotations_recovers_by_repeating_them() {
+    let partners = Partners::start(1).await;
+    let Partners { organizations, persons, realm, cli, .. } = &partners;
+    let (station, node) = (&organizations[0], organizations[0].node(0));
+    partners.run_station_command(0, "backup backup.bin").await;
+    let identity_files = ["station.json", "directory.bin"].map(|name| {
+        let path = node.directory().join("identity").join(name);
+        (fs::read(&path).unwrap(), path)
+    });
+    save_key(cli.directory().join("second.key"), station.next_root_key()).unwrap();
+    let certify = async |arguments: &str| {
+        partners.run_station_command(0, "request-key --output request.json").await;
+        cli.run_json(&format!("station certify request.json {arguments}")).await
+    };
+    for (root, next) in [("second", "third"), ("third", "fourth")] {
+        certify(&format!("--root-key {root}.key --rotate-root {next}.key --output {root}.json"))
+            .await;
+        partners.run_station_command(0, &format!("install-key {root}.json")).await;
+    }
+    let lost = persons[0].post_message(*realm, realm.get_root_circle(), "lost").await.unwrap();
+    partners.wait_for_equal_heads().await;
+
+    node.kill().unwrap();
+    node.wipe_disk().unwrap();
+    identity_files.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    partners.run_station_command(0, "restore backup.bin").await;
+    start_without_quorum(station).await;
+    let rotations = "--repeat-rotation third.key --repeat-rotation fourth.key";
+    certify(&format!("--root-key second.key {rotations} --counter 1 --output key.json")).await;
+    let recovered = partners.run_station_command(0, "recover key.json").await;
+
+    assert_eq!(recovered["key_epoch"], json!({ "root_generation": 2, "counter": 1 }));
+    let next = persons[0].post_message(*realm, realm.get_root_circle(), "next").await.unwrap();
+    assert_eq!(next.receipt.header.previous_hash, lost.receipt.header.compute_hash());
+    partners.wait_for_equal_heads().await;
 }
 
 #[tokio::test]
