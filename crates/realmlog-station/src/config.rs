@@ -29,7 +29,7 @@ impl Default for StationConfig {
     fn default() -> Self {
         Self {
             request_timeout: Duration::from_secs(4),
-            max_cycle_interval: Duration::from_millis(32),
+            max_cycle_interval: Duration::from_millis(25),
             max_queued_bytes: 64 << 20,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             max_hosted_realms_per_organization: 10_000,

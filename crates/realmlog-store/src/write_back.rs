@@ -11,13 +11,13 @@ use crate::store::{LOG_COUNT, Store};
 
 const STEP_BYTES: u64 = 1 << 20;
 /// The pause after a step, in multiples of the node's fsync latency: a busy device gets less work.
-const PAUSE_FACTOR: u32 = 24;
+const PAUSE_FACTOR: u32 = 80;
 const MIN_PAUSE: Duration = Duration::from_millis(3);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
 /// However slow the device is, the permitted backlog falls linearly to zero within this time.
-const MAX_DURATION: Duration = Duration::from_secs(20);
+const MAX_DURATION: Duration = Duration::from_secs(30);
 /// What the permitted backlog initially exceeds the actual one by.
-const INITIAL_SLACK_BYTES: u64 = 256 << 20;
+const INITIAL_SLACK_BYTES: u64 = 384 << 20;
 /// Dirty bytes that are left to the kernel until the next fsync.
 const TOLERATED_BACKLOG_BYTES: u64 = 32 << 20;
 /// How much less of the device's time write-back takes while no fsync waits for it.

@@ -1,7 +1,7 @@
 //! Chooses the interval between cycles under load.
 //!
 //! A cycle costs a read barrier, a Raft round and an fsync on each replica, whatever it holds, so
-//! fewer cycles are cheaper. An event waits for a cycle at most twice. The interval is therefore three quarters of
+//! fewer cycles are cheaper. An event waits for a cycle at most twice. The interval is therefore half of
 //! the round trip that its client pays anyway, or less if a long round trip leaves little of the
 //! latency budget. See `journal/station-cycles.md`.
 
@@ -21,7 +21,7 @@ const PROBE_CHANNEL: Channel = Channel::new(22, Priority::High);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
-/// The aim for a round trip plus two waits for a cycle.
+/// The aim for a round trip plus three intervals: two waits for a cycle, and the cycles' own work.
 const LATENCY_BUDGET: Duration = Duration::from_millis(105);
 /// The interval while no event crosses organizations.
 const LOCAL_INTERVAL: Duration = Duration::from_micros(500);
@@ -115,8 +115,8 @@ impl Pacing {
 
 /// Below a tenth of `round_trip`, more cycles would cost CPU time and save a client little.
 fn compute_interval(round_trip: Duration) -> Duration {
-    let budgeted_interval = LATENCY_BUDGET.saturating_sub(round_trip) / 2;
-    budgeted_interval.clamp(round_trip / 10, round_trip * 3 / 4).max(LOCAL_INTERVAL)
+    let budgeted_interval = LATENCY_BUDGET.saturating_sub(round_trip) / 3;
+    budgeted_interval.clamp(round_trip / 10, round_trip / 2).max(LOCAL_INTERVAL)
 }
 
 pub(crate) fn register_probe_handler(node: &Arc<Node>) {
@@ -173,13 +173,13 @@ mod tests {
         pacing.claim_probe(now);
         assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), Duration::ZERO);
         list_delays(&pacing, &mut now, true);
-        assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), 25 * MILLISECOND / 2);
+        assert_eq!(pacing.compute_response_delay(now, 50 * MILLISECOND), 10 * MILLISECOND);
         assert_eq!(pacing.compute_response_delay(now, LATENCY_BUDGET), Duration::ZERO);
     }
 
     #[test]
     fn the_interval_follows_the_round_trip_within_the_latency_budget() {
-        for (round_trip_ms, expected_us) in [(0, 500), (40, 30_000), (60, 22_500), (90, 9_000)] {
+        for (round_trip_ms, expected_us) in [(0, 500), (40, 20_000), (60, 15_000), (90, 9_000)] {
             let interval = compute_interval(Duration::from_millis(round_trip_ms));
             assert_eq!(interval, Duration::from_micros(expected_us));
         }
@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn delay_starts_at_zero_and_settles_at_a_bounded_fraction_of_the_round_trip() {
         let (pacing, mut now) = (Pacing::new(25 * MILLISECOND), Instant::now());
-        for (round_trip_ms, expected_ms) in [(12, 9), (40, 25), (200, 20), (400, 25)] {
+        for (round_trip_ms, expected_ms) in [(10, 5), (40, 20), (200, 20), (400, 25)] {
             (0..3).for_each(|_| pacing.record_round_trip(round_trip_ms * MILLISECOND));
             now += Duration::from_secs(1);
             let delays = list_delays(&pacing, &mut now, true);
