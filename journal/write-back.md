@@ -1,0 +1,27 @@
+# When the ledgers' dirty pages reach the disk
+
+**Problem.** The main job failed at 35,000 events/s with a third of its cores idle. Sampling `/proc/diskstats`, the dirty
+page count and a probe fsync beside the latency timeline showed why: every spike was a burst of 1,300 to 1,500 MB/s, during which
+an fsync took over 100 ms on *every* node. At 50,000 events/s the 60 nodes write about 250 MB/s of Raft log and 500 MB/s of
+ledgers to one virtual disk. The earlier guess, that only CPU limited the rate, was wrong.
+
+Four things caused bursts: a mirror's fsync after a new realm (every 5 s under churn, on all nodes at once), checkpoints, the two
+fsyncs that erase a checkpointed body (they wrote every body appended since), and the kernel's flusher at its dirty limit.
+
+| Option | Result (shared machine, one run each, unless stated) |
+|---|---|
+| Plain fsync | Commit p99 266 ms at 35,000 events/s |
+| `sync_file_range` in steps over 2.5 s; no fsync for a new realm on a busy mirror | 154 and 189 ms; still 1,400 MB/s when the nodes coincide |
+| The same over 5 s | Saturated at 50,000 events/s |
+| A pause of 24 fsync latencies per MiB | 800 to 1,100 MB/s. Latency barely rises until the device saturates, so the feedback comes late |
+| Plus write-back between checkpoints, and a new message segment at each checkpoint | Quiet machine, three runs: dirty pages stay below 5.2 GB instead of 7.6. After about 12 GB the host's throughput fell to about 400 MB/s, and two runs ended with a p50 of 300 to 400 ms |
+| A pause of 80 latencies, and a deadline of 30 s (chosen) | See `docs/performance.md` |
+
+`posix_fadvise(DONTNEED)` would start write-back without `unsafe` code, but it evicts clean pages. It was not built.
+
+**What this does not solve.** A 23 s run ends with much of its ledger data still in the page cache. One such disk cannot
+sustain 60 nodes at that rate; a node with its own disk needs about 20 MB/s. Keeping a mirror on two nodes instead of three would
+save a quarter of the ledger bytes and, by the profile, about 10% of CPU. It was rejected because a second failure would then
+mean fetching every realm again.
+
+**Cost.** A checkpoint can end 30 s later, so a crash replays more, and an erasure can wait 60 s longer.
