@@ -159,16 +159,20 @@ impl Content {
             let (EntryKind::Redaction(target) | EntryKind::Edit(target)) = &entry.kind else {
                 continue;
             };
-            let (id, &(circle, ref message)) = (entry.event_id, &**target);
+            let &(circle, ref message) = &**target;
             let is_redaction = matches!(entry.kind, EntryKind::Redaction(_));
             realm.summary.view.has_redactions |= is_redaction;
             let mut reader = RealmReader::new(self, &realm.summary.view);
             if !is_redaction && !reader.is_message_redacted(circle, message)? {
                 continue;
             }
-            let mut find_stored = || {
-                reader.find_event(&id, commit_location)?.ok_or_else(|| {
-                    self.build_corruption_error(format!("event {id} is not indexed"))
+            let find_stored = || {
+                let position =
+                    Cursor { commit_number: commit.header.number, entry_index: entry_index as u32 };
+                let stored = RealmReader::starting_at(self, realm, position.commit_number)
+                    .peek_entry(position, false)?;
+                stored.ok_or_else(|| {
+                    self.build_corruption_error(format!("event {} is not stored", entry.event_id))
                 })
             };
             let covered = if is_redaction {
@@ -199,7 +203,7 @@ impl Content {
         body: &Body,
     ) -> Result<bool> {
         let mut reader = RealmReader::starting_at(self, realm, position.commit_number);
-        let Some(entry) = reader.peek_entry(position)? else { return Ok(false) };
+        let Some(entry) = reader.peek_entry(position, true)? else { return Ok(false) };
         let event = &entry.stored.entry.event;
         if event.check_body(Some(body)).is_err() || !reader.is_body_missing(&entry)? {
             return Ok(false);

@@ -142,14 +142,18 @@ impl<'a> RealmReader<'a> {
         })
     }
 
-    /// Like [`Self::read_entry`] with fewer reads. The admission is not valid, and the event's circle,
-    /// evidence id and basis digest are unverified.
-    pub fn peek_entry(&mut self, position: Cursor) -> Result<Option<LocatedEntry>> {
+    /// Like [`Self::read_entry`] with fewer reads. The admission is not valid. The event's circle,
+    /// evidence id and basis digest are unverified if `resolves_event`, and otherwise not valid.
+    pub fn peek_entry(
+        &mut self,
+        position: Cursor,
+        resolves_event: bool,
+    ) -> Result<Option<LocatedEntry>> {
         if position.commit_number > self.view.head.number {
             return Ok(None);
         }
         let chunk = self.seek_chunk(position, position.commit_number)?;
-        let mask = 1 << (position.entry_index as usize % MAX_CHUNK_ENTRIES);
+        let mask = u16::from(resolves_event) << (position.entry_index as usize % MAX_CHUNK_ENTRIES);
         match self.peek_events(&chunk, mask).find(|entry| entry.position == position) {
             None => self.read_entry(position),
             found => Ok(found),

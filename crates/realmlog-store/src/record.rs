@@ -24,8 +24,8 @@ pub(crate) const BODY_HEADER_BYTES: usize = 5;
 pub(crate) const PRESENT_BODY_MARKER: u8 = 0xb7;
 pub(crate) const ERASED_BODY_MARKER: u8 = !PRESENT_BODY_MARKER;
 
-/// Keeps a reference within four bytes, and within the neighbouring segment.
-const MAX_REFERENCE_DISTANCE: u64 = 64 * 1024 * 1024;
+/// Keeps a reference within four bytes, and within the four segments before its own.
+const MAX_REFERENCE_DISTANCE: u64 = (1 << 28) - 1;
 const IDENTIFIER_SLOT_BITS: u32 = 15;
 const TRANSIENT_SLOT_BITS: u32 = 13;
 pub(crate) const SLOT_COUNT: usize = (1 << IDENTIFIER_SLOT_BITS) + (1 << TRANSIENT_SLOT_BITS);
