@@ -241,3 +241,20 @@ async fn a_new_gateway_announces_a_commit_that_its_predecessor_copied_only_to_it
 
     consortium.wait_for_head(&realm, &[1]).await;
 }
+
+#[tokio::test]
+async fn copies_replace_pulls_again_after_either_sibling_restarts() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    for (node_index, keeps_data) in [(1, true), (1, true), (1, false), (0, true)] {
+        consortium.restart_node(1, node_index, keeps_data).await;
+        let mut page_counts = Vec::new();
+        while !matches!(page_counts[..], [.., earlier, _, latest] if earlier == latest) {
+            assert!(page_counts.len() < 200, "the follower pulls every commit");
+            consortium.commit_posts(&mut realm, 0, 1);
+            consortium.wait_for_head(&realm, &[1]).await;
+            page_counts
+                .push(consortium.organizations[1].nodes[1].get_counters().history_pages_fetched);
+        }
+    }
+}

@@ -225,6 +225,31 @@ fn a_truncated_frame_is_refused() {
     }
 }
 
+#[test]
+fn no_altered_byte_of_a_frame_causes_a_panic() {
+    let mut siblings = Siblings::new();
+    siblings.fixture.commit_posts(1, 2);
+    siblings.put_record(1);
+    let (frame, realm) = (siblings.take_frame(true), siblings.fixture.realm.id);
+    let mut failure_count = 0;
+    for offset in (0..frame.len()).step_by(29) {
+        let mut altered = frame.clone();
+        altered[offset] ^= 1 << (offset % 8);
+        let Ok(altered) = CopyFrame::parse(&altered) else { continue };
+        let (follower, mut batch) = (&siblings.follower, siblings.follower.begin_batch());
+        batch.apply_copies(&mut siblings.decoder, &altered, |_| true, |_| true);
+        let _ = (follower.read_all_entries(&realm), follower.read_state(&realm, |_| ()));
+        if batch.drop_realm(&realm).is_err_and(|error| error.is_corruption()) {
+            follower.reset().unwrap();
+            failure_count += 1;
+        }
+    }
+    assert!(failure_count > 0, "an altered state write must fail the ledger");
+    siblings.fixture.store_evidence(&siblings.follower);
+    assert_eq!(siblings.apply_frame(&frame), [0; 0]);
+    siblings.assert_equal_ledgers();
+}
+
 /// Flips a bit in the first occurrence of `value`.
 fn alter_value(frame: &mut [u8], value: &[u8; 32]) {
     frame[frame.windows(32).position(|window| window == value).unwrap()] ^= 1;
