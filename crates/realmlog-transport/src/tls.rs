@@ -23,8 +23,8 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// Names the version of the greeting and the framing.
-const ALPN_PROTOCOL: &[u8] = b"realmlog/1";
+/// Names the version of the greeting, the framing and the messages of every channel.
+const ALPN_PROTOCOL: &[u8] = b"realmlog/2";
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
