@@ -34,3 +34,9 @@ the response. The caller now also accepts a new leader as the answer.
 
 The new station imports the log only after the transfer commits, so the pause grows with the realm. Importing the headers ahead
 would shorten it, but the bodies of foreign circles may not be sent earlier.
+
+## A backup from before a root rotation
+
+An independent run restored such a backup. `certify` could only sign a second rotation from the same key. The directory compared key epochs alone, so
+peers accepted it, and V4 then refused the organization's events for good in realms that had seen the first. `certify --repeat-rotation` now signs the same
+rotation again, and the directory and the handshake keep the lineage that they saw first. Commit certificates are still ordered by key epoch alone.

@@ -183,10 +183,13 @@ fn combine_newer_parts(
     received: &OrganizationRecord,
 ) -> Option<OrganizationRecord> {
     let (old, new) = (EntryVersion::from_record(stored), EntryVersion::from_record(received));
-    if !new.has_newer_part_than(&old) {
+    // The holder of a stolen root key could otherwise sign its rotation again, to another next key.
+    let has_newer_addresses =
+        new.addresses > old.addresses && !stored.has_conflicting_rotation(received);
+    if !has_newer_addresses && new.membership <= old.membership {
         return None;
     }
-    let mut merged = if new.addresses > old.addresses { received } else { stored }.clone();
+    let mut merged = if has_newer_addresses { received } else { stored }.clone();
     let membership_source = if new.membership > old.membership { received } else { stored };
     merged.name.clone_from(&membership_source.name);
     merged.entry.membership.clone_from(&membership_source.entry.membership);

@@ -107,6 +107,12 @@ impl Greeting {
         if shared.is_key_epoch_retired(peer.organization, record.key_epoch) {
             return fail(&format!("presented the retired key epoch {}", record.key_epoch));
         }
+        let stored = shared.directory.get_organization(&record.id);
+        if peer.organization != shared.local_node.organization
+            && stored.is_some_and(|stored| stored.has_conflicting_rotation(&record))
+        {
+            return fail("presented a root rotation that conflicts with an earlier one");
+        }
         let link = match (purpose, peer.organization == shared.local_node.organization) {
             _ if peer == shared.local_node => return fail("has this node's own index"),
             (Purpose::Sibling, true) => Link::Sibling(peer.index),

@@ -90,6 +90,12 @@ pub struct OrganizationRecord {
 }
 
 impl OrganizationRecord {
+    /// Returns whether the two records have different root rotations of one generation.
+    pub(crate) fn has_conflicting_rotation(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|record| &record.entry.addresses.identity.rotations);
+        left.iter().zip(right).any(|(left, right)| left != right)
+    }
+
     /// Returns whether the consortium has ended the organization's membership.
     pub fn is_withdrawn(&self) -> bool {
         self.entry.membership.as_ref().is_some_and(|membership| membership.is_withdrawal())

@@ -123,3 +123,54 @@ async fn non_tls_input_closes_only_its_own_connection() {
     assert!(tokio::time::timeout(TIMEOUT, socket.read_to_end(&mut Vec::new())).await.is_ok());
     connect_stable(&nodes[1], Link::Bulk(nodes[0].local_node())).await;
 }
+
+#[tokio::test]
+async fn second_rotation_from_one_root_key_is_neither_stored_nor_connected() {
+    let consortium_key = SigningKey::generate();
+    let network = TestNetwork::with_consortium_key(consortium_key.clone());
+    let (alpha, _) = start_organization(&network, "alpha", 1);
+    let [first_root, second_root, station_key] = std::array::from_fn(|_| SigningKey::generate());
+    let identity = StationIdentity::create_organization(
+        &first_root,
+        &second_root.public_key(),
+        station_key.public_key(),
+    );
+    let beta = network.add_organization("beta", identity.clone(), station_key.clone(), 1);
+    let entries = [0, 1].map(|counter| {
+        let mut identity = identity.clone();
+        let rotation = realmlog_protocol::RootRotation {
+            predecessor: identity.certificate.root,
+            root_key: second_root.public_key(),
+            next_root_key_hash: realmlog_protocol::hash_root_key(
+                &SigningKey::generate().public_key(),
+            ),
+        };
+        identity.rotations.push(rotation.sign(&second_root));
+        let root = identity.verify_root().unwrap().get_evidence_id();
+        let key_epoch = KeyEpoch { root_generation: 1, counter };
+        identity.certificate =
+            StationCertificate { root, key_epoch, ..identity.certificate.content }
+                .sign(&second_root);
+        let addresses = realmlog_transport::AddressRecord {
+            identity,
+            ..get_own_entry(&beta[0]).addresses.content
+        };
+        DirectoryEntry { addresses: addresses.sign(&station_key), ..get_own_entry(&beta[0]) }
+    });
+
+    entries.iter().for_each(|entry| alpha[0].directory().insert_entry(entry.clone()).unwrap());
+
+    let stored = alpha[0].directory().find_by_name("beta").unwrap();
+    assert_eq!(stored.entry, entries[0]);
+    let conflicting_node = Transport::new(TransportConfig {
+        node_index: 0,
+        entry: entries[1].clone(),
+        station_key,
+        consortium_key: realmlog_protocol::VerifyingKey::parse(&consortium_key.public_key()).ok(),
+        max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+    })
+    .unwrap();
+    conflicting_node.directory().insert_entry(get_own_entry(&alpha[0])).unwrap();
+    let result = conflicting_node.connect(Link::Bulk(alpha[0].local_node()), TIMEOUT).await;
+    assert!(result.unwrap_err().to_string().contains("rotation that conflicts"));
+}
