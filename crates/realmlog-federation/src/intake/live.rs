@@ -58,7 +58,6 @@ impl LiveRuns {
 }
 
 impl Context {
-    /// All `deliveries` come from siblings, or none does.
     pub(super) fn process_live_batch(self: &Arc<Self>, mut deliveries: Vec<Delivery>) {
         let isolated_links = self.live_runs.isolated_links.lock().clone();
         for link in isolated_links {
