@@ -75,9 +75,7 @@ impl VerifiedBundle {
     /// Loads the summary into the CPU's cache, and the reference counts that precede it.
     #[inline]
     pub(crate) fn prefetch_summary(self: &Arc<Self>) {
-        let counts_length = size_of::<[usize; 2]>();
-        let start = Arc::as_ptr(self).cast::<u8>().wrapping_sub(counts_length);
-        realmlog_crypto::prefetch_bytes(start, counts_length + size_of::<ChainSummary>());
+        crate::table::prefetch_shared(self, size_of::<ChainSummary>());
     }
 
     #[inline]

@@ -8,7 +8,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use realmlog_protocol::{AuthorityCheckpoint, OrganizationId};
 
 use super::{EvidenceCache, VerifiedCheckpoint};
-use crate::CheckError;
+use crate::{CheckError, table::prefetch_shared};
 
 /// The last valid checkpoint of each organization that has a station certificate in the cache.
 pub(super) type CheckpointMemo = RwLock<HashMap<OrganizationId, Arc<VerifiedCheckpoint>>>;
@@ -19,9 +19,13 @@ impl EvidenceCache {
     /// Returns [`Self::resolve_checkpoint`] of each of `checkpoints`.
     pub(crate) fn resolve_checkpoints<'a>(
         &self,
-        checkpoints: impl Iterator<Item = &'a AuthorityCheckpoint>,
+        checkpoints: impl Iterator<Item = &'a AuthorityCheckpoint> + Clone,
     ) -> Vec<Resolution> {
         let mut memo = self.checkpoint_memo.read();
+        checkpoints
+            .clone()
+            .filter_map(|checkpoint| memo.get(&checkpoint.organization))
+            .for_each(|known| prefetch_shared(known, size_of::<VerifiedCheckpoint>()));
         let resolve_checkpoint =
             |checkpoint: &AuthorityCheckpoint| match memo.get(&checkpoint.organization) {
                 Some(known) if known.checkpoint == *checkpoint => Ok(known.clone()),

@@ -54,6 +54,7 @@ impl RealmState {
             id: event.compute_id(),
             bundle: bundle.clone(),
             is_accepted_transfer: true,
+            is_content: event.action.is_content(),
         };
         event.check_structure()?;
         check_target_realm(event, facts.id, &self.log.realm)?;

@@ -85,7 +85,7 @@ impl Verifier<'_> {
             Action::RealmTransfer(transfer) => self.is_transfer_accepted(event.realm, transfer)?,
             _ => false,
         };
-        Ok(EventFacts { id, bundle, is_accepted_transfer })
+        Ok(EventFacts { id, bundle, is_accepted_transfer, is_content: event.action.is_content() })
     }
 
     fn is_transfer_accepted(

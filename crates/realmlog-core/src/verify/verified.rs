@@ -20,6 +20,8 @@ pub(crate) struct EventFacts {
     pub bundle: Arc<VerifiedBundle>,
     /// Whether the action is a transfer that its new station has signed. Rule V9 reports it.
     pub is_accepted_transfer: bool,
+    /// Repeats [`realmlog_protocol::Action::is_content`], so that it needs no access to the event.
+    pub is_content: bool,
 }
 
 /// An event that has passed rules V1 to V3.
@@ -189,7 +191,7 @@ impl VerifiedCommit {
 
     /// Returns whether an entry changes settings, circles or members.
     pub fn has_authority_change(&self) -> bool {
-        !self.entries.iter().all(|entry| entry.get_event().action.is_content())
+        !self.entries.iter().all(|entry| entry.facts.is_content)
     }
 
     /// Copies an applied or built commit into the form in which it travels.

@@ -1,5 +1,6 @@
 //! Pulled commits. A gap of one commit and a replay from commit 0 use the same code.
 
+mod apply_pages;
 mod budgets;
 mod catch_up;
 mod pull;

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use realmlog_protocol::RealmId;
 use realmlog_transport::Link;
+use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::apply_pages::ReadyPage;
 use super::budgets::Reservation;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
@@ -21,7 +23,8 @@ const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
 const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
 /// Bounds how long one page holds its realm's write lock.
 const MAX_COMMITS_PER_PAGE: u64 = 1_024;
-const MAX_PAGES_PER_BATCH: usize = 6;
+/// Verified pages that the applying thread can take without waiting for the runtime.
+const MAX_READY_PAGES: usize = 6;
 /// Keeps a thread busy while each page waits several round trips for itself and its evidence.
 const MAX_PAGES_PER_THREAD: usize = 24;
 /// A source counts an entry as about this much more than its compact encoding.
@@ -48,6 +51,8 @@ struct Pull {
     last_number: u64,
     /// The first commit that has not been requested.
     next_number: u64,
+    /// The first commit that has not been passed on to be applied.
+    unsent_number: u64,
     bytes_per_commit: u64,
     /// Starts at 1 and doubles with each page, so that a failing source costs one request.
     window: usize,
@@ -68,6 +73,7 @@ impl Context {
             origin,
             last_number,
             next_number: 0,
+            unsent_number: 0,
             bytes_per_commit: INITIAL_BYTES_PER_COMMIT,
             window: 1,
             pages: VecDeque::new(),
@@ -76,8 +82,11 @@ impl Context {
             if !self.is_accepting_commits(&realm, origin) {
                 return Err(FederationError::RealmStopped(realm));
             }
-            pull.fill_window().await;
-            pull.apply_next_pages().await?;
+            let (sender, receiver) = mpsc::channel(MAX_READY_PAGES);
+            // The pages before a failed fetch are still applied.
+            let fetch_pages = async { Ok(pull.send_pages(sender).await) };
+            let (fetch_result, ()) = tokio::try_join!(fetch_pages, self.apply_pages(receiver))?;
+            fetch_result?;
         }
         Ok(())
     }
@@ -98,31 +107,6 @@ impl Context {
         };
         let page = self.clone().fetch_page(source.into(), request).await?;
         self.submit_delivery_in_order(page.delivery).await;
-        Ok(())
-    }
-
-    /// Fails unless the mirror then holds all `pages`, which are consecutive. Those before one that
-    /// relies on a retired key are applied in any case.
-    pub(super) async fn apply_pages(
-        self: &Arc<Self>,
-        mut pages: Vec<VerifiedDelivery>,
-    ) -> Result<()> {
-        let Some(last_page) = pages.last() else { return Ok(()) };
-        let (realm, last_number) = (last_page.get_realm(), last_page.get_last_number());
-        let retired_index = pages.iter().position(|page| self.relies_on_retired_key(page));
-        pages.truncate(retired_index.unwrap_or(pages.len()));
-        if !pages.is_empty() {
-            self.submit_realm_deliveries(realm, pages).await;
-        }
-        if retired_index.is_some() {
-            return Err(FederationError::RetiredKey);
-        }
-        let next_number = self.get_next_number(&realm);
-        if next_number <= last_number {
-            return Err(FederationError::InvalidResponse(format!(
-                "commit {next_number} was not accepted"
-            )));
-        }
         Ok(())
     }
 
@@ -165,7 +149,7 @@ impl Context {
 
 impl Pull {
     async fn fill_window(&mut self) {
-        self.next_number = self.next_number.max(self.context.get_next_number(&self.realm));
+        self.next_number = self.next_number.max(self.unsent_number);
         let source = self.context.get_link_organization(self.origin.link);
         while self.pages.len() < self.window && self.next_number <= self.last_number {
             let request = self.plan_request();
@@ -203,50 +187,41 @@ impl Pull {
         PageInFlight { request, task: AbortOnDropHandle::new(task), reservation }
     }
 
-    /// Applies the next page together with those after it that are already verified. Applying is the
-    /// serial stage, and it is idle during each transfer to and from its thread.
-    async fn apply_next_pages(&mut self) -> Result<()> {
-        if self.pages.is_empty() {
-            // Everything requested was applied, so the mirror has been reset since.
-            self.next_number = 0;
+    /// Sends the pages from the mirror's head through `last_number`. It reads the head only once,
+    /// because the applying thread holds the realm's lock nearly all the time.
+    async fn send_pages(&mut self, sender: mpsc::Sender<ReadyPage>) -> Result<()> {
+        (self.next_number, self.unsent_number) = (0, self.context.get_next_number(&self.realm));
+        loop {
+            self.fill_window().await;
+            let Some(page) = self.pages.pop_front() else { return Ok(()) };
+            let is_first = self.window == 1;
+            let page = self.complete_page(page).await?;
+            if is_first {
+                // The window opens only once the mirror has accepted a page of this source.
+                self.context.apply_page(page.delivery).await?;
+            } else {
+                sender.send(page).await.map_err(|_| FederationError::ShuttingDown)?;
+            }
         }
-        let mut deliveries = Vec::new();
-        let result = self.collect_pages(&mut deliveries).await;
-        self.context.apply_pages(deliveries).await?;
-        result.map(drop)
     }
 
-    /// Adds consecutive pages to `deliveries`, and returns their reservations.
-    async fn collect_pages(
-        &mut self,
-        deliveries: &mut Vec<VerifiedDelivery>,
-    ) -> Result<Vec<Reservation>> {
-        let mut reservations = Vec::new();
-        while let Some(PageInFlight { request, task, reservation }) = self.pages.pop_front() {
-            let page = task.await.map_err(|_| FederationError::ShuttingDown)??;
-            let last_number = page.delivery.get_last_number();
-            let byte_count =
-                page.byte_count + page.delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
-            self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
-            self.window = (2 * self.window)
-                .min(MAX_PAGES_PER_THREAD * self.context.workers.get_thread_count());
-            deliveries.push(page.delivery);
-
-            let first_number =
-                self.context.get_next_number(&self.realm).max(last_number.saturating_add(1));
-            if first_number <= request.last_number {
-                self.pages.push_front(
-                    self.start_page(PageRequest { first_number, ..request }, reservation),
-                );
-                break;
-            }
-            reservations.push(reservation);
-            if deliveries.len() == MAX_PAGES_PER_BATCH
-                || self.pages.front().is_some_and(|next| !next.task.is_finished())
-            {
-                break;
-            }
+    /// Waits for `page`, and requests the rest of its range if it ends early.
+    async fn complete_page(&mut self, page: PageInFlight) -> Result<ReadyPage> {
+        let PageInFlight { request, task, reservation } = page;
+        let FetchedPage { delivery, byte_count } =
+            task.await.map_err(|_| FederationError::ShuttingDown)??;
+        self.context.check_page_keys(&delivery)?;
+        let last_number = delivery.get_last_number();
+        let byte_count = byte_count + delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
+        self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
+        self.window =
+            (2 * self.window).min(MAX_PAGES_PER_THREAD * self.context.workers.get_thread_count());
+        self.unsent_number = self.unsent_number.max(last_number.saturating_add(1));
+        if self.unsent_number > request.last_number {
+            return Ok(ReadyPage { delivery, reservation: Some(reservation) });
         }
-        Ok(reservations)
+        let rest = PageRequest { first_number: self.unsent_number, ..request };
+        self.pages.push_front(self.start_page(rest, reservation));
+        Ok(ReadyPage { delivery, reservation: None })
     }
 }

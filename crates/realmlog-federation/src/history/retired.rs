@@ -95,7 +95,7 @@ impl Context {
                 let message = format!("the page at commit {} has changed", request.first_number);
                 return Err(FederationError::InvalidResponse(message));
             }
-            self.apply_pages(vec![page]).await?;
+            self.apply_page(page).await?;
         }
         Ok(())
     }

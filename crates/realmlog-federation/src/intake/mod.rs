@@ -94,6 +94,11 @@ impl VerifiedDelivery {
         self.run.commits[0].get_header().realm
     }
 
+    /// Returns whether applying this run is too much work for a thread of the runtime.
+    pub fn is_large(&self) -> bool {
+        self.bodies.len() > MAX_INLINE_ENTRIES
+    }
+
     pub fn get_first_number(&self) -> u64 {
         self.run.commits[0].get_header().number
     }

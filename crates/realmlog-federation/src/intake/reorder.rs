@@ -76,6 +76,22 @@ pub(crate) struct ReorderBuffer {
 }
 
 impl ReorderBuffer {
+    /// Makes the caller the writer of `realm`. It must not await anything before it has written.
+    pub async fn acquire_writer(&self, realm: RealmId) {
+        loop {
+            let released = self.writer_released.notified();
+            if self.try_acquire_writer(realm) {
+                return;
+            }
+            released.await;
+        }
+    }
+
+    /// Like [`Self::acquire_writer`], but returns `false` if the realm has a writer.
+    pub fn try_acquire_writer(&self, realm: RealmId) -> bool {
+        self.state.lock().realms_with_writer.insert(realm)
+    }
+
     /// Makes the caller the writer of those of `realms` that have none, and returns them.
     pub(super) fn acquire_free_realms(
         &self,
@@ -121,34 +137,20 @@ impl Context {
 
     /// Returns once `delivery` has been applied, refused or buffered behind a gap.
     pub async fn submit_delivery_in_order(self: &Arc<Self>, delivery: VerifiedDelivery) {
-        self.submit_realm_deliveries(delivery.get_realm(), vec![delivery]).await;
+        self.reorder_buffer.acquire_writer(delivery.get_realm()).await;
+        let context = self.clone();
+        run_by_size(delivery.is_large(), move || context.write_pulled_delivery(delivery)).await;
     }
 
-    /// Like [`Self::submit_delivery_in_order`] for at least one run of `realm`.
-    pub async fn submit_realm_deliveries(
-        self: &Arc<Self>,
-        realm: RealmId,
-        deliveries: Vec<VerifiedDelivery>,
-    ) {
-        let last_number = deliveries.last().map_or(0, VerifiedDelivery::get_last_number);
-        loop {
-            let released = self.reorder_buffer.writer_released.notified();
-            if self.reorder_buffer.state.lock().realms_with_writer.insert(realm) {
-                break;
-            }
-            released.await;
+    /// The caller is the writer of the realm of `delivery`, and stops being it.
+    pub fn write_pulled_delivery(self: &Arc<Self>, delivery: VerifiedDelivery) {
+        let (realm, last_number) = (delivery.get_realm(), delivery.get_last_number());
+        let is_new = last_number >= self.get_next_number(&realm);
+        self.write_and_release(vec![delivery], HashSet::from_iter([realm]));
+        if is_new && last_number < self.get_next_number(&realm) {
+            self.reorder_buffer.last_pulled_numbers.lock().insert(realm, last_number);
         }
-        let entry_count: usize = deliveries.iter().map(|delivery| delivery.bodies.len()).sum();
-        let (context, realms) = (self.clone(), HashSet::from_iter([realm]));
-        run_by_size(entry_count > super::MAX_INLINE_ENTRIES, move || {
-            let is_new = last_number >= context.get_next_number(&realm);
-            context.write_and_release(deliveries, realms);
-            if is_new && last_number < context.get_next_number(&realm) {
-                context.reorder_buffer.last_pulled_numbers.lock().insert(realm, last_number);
-            }
-            context.request_forwarding();
-        })
-        .await;
+        self.request_forwarding();
     }
 
     /// The caller is the writer of `realms`.

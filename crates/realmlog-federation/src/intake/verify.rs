@@ -48,7 +48,7 @@ impl Context {
         let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
         let mut outcomes = Vec::with_capacity(results.len());
         for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
-            let (certified, is_certified) = match result {
+            let (certified, is_certified, missing_ids) = match result {
                 Ok(run)
                     if !invalid_evidence.is_empty()
                         || self.has_stored_evidence(&run, mirror_epoch) =>
@@ -56,10 +56,10 @@ impl Context {
                     outcomes.push(Ok(VerifiedDelivery { origin, run, bodies, invalid_evidence }));
                     continue;
                 }
-                Ok(run) => (run.to_certified_run(), true),
+                Ok(run) => (run.to_certified_run(), true, Vec::new()),
                 Err(unverified) => match unverified.error {
-                    RunError::MissingEvidence { is_certified, .. } => {
-                        (unverified.input, is_certified)
+                    RunError::MissingEvidence { is_certified, ids } => {
+                        (unverified.input, is_certified, ids)
                     }
                     RunError::Uncertified(rejection) => {
                         self.counters.runs_discarded.add(1);
@@ -69,7 +69,8 @@ impl Context {
                 },
             };
             let is_available = |id: &EvidenceId| {
-                self.evidence_cache.contains(id) && self.ensure_mirror_evidence(id, mirror_epoch)
+                missing_ids.binary_search(id).is_err()
+                    && self.ensure_mirror_evidence(id, mirror_epoch)
             };
             let requests = list_evidence_requests(&certified, is_certified, is_available);
             let delivery =
@@ -184,7 +185,7 @@ fn list_evidence_requests(
     let mut listed_ids = HashSet::default();
     for (offset, commit) in run.commits.iter().enumerate().filter(|_| is_certified) {
         let ids =
-            commit.list_evidence_ids().filter(|id| listed_ids.insert(*id) && !is_available(id));
+            commit.list_evidence_ids().filter(|id| !is_available(id) && listed_ids.insert(*id));
         requests.extend(ids.map(|id| build_request(id, offset)));
     }
     requests

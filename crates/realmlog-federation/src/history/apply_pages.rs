@@ -1,0 +1,83 @@
+//! Applies verified pages in order. This is the serial stage of a replay, so its thread takes the
+//! next page without returning to the runtime.
+
+use std::sync::Arc;
+
+use tokio::sync::mpsc::Receiver;
+
+use super::budgets::Reservation;
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::intake::VerifiedDelivery;
+use crate::workers::run_by_size;
+
+/// A page that has passed [`Context::check_page_keys`].
+pub(super) struct ReadyPage {
+    pub delivery: VerifiedDelivery,
+    /// `None` if the request for the rest of a short page has taken it over.
+    pub reservation: Option<Reservation>,
+}
+
+impl Context {
+    /// Fails if `page` relies on a retired key.
+    pub(super) fn check_page_keys(&self, page: &VerifiedDelivery) -> Result<()> {
+        if self.relies_on_retired_key(page) { Err(FederationError::RetiredKey) } else { Ok(()) }
+    }
+
+    /// Fails unless the mirror then holds `page`.
+    pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
+        self.check_page_keys(&page)?;
+        self.reorder_buffer.acquire_writer(page.get_realm()).await;
+        let context = self.clone();
+        let result = run_by_size(page.is_large(), move || context.write_page(page)).await;
+        result.ok_or(FederationError::ShuttingDown)?
+    }
+
+    /// Applies consecutive `pages` until the channel closes or one is not accepted.
+    pub(super) async fn apply_pages(
+        self: &Arc<Self>,
+        mut pages: Receiver<ReadyPage>,
+    ) -> Result<()> {
+        while let Some(page) = pages.recv().await {
+            self.reorder_buffer.acquire_writer(page.delivery.get_realm()).await;
+            let (context, is_large) = (self.clone(), page.delivery.is_large());
+            let write_pages = move || context.write_ready_pages(page, &mut pages).map(|()| pages);
+            pages =
+                run_by_size(is_large, write_pages).await.ok_or(FederationError::ShuttingDown)??;
+        }
+        Ok(())
+    }
+
+    /// Applies `page` and, if it is large, those that are ready by then. The caller is the writer.
+    fn write_ready_pages(
+        self: &Arc<Self>,
+        mut page: ReadyPage,
+        later_pages: &mut Receiver<ReadyPage>,
+    ) -> Result<()> {
+        let (realm, is_large) = (page.delivery.get_realm(), page.delivery.is_large());
+        loop {
+            self.write_page(page.delivery)?;
+            drop(page.reservation);
+            if !is_large || later_pages.is_empty() || !self.reorder_buffer.try_acquire_writer(realm)
+            {
+                return Ok(());
+            }
+            page =
+                later_pages.try_recv().expect("the only receiver has seen a page in the channel");
+        }
+    }
+
+    /// The caller is the realm's writer, and stops being it.
+    fn write_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
+        let (realm, origin, last_number) = (page.get_realm(), page.origin, page.get_last_number());
+        self.write_pulled_delivery(page);
+        let next_number = self.get_next_number(&realm);
+        if next_number > last_number {
+            Ok(())
+        } else if self.is_accepting_commits(&realm, origin) {
+            Err(FederationError::InvalidResponse(format!("commit {next_number} was not accepted")))
+        } else {
+            Err(FederationError::RealmStopped(realm))
+        }
+    }
+}
