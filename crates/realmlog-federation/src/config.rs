@@ -19,6 +19,14 @@ pub struct FederationConfig {
     pub relay: RelayConfig,
 }
 
+impl FederationConfig {
+    /// Returns the default `replay_thread_count`. From four cores on, one is left to the thread
+    /// that applies pages, which is the serial stage of a replay.
+    pub fn select_replay_thread_count(core_count: usize) -> usize {
+        (core_count - usize::from(core_count >= 4)).min(16)
+    }
+}
+
 impl Default for FederationConfig {
     fn default() -> Self {
         Self {

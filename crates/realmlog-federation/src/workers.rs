@@ -6,6 +6,8 @@ use parking_lot::Mutex;
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use tokio::sync::oneshot;
 
+use crate::FederationConfig;
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Starts its threads on first use, so a node that never replays has none.
@@ -15,10 +17,11 @@ pub(crate) struct WorkerPool {
 }
 
 impl WorkerPool {
-    /// A `thread_count` of 0 means one thread per available core.
+    /// A `thread_count` of 0 means the default for the available cores.
     pub fn new(thread_count: usize) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let thread_count = if thread_count == 0 { core_count.min(16) } else { thread_count };
+        let default_count = FederationConfig::select_replay_thread_count(core_count);
+        let thread_count = if thread_count == 0 { default_count } else { thread_count };
         Self { thread_count, queue: OnceLock::new() }
     }
 

@@ -305,7 +305,10 @@ fn create_evidence_cache(config: &NodeConfig, disk: &Disk) -> Result<Arc<Evidenc
 fn build_federation_config(config: &NodeConfig) -> FederationConfig {
     let mut federation = config.federation.clone();
     if let (0, Some(thread_count)) = (federation.replay_thread_count, config.worker_threads) {
-        federation.replay_thread_count = thread_count.0 as usize;
+        federation.replay_thread_count =
+            realmlog_federation::FederationConfig::select_replay_thread_count(
+                thread_count.0 as usize,
+            );
     }
     federation
 }

@@ -2,7 +2,7 @@
 //!
 //! Misses overlap only if few instructions lie between them, so slots are first listed and then read.
 
-use realmlog_protocol::{BatchSignature, Entry};
+use realmlog_protocol::{AuthorityCheckpoint, BatchSignature, Entry};
 
 use crate::codec::{ValueClass, hash_value};
 use crate::index::IndexKey;
@@ -28,7 +28,10 @@ impl PrefetchList {
     #[inline]
     pub fn add_entry(&mut self, key: IndexKey, Entry { event, admission }: &Entry) {
         self.keys.push(key.0);
-        for id in [&event.circle.0, &event.evidence_id.0, &admission.checkpoint.revocation_hash.0] {
+        let AuthorityCheckpoint { organization, station_certificate, revocation_hash, .. } =
+            &admission.checkpoint;
+        let checkpoint_ids = [&organization.0, &station_certificate.0, &revocation_hash.0];
+        for id in checkpoint_ids.into_iter().chain([&event.circle.0, &event.evidence_id.0]) {
             self.literal_slots.push(get_slot_index(ValueClass::Identifier, hash_value(&id.0)));
         }
         self.add_signature(&admission.batch);

@@ -13,8 +13,8 @@ use rustix::time::{ClockId, clock_gettime};
 use super::Report;
 use super::history::{Batch, EncodedHistory};
 
-/// Commits whose state digests are computed together.
-const COMMITS_PER_GROUP: usize = 256;
+/// Commits whose state digests are computed together, as in a ledger.
+const COMMITS_PER_GROUP: usize = 96;
 
 /// Microseconds by stage name.
 pub type StageCosts = BTreeMap<&'static str, f64>;

@@ -59,22 +59,13 @@ pub struct VerifiedEntry {
 }
 
 impl VerifiedEntry {
-    /// Admits `events` with one signature. The caller has found their grants live at `checkpoint`.
+    /// Admits `events` with one signature per consecutive group. The caller has found their grants
+    /// live at `checkpoint`.
     ///
     /// # Panics
     ///
-    /// If `station_key` is not the checkpoint's, or a signer belongs to another organization.
-    pub fn admit_events(
-        events: Vec<VerifiedEvent>,
-        checkpoint: &VerifiedCheckpoint,
-        time: Timestamp,
-        station_key: &SigningKey,
-    ) -> Vec<Self> {
-        let group_lengths = [events.len()];
-        Self::admit_event_groups(events, &group_lengths, checkpoint, time, station_key)
-    }
-
-    /// Like [`Self::admit_events`], with one signature per consecutive group of `events`.
+    /// If `station_key` is not the checkpoint's, a signer belongs to another organization, or
+    /// `group_lengths` do not add up to the number of `events`.
     pub fn admit_event_groups(
         events: Vec<VerifiedEvent>,
         group_lengths: &[usize],

@@ -61,7 +61,8 @@ fn a_remembered_admission_vouches_only_for_the_same_bytes() {
     let events = verifier.verify_events(vec![event]).into_iter().map(Result::unwrap).collect();
     let checkpoint = fixture.cache.resolve_checkpoint(&admission.checkpoint).unwrap();
     let key = &fixture.partner.station_key;
-    let admitted = VerifiedEntry::admit_events(events, &checkpoint, admission.time, key);
+    let admitted =
+        VerifiedEntry::admit_event_groups(events, &[1], &checkpoint, admission.time, key);
     fixture.cache.remember_admitted_entries(admitted.iter());
 
     let mut entries = [(); 4].map(|()| admitted[0].get_entry().clone());
