@@ -1,6 +1,7 @@
 # The speed of the check on one core
 
-The targets are 10 times ruma with IFMA and 2 times without. **The first is missed.** `benches/compare verify` on a shared
+The targets are 10 times ruma with IFMA and 2 times without. The first design missed the former, and [the second](#the-second-design) replaced it.
+`benches/compare verify` of the first design on a shared
 Zen 5 virtual machine, at a load average above 100 on 32 cores, in events per CPU-second:
 
 | Round | realmlog | Portable | ruma | Biscuit, cached |
@@ -41,9 +42,39 @@ The profile of the fastest run, 7.55 µs per event. Ten times ruma at its fastes
 | Table and trie lookups, mostly cache misses | 1.1 | |
 | Decoding, copying and freeing (a verified entry is 776 bytes), other rules | 2.2 | |
 
-Not tried: boxing entries so that stages move pointers, hashing bodies and entry hashes in lanes (8 blocks), parsing keys
-in batches, and a format with fewer hashes per single-event commit. The body hash (0.3 µs) is in no rule, but is counted
-because ruma hashes content too.
+The body hash (0.3 µs) is in no rule, but is counted because ruma hashes content too.
+
+## The second design
+
+- **Every hash runs in lanes.** No rule reads a Merkle root, so stage 2 first runs the rules of about 96 commits, of one realm or many, and then
+  computes all their map paths, mountain range nodes and digests together. A run with any failure is rolled back and its valid prefix applied again.
+- **An entry is never copied.** It stays in the decoder's allocation, and admissions share their checkpoint, so a verified entry takes 96 bytes.
+
+The versions took turns on one core as above. Compare within a row only.
+
+| Change | µs per event before | After |
+|---|---|---|
+| The whole redesign | 8.04, 8.78, 8.67 | 5.14, 5.83, 5.44 |
+| Of that: a write log per call, so that keys and values are hashed once and in lanes | 5.55, 6.12, 5.94 | 5.34, 5.84, 5.51 |
+| Of that: prefetching table items without comparing their keys, and three smaller changes | 5.26, 5.94, 5.58 | 5.14, 5.83, 5.44 |
+| Not adopted here: fat LTO with one code generation unit | 5.14, 5.83, 5.44 | 4.94, 5.46, 5.27 |
+
+The other changes were measured by removing one at a time, on a busier machine:
+
+| Variant | µs per event |
+|---|---|
+| Nothing removed, 256 commits per group | 7.53, 7.53, 7.61 |
+| 96 commits per group (kept) | 7.41, 7.38, 7.33 |
+| 4 commits per group | 8.45, 8.35, 8.72 |
+| Without the memo of checkpoints | 7.85, 7.67, 8.01 |
+| Without the summary of a chain's scopes | 8.25, 7.77, 8.16 |
+| One table of event ids instead of one per 14,000 events | 8.05, 7.54, 8.16 |
+
+Wrong guesses: signature batches of 1,024, 2,048 or 16,384 events were no faster than 4,096, and a hand-inlined decoder for hashes gained at most 1%.
+The smaller entries were not measured alone.
+
+At 5.3 µs per event, the multiscalar multiplication takes 0.9 µs, decompression 0.6, 41 SHA-256 blocks 0.7 and SHA-512 0.1, against about 1.3 µs for
+their arithmetic instructions alone. No other function takes more than 0.2 µs; most of the rest is cache misses.
 
 ## Peer versions
 

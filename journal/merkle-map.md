@@ -22,5 +22,9 @@ tree, which was built before this measurement, stays for its smaller proofs with
 The current one has 16-byte branches and both child hashes in one prefetched cache line. The check's apply stage went from
 5.33 to 4.88 µs per event.
 
+**Hash plans.** The nodes of one path depend on each other, so a path uses one SHA-256 lane. A `HashPlan` records the nodes of many maps, and of many
+versions of one map, and then hashes all nodes of equal height together. A node costs 41 ns in 16 lanes and 64 ns with two interleaved
+SHA instruction streams, against about 100 ns alone. [check-speed.md](check-speed.md) has the effect on the check.
+
 **Not tried.** One raw compression call per node would halve the hashing, but a verifier could no longer use a standard
 SHA-256 library.

@@ -50,4 +50,33 @@ halves the doublings but would about triple the cost of parsing a key.
 The first version reduced each challenge modulo the group order, and scalar reduction was 14% of a large batch. Products
 now accumulate unreduced and are reduced per key.
 
-Both backends matched `ed25519-zebra` on 10,000 random batches of 1 to 1,023 signatures with torsion and corruption.
+The IFMA and portable backends matched `ed25519-zebra` on 10,000 random batches of 1 to 1,023 signatures with torsion and corruption.
+
+## CPUs without AVX-512
+
+On such a CPU the main job verifies about 7 signatures per event, at 12 to 17 µs each with `curve25519-dalek`. Two designs for AVX2
+were counted on paper. Ten limbs with `vpmuludq` need about 245 vector operations per four products. Five limbs, multiplied exactly as doubles
+with two FMA instructions each, need about 175, and keep the radix, so every formula and bound above the multiplication is shared with IFMA. The second was built.
+
+The fastest of 120 passes, distinct keys, µs per signature:
+
+| Batch size | 1 | 8 | 32 | 64 | 100 | 200 | 512 | 2,048 |
+|---|---|---|---|---|---|---|---|---|
+| Portable | 34.7 | 17.2 | 14.4 | 14.1 | 13.7 | 12.2 | 11.0 | 9.7 |
+| AVX2, first version | 39.1 | 11.1 | 8.8 | 8.4 | 8.4 | 7.6 | 5.4 | 4.4 |
+| With the multiplication out of line and its sums pinned | 37.1 | 9.8 | 7.4 | 6.9 | 6.9 | 5.3 | 4.2 | 3.8 |
+| With windows of 5, 5 and 6 bits per half (kept) | 38.5 | | 7.4 | 6.4 | 5.8 | 5.1 | 4.5 | 4.0 |
+| IFMA, the same code | 19.0 | | 2.4 | 2.2 | 1.9 | 1.7 | 1.5 | 1.3 |
+
+- The compiler ignores `inline(never)` on a function with target features. It inlined seven multiplications into one addition, postponed their sums and
+  spilled every limb product. A wrapper without target features and an empty `asm!` block prevent both.
+- Six-bit windows left 8 of 72 lanes empty and summed 192 buckets per lane. Widths of 5, 5 and 6 fill all lanes with 128 buckets. Tables now lose from 55 signatures on.
+- A single signature is slightly slower than with the library, because its 256 doublings are serial.
+
+| Attempt | Result |
+|---|---|
+| Transposing buckets with unpack instead of two-source permute instructions | 3 to 5% with IFMA; kept |
+| Completing one limb at a time in the AVX2 product, to spill less | No gain: it runs about three vector operations per cycle already |
+| IFMA squaring with one accumulator per column and interleaved chains | No gain |
+| Locating one invalid signature with a second, index-weighted sum | Not built: estimated at 0.3% of the main job |
+| Precomputed multiples of station keys for single signatures | Not built: estimated at 24 instead of 38 µs, and 10 KiB per key |
