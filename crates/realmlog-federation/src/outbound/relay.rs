@@ -22,12 +22,16 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_QUIET_INTERVALS: u32 = 4;
 /// A realm that has had no commit for this many intervals is forgotten.
 const MAX_IDLE_INTERVALS: u32 = 10;
+/// Members that report their relay are served directly up to this rate, about 0.7 Gbit/s.
+const MAX_DIRECT_DELIVERIES_PER_SECOND: f64 = 125_000.0;
 const MAX_ASSIGNMENTS_PER_STATION: usize = 1_024;
 
 pub(super) struct WideRealm {
     head: RealmHead,
     announced_number: u64,
     interval_event_count: u64,
+    /// The highest recent rate, which decays by a tenth per interval.
+    events_per_second: f64,
     /// Planning intervals since the last one in which the realm was busy enough for relays.
     quiet_interval_count: u32,
     idle_interval_count: u32,
@@ -43,6 +47,7 @@ impl WideRealm {
             head,
             announced_number,
             interval_event_count: 0,
+            events_per_second: 0.0,
             quiet_interval_count: 0,
             idle_interval_count: 0,
             plan: RelayPlan::default(),
@@ -148,9 +153,9 @@ impl Context {
     /// Replaces the relay of `target`, which has stalled.
     pub fn bypass_relay(&self, target: OrganizationId, realm: &RealmId) {
         let state = &mut *self.outbound.state.lock();
-        if let Some(realm) = state.wide_realms.get_mut(realm)
-            && realm.plan.replace_relay(target, Instant::now())
-        {
+        if let Some(realm) = state.wide_realms.get_mut(realm) {
+            let max_fan_out = MAX_DIRECT_DELIVERIES_PER_SECOND / realm.events_per_second.max(1.0);
+            realm.plan.handle_report(target, max_fan_out as usize, Instant::now());
             realm.send_assignments(&mut state.streams);
         }
     }
@@ -228,7 +233,9 @@ impl Context {
             state.wide_realms.retain(|_, realm| {
                 realm.idle_interval_count += 1;
                 self.revise_plan(&mut state.streams, realm);
-                realm.interval_event_count = 0;
+                let event_count = std::mem::take(&mut realm.interval_event_count) as f64;
+                realm.events_per_second = (event_count / PLANNING_INTERVAL.as_secs_f64())
+                    .max(0.9 * realm.events_per_second);
                 realm.idle_interval_count <= MAX_IDLE_INTERVALS
             });
             if state.wide_realms.is_empty() {

@@ -1,7 +1,7 @@
 //! The station's division of one realm's members into groups, each served through a relay.
 //!
-//! A change affects one group only, and the station's fan-out stays below twice the number of
-//! groups however many members report their relay. See `journal/relays.md`.
+//! A change affects one group only, and the station's fan-out stays within a limit however many
+//! members report their relay. See `journal/relays.md`.
 
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
@@ -65,22 +65,18 @@ impl RelayPlan {
         });
     }
 
-    /// Replaces the relay of `target`, which has reported it as stalled, by the next member of its
-    /// group. Returns whether the plan has changed.
-    pub fn replace_relay(&mut self, target: OrganizationId, now: Instant) -> bool {
+    /// Handles the report of `target` that its relay has stalled: the next member of its group takes
+    /// over, and `target` is served directly while the fan-out is below `max_fan_out`.
+    pub fn handle_report(&mut self, target: OrganizationId, max_fan_out: usize, now: Instant) {
         let direct_count = self.reports.values().filter(|report| report.is_served_directly).count();
-        let is_served_directly = direct_count < self.groups.len() / 2;
+        let is_served_directly = self.groups.len() + direct_count < max_fan_out;
         let group = self.groups.iter_mut().find(|group| group.members[1..].contains(&target));
-        let Some(group) = group.filter(|_| !self.reports.contains_key(&target)) else {
-            return false;
-        };
-        if group.replaced_at.is_some_and(|replaced_at| now < replaced_at + REPORT_DELAY) {
-            return false;
-        }
-        group.members.rotate_left(1);
-        group.replaced_at = Some(now);
+        let Some(group) = group.filter(|_| !self.reports.contains_key(&target)) else { return };
         self.reports.insert(target, Report { reported_at: now, is_served_directly });
-        true
+        if group.replaced_at.is_none_or(|replaced_at| now >= replaced_at + REPORT_DELAY) {
+            group.members.rotate_left(1);
+            group.replaced_at = Some(now);
+        }
     }
 
     pub fn list_assignments(&self) -> Assignments {
@@ -116,7 +112,7 @@ mod tests {
         let start = Instant::now();
         let (mut plan, members) = build_plan(299, start);
         for now in (0..200).map(|step| start + Duration::from_millis(500) * step) {
-            members.iter().for_each(|member| _ = plan.replace_relay(*member, now));
+            members.iter().for_each(|member| plan.handle_report(*member, 25, now));
             plan.set_members(&RealmId::ZERO, &members, now);
             let target_count: usize = plan.list_assignments().values().map(Vec::len).sum();
             assert!((17..=25).contains(&(members.len() - target_count)));
@@ -129,13 +125,13 @@ mod tests {
         let (mut plan, members) = build_plan(299, now);
         let before = plan.list_assignments();
         let (relay, targets) = before.iter().next().unwrap();
-        assert!(!plan.replace_relay(*relay, now));
-        let change_count = targets.iter().filter(|id| plan.replace_relay(**id, now)).count();
+        plan.handle_report(*relay, 19, now);
+        assert_eq!(plan.list_assignments(), before);
+        targets[1..].iter().for_each(|target| plan.handle_report(*target, 19, now));
         plan.set_members(&RealmId::ZERO, &members, now);
         let after = plan.list_assignments();
-        assert_eq!((change_count, count_changed_groups(&before, &after)), (1, 1));
-        assert!(after[&targets[0]].contains(relay));
-        assert!(plan.replace_relay(targets[1], now + REPORT_DELAY));
+        assert_eq!(count_changed_groups(&before, &after), 1);
+        assert_eq!(after[&targets[0]], [&targets[3..], &[*relay]].concat());
     }
 
     #[test]
