@@ -42,6 +42,7 @@ pub(crate) struct Context {
     pub catch_up: history::CatchUp,
     pub page_budgets: history::PageBudgets,
     pub evidence_source: evidence::EvidenceSource,
+    pub evidence_pools: evidence::EvidencePools,
     pub evidence_fetcher: evidence::EvidenceFetcher,
     pub body_repairs: bodies::BodyRepairs,
     pub early_bodies: bodies::EarlyBodies,

@@ -70,6 +70,7 @@ impl Federation {
             catch_up: Default::default(),
             page_budgets: Default::default(),
             evidence_source: Default::default(),
+            evidence_pools: Default::default(),
             evidence_fetcher: Default::default(),
             body_repairs: Default::default(),
             early_bodies: Default::default(),
@@ -127,6 +128,14 @@ impl Federation {
     /// Queues the part of the closures of `ids` that `peer` has not been sent, at high priority.
     pub fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]) {
         self.0.push_evidence(peer, ids, Urgency::Immediate);
+    }
+
+    /// Verifies and stores the pushed evidence that may include `ids`, which the station lacks.
+    pub fn store_pushed_evidence(&self, ids: &[EvidenceId]) {
+        self.0.store_urgent_evidence();
+        if !ids.iter().all(|id| self.0.evidence_cache.contains(id)) {
+            self.0.store_pooled_evidence();
+        }
     }
 
     /// Returns once the evidence cache has a verdict on each of `ids`, fetching from `peer` what

@@ -194,7 +194,7 @@ impl Context {
             Message::Bodies { realm, bodies } if is_copy => {
                 return Ok(Some(PushedData::Bodies(realm, bodies)));
             }
-            Message::Evidence(objects) => self.receive_urgent_evidence(sender, &objects),
+            Message::Evidence(objects) => self.receive_urgent_evidence(sender, objects),
             Message::PooledEvidence(objects) => self.receive_pooled_evidence(sender, objects),
             Message::Bodies { realm, bodies } => self.receive_bodies(link, realm, bodies),
             Message::AssignRelay { realm, targets } => {

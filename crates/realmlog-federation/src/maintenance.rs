@@ -36,6 +36,7 @@ impl Context {
             }
             self.send_heads_for_comparison(round);
             self.send_cursors();
+            self.store_urgent_evidence();
             self.store_pooled_evidence();
             self.flush_sibling_outbox();
             self.announce_commits_from_siblings();

@@ -37,6 +37,10 @@ impl PeerServices for FederationAdapter {
         self.0.push_evidence_for_realms(uses);
     }
 
+    fn store_pushed_evidence(&self, ids: &[EvidenceId]) {
+        self.0.store_pushed_evidence(ids);
+    }
+
     fn fetch_evidence(
         &self,
         peer: OrganizationId,

@@ -12,6 +12,9 @@ pub trait PeerServices: Send + Sync + 'static {
     /// station and members of its realm. An empty revocation log has the zero id.
     fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]);
 
+    /// Verifies and stores, in one batch, the pushed evidence that may include the missing `ids`.
+    fn store_pushed_evidence(&self, ids: &[EvidenceId]);
+
     /// Returns true once `ids` and their dependencies are verified, cached and in a ledger.
     fn fetch_evidence(
         &self,

@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use realmlog_core::HashedEvidence;
-use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
+use realmlog_protocol::{EvidenceId, EvidenceObject};
 use realmlog_transport::Link;
 use tokio::sync::{Semaphore, SetOnce};
 
@@ -59,14 +59,8 @@ pub(crate) struct EvidenceFetcher {
     state: Mutex<FetchState>,
     request_counts: UseCounts,
     pub(super) log_locks: LogLocks,
-    /// Pushed objects that are verified on the next intake tick.
-    pub(super) pooled: Mutex<Vec<SharedObject>>,
-    /// Held while `pooled` objects are on their way to the mirror.
-    pub(super) pool_writer: Mutex<()>,
     /// Ids that the mirror of the given epoch is known to hold.
     pub(super) stored_ids: FingerprintCache,
-    /// Per organization, the instant at which its token bucket for pushes is full again.
-    pub(super) push_budgets: Mutex<HashMap<OrganizationId, Instant>>,
 }
 
 impl EvidenceFetcher {

@@ -1,6 +1,7 @@
 //! Evidence exchange: push ahead of use, single-flight fetch, and serving entitled peers.
 
 mod fetch;
+mod pools;
 mod push;
 mod resolve;
 mod revocation_log;
@@ -11,6 +12,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 pub(crate) use fetch::EvidenceFetcher;
+pub(crate) use pools::EvidencePools;
 pub(crate) use push::Urgency;
 use realmlog_core::HashedEvidence;
 use realmlog_protocol::{EvidenceId, EvidenceObject};

@@ -9,7 +9,9 @@ use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
 use realmlog_transport::Link;
 
 use super::fetch::ObjectMap;
-use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, hash_objects, walk_dependencies};
+use super::{
+    MAX_SMALL_REQUEST_OBJECTS, SharedObject, hash_objects, is_large_request, walk_dependencies,
+};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{CommitReference, EvidenceRequest};
@@ -45,6 +47,7 @@ impl Context {
         supplied: &[SharedObject],
         sources: &[Link],
     ) -> Result<Vec<SharedObject>> {
+        self.store_urgent_evidence();
         self.store_pooled_evidence();
         let roots: Vec<_> = requests.iter().map(|request| request.id).collect();
         let supplied = hash_objects(supplied).into_iter().map(|object| (object.get_id(), object));
@@ -68,11 +71,16 @@ impl Context {
         sources: &[Link],
     ) -> Result<ObjectMap> {
         let bundle_object_count = gathering.objects.len() + 8 * gathering.pending.len();
+        let sources = &mut sources.to_vec();
         loop {
             let missing = self.find_missing_objects(&mut gathering).await?;
             let Some(first_missing) = missing.first() else { return Ok(gathering.objects) };
             if gathering.objects.len() > bundle_object_count + MAX_GATHERED_OBJECTS {
                 return Err(FederationError::EvidenceUnavailable(first_missing.id));
+            }
+            if is_large_request(&missing) {
+                // The few parents then come from the node that has supplied their children.
+                sources.sort_by_key(|source| !matches!(source, Link::Bulk(_)));
             }
             self.fetch_objects(missing.clone(), sources, &mut gathering.objects).await?;
             let has_capacity =

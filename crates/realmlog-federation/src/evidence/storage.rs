@@ -1,55 +1,15 @@
 //! Verifies received evidence and stores it in the mirror ledger.
 
-use std::time::{Duration, Instant};
-
 use foldhash::HashSet;
 use realmlog_core::{HashedEvidence, SignaturePolicy};
 use realmlog_ledger::EvidenceClosure;
-use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
+use realmlog_protocol::{EvidenceId, EvidenceObject};
 
 use super::{SharedObject, hash_objects};
 use crate::context::Context;
 use crate::error::Result;
 
-/// An organization may push 2,000 objects per second, and 60,000 at once.
-const PUSH_COST: Duration = Duration::from_micros(500);
-const PUSH_BURST: Duration = Duration::from_secs(30);
-
-const MAX_POOLED_OBJECTS: usize = 1_024;
-
 impl Context {
-    /// Handles unrequested evidence. What exceeds the rate limit is fetched if a commit names it.
-    pub fn receive_urgent_evidence(&self, sender: OrganizationId, objects: &[SharedObject]) {
-        if !self.charge_push_budget(sender, objects.len()) {
-            return;
-        }
-        let rejected = self.store_pushed_evidence(objects, SignaturePolicy::Verify);
-        if !rejected.is_empty() {
-            // Their dependencies may be waiting in the pool.
-            self.store_pooled_evidence();
-            self.store_pushed_evidence(&rejected, SignaturePolicy::Verify);
-        }
-    }
-
-    /// Keeps `objects` until runs arrive, an object is missing, or the pool is full.
-    pub fn receive_pooled_evidence(&self, sender: OrganizationId, objects: Vec<SharedObject>) {
-        if !self.charge_push_budget(sender, objects.len()) {
-            return;
-        }
-        let mut pooled = self.evidence_fetcher.pooled.lock();
-        pooled.extend(objects);
-        if pooled.len() >= MAX_POOLED_OBJECTS {
-            drop(pooled);
-            self.store_pooled_evidence();
-        }
-    }
-
-    pub fn store_pooled_evidence(&self) {
-        let _pool_writer = self.evidence_fetcher.pool_writer.lock();
-        let objects = std::mem::take(&mut *self.evidence_fetcher.pooled.lock());
-        self.store_pushed_evidence(&objects, SignaturePolicy::Verify);
-    }
-
     /// Like [`Self::store_evidence`], where nobody waits for the result.
     pub fn store_pushed_evidence(
         &self,
@@ -147,17 +107,5 @@ impl Context {
             }
         }
         Ok(self.evidence_cache.contains(id) || mirror.load_evidence(id)?)
-    }
-
-    fn charge_push_budget(&self, sender: OrganizationId, object_count: usize) -> bool {
-        let now = Instant::now();
-        let mut budgets = self.evidence_fetcher.push_budgets.lock();
-        let refilled_at = budgets.entry(sender).or_insert(now);
-        let charged = now.max(*refilled_at) + PUSH_COST * object_count as u32;
-        let is_allowed = charged <= now + PUSH_BURST;
-        if is_allowed {
-            *refilled_at = charged;
-        }
-        is_allowed
     }
 }

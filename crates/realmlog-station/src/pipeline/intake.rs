@@ -50,7 +50,12 @@ fn accept_frame(node: &Node, session: &Session, Frame { payload, responder }: Fr
 /// Keeps the requests that can be verified now. The others are queued again once their evidence
 /// has arrived, so that only they wait and no signature is checked twice.
 pub(super) fn defer_requests_without_evidence(node: &Arc<Node>, requests: &mut Vec<Request>) {
-    let unavailable_ids = node.list_unavailable_evidence(&list_evidence_ids(requests));
+    let mut unavailable_ids = node.list_unavailable_evidence(&list_evidence_ids(requests));
+    if let Some(peers) = node.peers.get().filter(|_| !unavailable_ids.is_empty()) {
+        let ids = Vec::from_iter(unavailable_ids);
+        peers.store_pushed_evidence(&ids);
+        unavailable_ids = node.list_unavailable_evidence(&ids);
+    }
     if unavailable_ids.is_empty() {
         return;
     }
