@@ -23,6 +23,34 @@ The 2.6 to 4.8 s that the events take to commit are included. From reading the c
 holds the realm's read lock, before any relay is planned. Announcing such a run instead, with evidence verified off the runtime threads (the patch), measured worse,
 although under more outside load. Not tried: encoding a run once for all receivers, and serving evidence through relays.
 
+### Second round
+
+**Hardware limit.** Per bundle and node there are two signatures and a key (3 µs), about 45 SHA-256 blocks (2.5 µs), 1.6 KB through TLS, TCP and the page cache at both ends (3 µs), and one
+event to apply (5 µs): about 14 µs on a free core, and 21 µs with both threads of a core busy. These are estimates. 3 million of them on 24 CPUs take 2.6 s, after the first commit.
+
+| Change | Why |
+|---|---|
+| A burst is relayed from its first run, so members fetch from their relay | The station sent 3 GB of evidence, and its leader encoded the burst 300 times |
+| An object is hashed once instead of three times, and keys are decompressed in batches | They were 16% and 8% of the profile |
+| Large fetches are hashed and verified at the priority of history | They ran on the runtime thread |
+| A follower waits for the commit that a request names | With a healthy source, 7% of the objects were requested twice in one run. A follower that had not applied the commit is the inferred cause |
+| A large request is slow after 4 s instead of 1 s | Nodes left a busy follower for members that lacked the objects |
+
+`--servers 75` on idle 8-CPU virtual machines, which is the same load per CPU; three alternating runs. The new build also has other speed work, and the changes were not measured one by one.
+
+| First source | All applied, s: before | After | Most fetches: before | After | Other realm's p99: before | After |
+|---|---|---|---|---|---|---|
+| Healthy | 7.3, 8.1, 9.0 | 9.1, 7.4, 7.8 | 1, 1, 2 | 1, 1, 1 | 4.9, 6.0, 8.4x | 3.4, 2.3, 2.7x |
+| Dead | 11.0, 10.7, 12.1 | 9.0, 8.9, 8.7 | 2, 6, 6 | 2, 2, 2 | 10.8, 9.9, 13.1x | 6.1, 4.4, 4.2x |
+| Slow | 16.5, 17.4, 17.1 | 18.4, 18.9, 18.5 | 2, 2, 2 | 1, 1, 1 | 13.1, 5.8, 14.5x | 3.1, 2.5, 3.3x |
+| Lying | 15.0, 13.7, 14.0 | 9.9, 11.3, 11.2 | 3, 3, 2 | 2, 2, 2 | 13.5, 6.3, 10.9x | 3.8, 2.5, 2.9x |
+
+With 300 servers on the loaded 32-CPU machine, healthy runs took 6.9 to 13.8 s, and the station served 0.2 to 0.7 GB.
+
+**The fetch limits are now met; the 5 s and the 1.2x are not.** A bundle still costs 43 to 56 µs, and the profile is flat: the kernel has a quarter, much of it page faults, and no function has more than 5%.
+The wrong guess was that cryptography dominated. With only 3 servers the ratio is already 1.6x, because the station orders 10,000 events and replicates their evidence in about a second.
+Two jemalloc arenas instead of the default changed nothing (129 against 130 CPU-seconds), and neither did keeping the data in memory.
+
 ## One realm at 2,000 events/s
 
 | `realmlog bench wide` | Station egress over direct fan-out | Delivery p99 | Slowest with a dead, a withholding relay |
@@ -38,3 +66,6 @@ it has received. The last run also had a quieter machine, so it does not show th
 ## Idle
 
 `realmlog bench idle` with 299 peers and 2,000 realms: 0.75% of a core and 68 MiB over 20 s, and 1.33% and 68 MiB over 30 s on a slow 8-CPU VM.
+
+Pings were a third of the leader's time, and Raft heartbeats most of the rest. Pinging after 30 s of silence instead of 10 s gave 0.62 and 0.59% against 0.82% on one idle 8-CPU VM,
+and 0.67 and 0.79% against 1.19% on another, with 69 MiB. Slower heartbeats would delay failover.

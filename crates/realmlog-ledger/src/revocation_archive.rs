@@ -4,6 +4,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use realmlog_core::{IndexedRevocation, LogHandle, RevocationArchive};
@@ -17,9 +18,15 @@ use crate::priority::{ThreadPriority, lower_thread_priority};
 
 /// Record bytes after which their index entries leave memory: 98,000 entries, which use 4.5 MB.
 const CHECKPOINT_BYTES: u64 = 10 << 20;
+/// If checkpoints fall this far behind, the inserting thread waits for the disk.
+const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
 
 /// A [`RevocationArchive`] in a directory of its own, at 144 bytes per entry.
-pub struct DiskRevocationArchive(Arc<Store>);
+pub struct DiskRevocationArchive {
+    store: Arc<Store>,
+    /// The end of the records when the last checkpoint began.
+    checkpoint_start: AtomicU64,
+}
 
 impl DiskRevocationArchive {
     /// Creates an empty archive in `directory`, and discards what that held. Blocks.
@@ -34,15 +41,15 @@ impl DiskRevocationArchive {
             }
         };
         store.discard_tail(store.get_checkpoint_ends())?;
-        Ok(Self(Arc::new(store)))
+        Ok(Self { store: Arc::new(store), checkpoint_start: AtomicU64::new(0) })
     }
 
     fn hash_id(&self, id: &EvidenceId) -> IndexKey {
-        self.0.get_key_hasher().hash_id(0, id.as_bytes())
+        self.store.get_key_hasher().hash_id(0, id.as_bytes())
     }
 
     fn hash_grant(&self, organization: &OrganizationId, grant: &GrantId) -> IndexKey {
-        let hasher = self.0.get_key_hasher();
+        let hasher = self.store.get_key_hasher();
         IndexKey(
             hasher.hash_id(1, organization.as_bytes()).0 ^ hasher.hash_id(2, grant.as_bytes()).0,
         )
@@ -54,8 +61,8 @@ impl DiskRevocationArchive {
         key: IndexKey,
         is_match: impl Fn(&IndexedRevocation) -> bool,
     ) -> Option<IndexedRevocation> {
-        let result = self.0.find_by_key(key, 0, |location| {
-            let mut reader = self.0.create_reader();
+        let result = self.store.find_by_key(key, 0, |location| {
+            let mut reader = self.store.create_reader();
             let record = reader.read_record(location)?;
             Ok(Some(reader.decode_record(&record, |input, _| read_borsh(input))?).filter(&is_match))
         });
@@ -65,17 +72,27 @@ impl DiskRevocationArchive {
     }
 
     fn write_entries(&self) -> realmlog_store::Result<()> {
-        let store = Arc::clone(&self.0);
+        let store = Arc::clone(&self.store);
         store.flush()?;
-        let checkpoint_end = store.get_checkpoint_ends().get_record_end();
-        if store.get_ends().get_record_end() - checkpoint_end < CHECKPOINT_BYTES {
+        let saved_end = store.get_checkpoint_ends().get_record_end();
+        let end = store.get_ends().get_record_end();
+        let claim_checkpoint = |start: u64| (end >= start + CHECKPOINT_BYTES).then_some(end);
+        if self
+            .checkpoint_start
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim_checkpoint)
+            .is_err()
+        {
             return Ok(());
         }
-        store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(()))?;
-        thread::Builder::new().name("revocation-merge".to_owned()).spawn(move || {
+        let position = store.begin_checkpoint();
+        if end - saved_end >= MAX_UNSAVED_BYTES {
+            return store.write_checkpoint(&position, |_| Ok(())).map(drop);
+        }
+        thread::Builder::new().name("revocations".to_owned()).spawn(move || {
             lower_thread_priority(ThreadPriority::Background);
-            if let Err(error) = store.merge_index_runs() {
-                tracing::warn!(%error, "cannot merge the revocation index");
+            let result = store.write_checkpoint(&position, |_| Ok(()));
+            if let Err(error) = result.and_then(|_| store.merge_index_runs()) {
+                tracing::warn!(%error, "cannot write a run of the revocation index");
             }
         })?;
         Ok(())
@@ -84,7 +101,7 @@ impl DiskRevocationArchive {
 
 impl RevocationArchive for DiskRevocationArchive {
     fn insert_entries(&self, entries: &[IndexedRevocation]) {
-        let mut writer = self.0.lock_writer();
+        let mut writer = self.store.lock_writer();
         for entry in entries {
             let location = writer.append_record(|_, output| write_borsh(entry, output));
             writer.insert_key(self.hash_id(&entry.id), location);

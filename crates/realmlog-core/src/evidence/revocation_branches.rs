@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::OrganizationId;
 
 /// A log's last entry. It has a meaning only in the cache that made it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LogHandle {
     branch_index: u32,
     count: u32,

@@ -16,8 +16,8 @@ use super::revocation_branches::{Branches, LogHandle};
 /// Entries that stay in memory before they move to the archive together. They fill hash tables of
 /// 2^14 slots and use 2.8 MB.
 const MAX_RECENT_ENTRIES: usize = 14_000;
-/// Archived logs that stay in memory because a checkpoint has named them.
-const MAX_CACHED_HANDLES: usize = 14_000;
+/// Results of each kind of archive lookup that stay in memory.
+const MAX_CACHED_LOOKUPS: usize = 14_000;
 const FILTER_WORD_COUNT: usize = 1 << 12;
 
 /// A revocation entry and its position among all known logs.
@@ -133,6 +133,8 @@ pub(crate) struct RevocationForest {
     /// The number of times that entries have moved to the archive.
     archive_generation: u32,
     cached_handles: Mutex<HashMap<EvidenceId, LogHandle>>,
+    /// Entries are unsigned, so a peer can add any number of forks that revoke one grant.
+    cached_revocations: Mutex<HashMap<(LogHandle, GrantId), bool>>,
 }
 
 impl RevocationForest {
@@ -199,10 +201,12 @@ impl RevocationForest {
     pub fn contains_grant(&self, log: LogHandle, grant: &GrantId) -> bool {
         let organization = self.branches.get_organization(log);
         let is_in_log = |entry| self.has_prefix(log, entry);
+        let is_in_archive = |archive: &dyn RevocationArchive| {
+            let read = || Some(archive.has_revocation(organization, grant, &is_in_log));
+            read_through_cache(&self.cached_revocations, (log, *grant), read) == Some(true)
+        };
         self.recent.list_revoking_logs(organization, grant).any(is_in_log)
-            || self
-                .get_used_archive()
-                .is_some_and(|archive| archive.has_revocation(organization, grant, &is_in_log))
+            || self.get_used_archive().is_some_and(is_in_archive)
     }
 
     fn archive_recent_entries(&mut self) -> Option<Arc<dyn RevocationArchive>> {
@@ -218,17 +222,25 @@ impl RevocationForest {
 
     fn find_archived_handle(&self, hash: &EvidenceId) -> Option<LogHandle> {
         let archive = self.get_used_archive()?;
-        if let Some(log) = self.cached_handles.lock().get(hash) {
-            return Some(*log);
-        }
-        let log = archive.find_log(hash)?;
-        let mut cached_handles = self.cached_handles.lock();
-        if cached_handles.len() >= MAX_CACHED_HANDLES {
-            cached_handles.clear();
-        }
-        cached_handles.insert(*hash, log);
-        Some(log)
+        read_through_cache(&self.cached_handles, *hash, || archive.find_log(hash))
     }
+}
+
+fn read_through_cache<Key: Eq + std::hash::Hash, Value: Copy>(
+    cache: &Mutex<HashMap<Key, Value>>,
+    key: Key,
+    read: impl FnOnce() -> Option<Value>,
+) -> Option<Value> {
+    if let Some(value) = cache.lock().get(&key) {
+        return Some(*value);
+    }
+    let value = read()?;
+    let mut cache = cache.lock();
+    if cache.len() >= MAX_CACHED_LOOKUPS {
+        cache.clear();
+    }
+    cache.insert(key, value);
+    Some(value)
 }
 
 #[cfg(test)]
