@@ -170,10 +170,11 @@ impl Content {
         let commits = realms.iter().zip(segments).flat_map(|(realm, segment)| {
             segment.iter().map(move |commit| (&**realm, commit.get_entries()))
         });
-        self.prefetch_entries(commits, runs.iter().flat_map(|run| &*run.certificate));
+        let absent_keys =
+            self.prefetch_entries(commits, runs.iter().flat_map(|run| &*run.certificate));
         prefetch_bodies(runs.iter().map(|run| run.bodies.as_slice()));
         let (states, histories): (Vec<_>, Vec<_>) =
-            realms.iter_mut().map(|realm| self.split_realm(realm)).unzip();
+            realms.iter_mut().map(|realm| self.split_realm(realm, Some(&absent_keys))).unzip();
         let inputs = states.into_iter().zip(&histories).zip(runs.iter_mut());
         let jobs = inputs.map(|((state, history), run)| RunJob {
             state,

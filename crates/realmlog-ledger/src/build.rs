@@ -130,11 +130,14 @@ impl Builder<'_> {
         inputs: &mut [CommitInput],
     ) -> Vec<Result<BuiltCommit>> {
         let pairs = realms.iter().zip(&*inputs);
-        self.content
+        let absent_keys = self
+            .content
             .prefetch_entries(pairs.map(|(realm, input)| (&**realm, &input.entries[..])), []);
         prefetch_bodies(inputs.iter().map(|input| &input.bodies[..]));
-        let (states, histories): (Vec<_>, Vec<_>) =
-            realms.iter_mut().map(|realm| self.content.split_realm(realm)).unzip();
+        let (states, histories): (Vec<_>, Vec<_>) = realms
+            .iter_mut()
+            .map(|realm| self.content.split_realm(realm, Some(&absent_keys)))
+            .unzip();
         let jobs =
             states.into_iter().zip(&histories).zip(inputs).map(|((state, history), input)| {
                 BuildJob {

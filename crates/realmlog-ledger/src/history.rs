@@ -5,18 +5,23 @@ use std::collections::VecDeque;
 
 use realmlog_core::{CommitSummary, History, Pending};
 use realmlog_protocol::{Cursor, EventId};
-use realmlog_store::{Result, StoreError};
+use realmlog_store::{IndexKey, Result, StoreError};
 
 use crate::content::Content;
 use crate::keys::Key;
 use crate::realm::{RealmView, RecentCommit};
 use crate::realm_reader::{RealmReader, find_recent_index};
 
+/// The keys of some events that are not in the index at or above the location beside them. That
+/// holds while the events' realms stay locked and store no commit.
+pub(crate) type AbsentKeys = foldhash::HashMap<IndexKey, u64>;
+
 /// The applied commits of one realm. With a recent basis, neither lookup reads a file.
 pub struct LedgerHistory<'a> {
     content: &'a Content,
     view: &'a RealmView,
     recent_commits: &'a VecDeque<RecentCommit>,
+    pub(crate) absent_keys: Option<&'a AbsentKeys>,
     /// The last commit read from the store, since V6 and V7 ask for the same basis.
     last_read: Cell<Option<(u64, RecentCommit)>>,
     error: Cell<Option<StoreError>>,
@@ -28,7 +33,14 @@ impl<'a> LedgerHistory<'a> {
         view: &'a RealmView,
         recent_commits: &'a VecDeque<RecentCommit>,
     ) -> Self {
-        Self { content, view, recent_commits, last_read: Cell::new(None), error: Cell::new(None) }
+        Self {
+            content,
+            view,
+            recent_commits,
+            absent_keys: None,
+            last_read: Cell::new(None),
+            error: Cell::new(None),
+        }
     }
 
     /// Returns the storage error behind a [`Pending::HistoryUnavailable`], if there was one.
@@ -44,7 +56,10 @@ impl<'a> LedgerHistory<'a> {
         let min_location = self.locate_commit(basis_number)?.location;
         // Nearly every event is new, so a reader is set up only if the index has a candidate.
         let key = self.content.hash_key(Key::Event(id));
-        if self.content.store.find_by_key(key, min_location, |_| Ok(Some(())))?.is_none() {
+        let absent_from = self.absent_keys.and_then(|keys| keys.get(&key));
+        if absent_from.is_some_and(|location| *location <= min_location)
+            || self.content.store.find_by_key(key, min_location, |_| Ok(Some(())))?.is_none()
+        {
             return Ok(None);
         }
         let entries = RealmReader::new(self.content, self.view).list_matching_entries(

@@ -10,6 +10,7 @@ use realmlog_store::PrefetchList;
 
 use crate::commit_facts::CommitFacts;
 use crate::content::Content;
+use crate::history::AbsentKeys;
 use crate::keys::Key;
 use crate::realm::Realm;
 use crate::realm_groups::MAX_GROUP_ENTRIES;
@@ -51,7 +52,7 @@ impl Content {
         &self,
         groups: impl Iterator<Item = (&'a Realm, &'a [VerifiedEntry])>,
         certificates: impl IntoIterator<Item = &'a CommitCertificate>,
-    ) {
+    ) -> AbsentKeys {
         let mut items = Vec::with_capacity(2 * MAX_GROUP_ENTRIES);
         for (realm, entries) in groups {
             items.extend(
@@ -67,11 +68,20 @@ impl Content {
             prefetch_value(&entry.get_entry().admission.batch.path.siblings[..]);
         }
         let mut list = PrefetchList::with_capacity(items.len());
-        for (_, entry) in items {
-            list.add_entry(self.hash_key(Key::Event(&entry.get_event_id())), entry.get_entry());
+        let mut queries = Vec::with_capacity(items.len());
+        for (realm, entry) in items {
+            let basis = realm.get_recent_commit(entry.get_event().basis.commit_number);
+            let key = self.hash_key(Key::Event(&entry.get_event_id()));
+            queries.push((
+                key,
+                basis.map_or(realm.summary.view.start_location, |basis| basis.location),
+            ));
+            list.add_entry(entry.get_entry());
         }
         certificates.into_iter().for_each(|certificate| list.add_signature(&certificate.batch));
         self.store.prefetch_slots(&list);
+        self.store.retain_absent_keys(&mut queries);
+        queries.into_iter().collect()
     }
 }
 

@@ -12,7 +12,7 @@ use crate::commit_facts::{CommitFacts, EntryBody, EntryFacts, EntryKind};
 use crate::commit_record::{ChunkHeader, LocalFields, MAX_CHUNK_ENTRIES, encode_chunk};
 use crate::content::Content;
 use crate::copies::FrameWriter;
-use crate::history::LedgerHistory;
+use crate::history::{AbsentKeys, LedgerHistory};
 use crate::keys::Key;
 use crate::realm::{Realm, ResidentState};
 
@@ -21,11 +21,14 @@ impl Content {
     pub fn split_realm<'a>(
         &'a self,
         realm: &'a mut Realm,
+        absent_keys: Option<&'a AbsentKeys>,
     ) -> (&'a mut RealmState, LedgerHistory<'a>) {
         let ResidentState::Loaded(state) = &mut realm.state else {
             unreachable!("a realm is loaded while it is written")
         };
-        (state, LedgerHistory::new(self, &realm.summary.view, &realm.recent_commits))
+        let mut history = LedgerHistory::new(self, &realm.summary.view, &realm.recent_commits);
+        history.absent_keys = absent_keys;
+        (state, history)
     }
 
     /// Stores a commit that the realm's state has just accepted, and adds it to `run`. `copy` is

@@ -246,7 +246,7 @@ impl<'a> TailReplay<'a> {
     ) -> Result<Result<(), CommitError>> {
         let mut reloader = EvidenceReloader::default();
         loop {
-            let (state, history) = self.content.split_realm(realm);
+            let (state, history) = self.content.split_realm(realm, None);
             let verdict = state.apply_commit(commit, &history);
             history.into_result()?;
             match &verdict {

@@ -1,33 +1,27 @@
-//! Loads the index and dictionary slots of upcoming appends into the CPU's cache.
+//! Loads the dictionary slots of upcoming appends into the CPU's cache.
 //!
 //! Misses overlap only if few instructions lie between them, so slots are first listed and then read.
 
 use realmlog_protocol::{AuthorityCheckpoint, BatchSignature, Entry};
 
 use crate::codec::{ValueClass, hash_value};
-use crate::index::IndexKey;
 use crate::record::get_slot_index;
 use crate::store::Store;
 
 /// The slots that some appends will use.
 pub struct PrefetchList {
-    keys: Vec<u64>,
     literal_slots: Vec<u16>,
 }
 
 impl PrefetchList {
     /// Creates a list with room for `entry_count` entries.
     pub fn with_capacity(entry_count: usize) -> Self {
-        Self {
-            keys: Vec::with_capacity(entry_count),
-            literal_slots: Vec::with_capacity(20 * entry_count),
-        }
+        Self { literal_slots: Vec::with_capacity(20 * entry_count) }
     }
 
-    /// Adds what looking for `key` and encoding `entry` reads.
+    /// Adds what encoding `entry` reads.
     #[inline]
-    pub fn add_entry(&mut self, key: IndexKey, Entry { event, admission }: &Entry) {
-        self.keys.push(key.0);
+    pub fn add_entry(&mut self, Entry { event, admission }: &Entry) {
         let AuthorityCheckpoint { organization, station_certificate, revocation_hash, .. } =
             &admission.checkpoint;
         let checkpoint_ids = [&organization.0, &station_certificate.0, &revocation_hash.0];
@@ -50,9 +44,7 @@ impl PrefetchList {
 impl Store {
     /// Speeds up the appends of `list` if they come next. It changes nothing.
     pub fn prefetch_slots(&self, list: &PrefetchList) {
-        let state = self.state.lock();
-        state.memtable.prefetch_slots(&list.keys);
-        state.literals.prefetch_slots(&list.literal_slots);
+        self.state.lock().literals.prefetch_slots(&list.literal_slots);
     }
 }
 

@@ -71,7 +71,7 @@ pub async fn run(arguments: Arguments) -> Result<Report> {
     // The presigning rate is an upper estimate of the station's; when the events run out, more are signed live.
     let (batch_size, default_in_flight, presigning_rate) = match arguments.mode {
         Mode::Single => (None, 4096, 300_000.0),
-        Mode::Batch => (Some(usize::from(arguments.batch_size)), 16_384, 1_000_000.0),
+        Mode::Batch => (Some(usize::from(arguments.batch_size)), 16_384, 500_000.0),
     };
     let mut traffic = TrafficOptions { batch_size, ..TrafficOptions::default() };
     if arguments.rate.is_none() {

@@ -52,7 +52,7 @@ impl Drop for CyclePermit {
 /// Returns how many full cycles of content may be between their start and their Raft commit. The
 /// limit bounds the work that is ahead of a revocation, and keeps the backlog in the fair queue.
 fn get_max_content_cycles(node: &Node) -> usize {
-    node.config.get_worker_count() + 2
+    (3 * node.config.get_worker_count() - 2).min(8)
 }
 
 enum Decision {

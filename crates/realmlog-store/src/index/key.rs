@@ -6,7 +6,7 @@ use crate::files::decode_integer;
 pub const SEQUENCE_GROUP_SIZE: u64 = 64;
 
 /// A hashed index key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct IndexKey(pub u64);
 
 /// Hashes ids under a store's secret seed, so that peers cannot choose ids that share a bucket.

@@ -20,6 +20,31 @@ impl Store {
         self.find_in_key_range(key.0..=key.0, min_location, |(_, location)| confirm(location))
     }
 
+    /// Keeps only pairs of a key and a `min_location` for which [`Self::find_by_key`] would find no
+    /// candidate. It reads no file, takes one lock, and the cache misses of its lookups overlap.
+    pub fn retain_absent_keys(&self, queries: &mut Vec<(IndexKey, u64)>) {
+        let keys: Vec<_> = queries.iter().map(|(key, _)| key.0).collect();
+        let levels = {
+            let state = self.state.lock();
+            state.memtable.prefetch_slots(&keys);
+            queries.retain(|(key, _)| !state.memtable.contains_key(key.0));
+            Arc::clone(&state.index_levels)
+        };
+        let lowest_location =
+            queries.iter().map(|(_, location)| *location).min().unwrap_or(u64::MAX);
+        for memtable in &levels.frozen_memtables {
+            if memtable.location_end > lowest_location {
+                memtable.prefetch_slots(&keys);
+                queries.retain(|(key, _)| !memtable.contains_key(key.0));
+            }
+        }
+        for run in levels.runs.iter().filter(|run| run.descriptor.location_end > lowest_location) {
+            queries.retain(|(key, min_location)| {
+                run.descriptor.location_end <= *min_location || !run.may_contain_key(key.0)
+            });
+        }
+    }
+
     /// Lists the entries, not below `min_location`, of `key_count` consecutive keys of one
     /// sequence group, in ascending order. `key_count` is at least 1.
     pub fn list_sequence_group(

@@ -117,6 +117,11 @@ impl Memtable {
         }));
     }
 
+    pub fn contains_key(&self, key: u64) -> bool {
+        self.queued_keys.contains(&key)
+            || self.shards[get_shard_index(key)].get_location(key).is_some()
+    }
+
     /// Appends the entries of `key` to `output`, newest first. An entry may repeat.
     pub fn collect_entries(&self, key: u64, output: &mut Vec<IndexEntry>) {
         if self.queued_keys.contains(&key) {

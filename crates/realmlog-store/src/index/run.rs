@@ -119,11 +119,7 @@ impl Run {
         keys: &RangeInclusive<u64>,
         output: &mut Vec<IndexEntry>,
     ) -> Result<()> {
-        if self
-            .filter
-            .as_ref()
-            .is_some_and(|filter| !keys.clone().any(|key| filter.may_contain_key(key)))
-        {
+        if !keys.clone().any(|key| self.may_contain_key(key)) {
             return Ok(());
         }
         let first_index = output.len();
@@ -135,6 +131,11 @@ impl Run {
         })?;
         output[first_index..].reverse();
         Ok(())
+    }
+
+    /// Reads no file. `false` is certain.
+    pub fn may_contain_key(&self, key: u64) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.may_contain_key(key))
     }
 
     /// Iterates over all entries in order, with bounded memory.
