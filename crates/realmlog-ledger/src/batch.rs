@@ -99,17 +99,6 @@ impl LedgerBatch<'_> {
         self.write_side_record(SideRecord::DropRealm { realm: *realm })
     }
 
-    /// Ends a batch that built commits for another thread, without calling the listeners. That
-    /// thread must pass the result to [`Self::adopt_runs`].
-    pub fn into_runs(self) -> Vec<AppliedRun> {
-        self.runs
-    }
-
-    /// Makes the result of [`Self::into_runs`] part of this batch.
-    pub fn adopt_runs(&mut self, runs: Vec<AppliedRun>) {
-        self.runs.extend(runs);
-    }
-
     /// Calls the listeners, and writes a mirror's buffers to the page cache if that is due.
     pub fn finish(self) -> Result<Arc<AppliedBatch>> {
         let shared = &self.ledger.shared;

@@ -1,10 +1,10 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
 use foldhash::{HashMap, HashMapExt};
-use realmlog_ledger::{AppliedCommit, BuildOutcome, CommitInput, LedgerBatch, LedgerError};
-use realmlog_protocol::{RealmId, Timestamp};
+use realmlog_ledger::{AppliedCommit, CommitInput, LedgerBatch, LedgerError};
+use realmlog_protocol::RealmId;
 
-use super::{Applied, EntryPosition, EntryWithBody, Machine, PART_ENTRIES};
+use super::{Applied, EntryPosition, EntryWithBody, Machine};
 
 /// An entry's index in its proposal, and the index of its group.
 type GroupedEntry = (usize, usize);
@@ -26,7 +26,7 @@ impl Machine {
         drop(state);
         let mut verdicts_by_group = Vec::with_capacity(groups.len());
         applied.commits.reserve(groups.len());
-        for outcome in self.build_groups(batch, applied.time, groups)? {
+        for outcome in batch.build_commits(&self.organization, applied.time, groups)? {
             verdicts_by_group.push((applied.commits.len(), outcome.verdicts.into_iter()));
             if let Some(commit) = outcome.commit {
                 self.account_for_commit(&commit);
@@ -44,35 +44,6 @@ impl Machine {
         Ok(())
     }
 
-    /// Realms share no state, so the order in which they get their commits affects no result.
-    fn build_groups(
-        &self,
-        batch: &mut LedgerBatch<'_>,
-        time: Timestamp,
-        groups: Vec<CommitInput>,
-    ) -> Result<Vec<BuildOutcome>, LedgerError> {
-        let repeats_realm = |group: &CommitInput| {
-            group.entries.last().is_some_and(|entry| entry.get_event().action.is_final())
-        };
-        let entry_count = groups.iter().map(|group| group.entries.len()).sum();
-        let Some(helpers) =
-            self.select_helpers(entry_count).filter(|_| !groups.iter().any(repeats_realm))
-        else {
-            return batch.build_commits(&self.organization, time, groups);
-        };
-        let (ledger, station) = (self.ledger.clone(), self.organization);
-        let build_part = move |groups| {
-            let mut batch = ledger.begin_batch();
-            (batch.build_commits(&station, time, groups), batch.into_runs())
-        };
-        let mut outcomes = Vec::with_capacity(groups.len());
-        for (result, runs) in helpers.map_in_parallel(split_groups(groups), build_part) {
-            batch.adopt_runs(runs);
-            outcomes.extend(result?);
-        }
-        Ok(outcomes)
-    }
-
     fn account_for_commit(&self, AppliedCommit { commit, .. }: &AppliedCommit) {
         if commit.get_handoff().is_some() {
             self.shared.state.write().handoffs.remove(&commit.get_header().realm);
@@ -82,18 +53,6 @@ impl Machine {
             *self.shared.state.write().created_realm_counts.entry(creator).or_default() += 1;
         }
     }
-}
-
-fn split_groups(groups: Vec<CommitInput>) -> Vec<Vec<CommitInput>> {
-    let (mut parts, mut entry_count) = (Vec::new(), 0);
-    for group in groups {
-        let part_index = entry_count / PART_ENTRIES;
-        entry_count += group.entries.len();
-        parts.resize_with(part_index + 1, Vec::new);
-        parts[part_index].push(group);
-    }
-    parts.retain(|part| !part.is_empty());
-    parts
 }
 
 /// Groups the entries whose index satisfies `is_included`. A realm's groups are in order.

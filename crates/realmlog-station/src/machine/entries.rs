@@ -9,9 +9,12 @@ use realmlog_core::{
 use realmlog_protocol::{Action, AuthorityCheckpoint, Body, Entry, Rejection, reject, require};
 
 use super::{
-    EntryPosition, EntryWithBody, Failure, Machine, PART_ENTRIES, SignedCheckpoint, StationState,
+    EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
     list_entry_evidence,
 };
+
+/// The entries that one thread hashes at a time.
+const PART_ENTRIES: usize = 192;
 
 /// Consecutive entries of a proposal, and their bodies.
 type Part = (Vec<Entry>, Vec<Option<Body>>);
@@ -49,7 +52,7 @@ impl Machine {
         let parts = decode_parts(encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
         let (machine, entry_count) = (self.clone(), parts.iter().map(|part| part.0.len()).sum());
         let restore_part = move |part| machine.restore_part(part);
-        let results = match self.select_helpers(entry_count) {
+        let results = match self.helpers.as_ref().filter(|_| parts.len() > 2) {
             Some(helpers) => helpers.map_in_parallel(parts, restore_part),
             None => parts.into_iter().map(restore_part).collect(),
         };

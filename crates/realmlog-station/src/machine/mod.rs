@@ -38,8 +38,6 @@ use crate::workers::Workers;
 
 /// Larger proposals take over 1 ms to apply, and leave the async threads.
 const MAX_INLINE_BYTES: usize = 80 << 10;
-/// The entries that one thread takes at a time from a proposal that several apply.
-const PART_ENTRIES: usize = 192;
 
 /// Why a proposal did not take its full effect.
 enum Failure {
@@ -90,7 +88,7 @@ pub(crate) struct Machine {
     shared: Arc<SharedState>,
     counters: Arc<Counters>,
     worker: Workers,
-    /// Those that are free share the work of a large proposal.
+    /// Those that are free hash the entries of a large proposal on a follower.
     helpers: Option<Workers>,
     /// Set while the ledger is an empty replacement for a corrupt one.
     corruption: Option<String>,
@@ -170,10 +168,6 @@ impl Machine {
         let uncached_ids = self.ledger.get_evidence_cache().list_missing(ids);
         let mut uncached_ids = uncached_ids.iter().filter(|id| **id != EvidenceId::ZERO);
         Ok(uncached_ids.try_for_each(|id| self.load_evidence(id))?)
-    }
-
-    fn select_helpers(&self, entry_count: usize) -> Option<&Workers> {
-        self.helpers.as_ref().filter(|_| entry_count >= 2 * PART_ENTRIES)
     }
 
     fn apply_proposals(
