@@ -3,7 +3,7 @@
 use realmlog_protocol::decode;
 
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{Proposal, SignedCheckpoint, StationState};
+use crate::machine::{Proposal, ProposalFormat, SignedCheckpoint, StationState, decode_parts};
 use crate::pipeline::wire::WireItem;
 
 /// Decodes `bytes` as each kind of message and stored value.
@@ -12,5 +12,6 @@ pub fn decode_messages(bytes: &[u8]) {
     let _ = decode::<Vec<SignedCheckpoint>>(bytes);
     let _ = decode::<LeaderRequest>(bytes);
     let _ = decode::<Proposal>(bytes);
+    let _ = decode_parts(ProposalFormat::Compact, bytes);
     let _ = decode::<StationState>(bytes);
 }

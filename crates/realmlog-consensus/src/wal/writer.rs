@@ -25,7 +25,7 @@ const MAX_SEGMENT_BYTES: usize = 8 << 20;
 /// The next segment doubles in size if the last one filled within this time, and halves otherwise.
 const TARGET_SEGMENT_DURATION: Duration = Duration::from_secs(2);
 /// Above this mean batch size, writing zeros first costs more than it saves in each fsync.
-const MAX_ZERO_FILLED_BATCH_BYTES: usize = 48 << 10;
+const MAX_ZERO_FILLED_BATCH_BYTES: usize = 12 << 10;
 const MAX_RETAINED_BUFFER_BYTES: usize = 2 << 20;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 

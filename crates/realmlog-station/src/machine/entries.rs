@@ -1,23 +1,15 @@
 //! Prepares the entries of one proposal: decodes them, and applies the station's own rules.
 
-use std::io;
-
-use borsh::BorshDeserialize;
 use realmlog_core::{
     CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, VerifiedEntry, Verifier,
 };
-use realmlog_protocol::{Action, AuthorityCheckpoint, Body, Entry, Rejection, reject, require};
+use realmlog_protocol::{Action, AuthorityCheckpoint, Entry, Rejection, reject, require};
 
+use super::entry_list::{Part, ProposalFormat, decode_parts};
 use super::{
     EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
     list_entry_evidence,
 };
-
-/// The entries that one thread hashes at a time.
-const PART_ENTRIES: usize = 192;
-
-/// Consecutive entries of a proposal, and their bodies.
-type Part = (Vec<Entry>, Vec<Option<Body>>);
 
 impl Machine {
     pub(super) fn observe_pushed_checkpoint(
@@ -42,6 +34,7 @@ impl Machine {
     pub(super) fn restore_entries(
         &self,
         context: Option<Vec<EntryWithBody>>,
+        format: ProposalFormat,
         encoded_entries: &[u8],
     ) -> Result<Vec<EntryWithBody>, Failure> {
         if let Some(entries) = context {
@@ -49,7 +42,8 @@ impl Machine {
             self.require_evidence(&ids)?;
             return Ok(entries);
         }
-        let parts = decode_parts(encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
+        let parts =
+            decode_parts(format, encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
         let (machine, entry_count) = (self.clone(), parts.iter().map(|part| part.0.len()).sum());
         let restore_part = move |part| machine.restore_part(part);
         let results = match self.helpers.as_ref().filter(|_| parts.len() > 2) {
@@ -131,21 +125,6 @@ impl Machine {
         );
         Ok(())
     }
-}
-
-/// Decodes a `Vec<(Entry, Option<Body>)>` into parts of [`PART_ENTRIES`].
-fn decode_parts(mut input: &[u8]) -> io::Result<Vec<Part>> {
-    let (entry_count, mut parts) = (u32::deserialize(&mut input)? as usize, Vec::new());
-    for first_index in (0..entry_count).step_by(PART_ENTRIES) {
-        let length = PART_ENTRIES.min(entry_count - first_index);
-        let (mut entries, mut bodies) = (Vec::with_capacity(length), Vec::with_capacity(length));
-        for _ in 0..length {
-            entries.push(Entry::deserialize(&mut input)?);
-            bodies.push(Option::deserialize(&mut input)?);
-        }
-        parts.push((entries, bodies));
-    }
-    borsh::from_slice(input).map(|()| parts)
 }
 
 /// Refuses an entry that was in flight when its organization revoked a grant or rotated its key.

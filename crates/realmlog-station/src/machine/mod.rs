@@ -4,6 +4,7 @@
 mod commits;
 mod control;
 mod entries;
+mod entry_list;
 mod import;
 mod proposal;
 mod records;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+pub(crate) use entry_list::{ProposalFormat, decode_parts};
 pub(crate) use proposal::{
     Applied, Command, EntryPosition, EntryWithBody, Proposal, list_entry_evidence,
 };
@@ -198,8 +200,11 @@ impl Machine {
         batch: &mut LedgerBatch<'_>,
         committed: CommittedProposal<Vec<EntryWithBody>>,
     ) -> Result<Applied, Failure> {
-        let (proposal, encoded_entries) =
+        let (proposal, format, encoded_entries) =
             Proposal::decode(&committed.payload).map_err(|error| Failure::Fatal(error.into()))?;
+        if format == ProposalFormat::Compact {
+            self.shared.enable_compact_proposals();
+        }
         match batch.put_evidence(&proposal.evidence) {
             Err(LedgerError::MissingEvidence(id)) => return Err(describe_missing_evidence(&id)),
             result => result?,
@@ -211,7 +216,7 @@ impl Machine {
         match proposal.command {
             Some(command) => self.apply_command(batch, command, &mut applied)?,
             None => {
-                let entries = self.restore_entries(committed.context, encoded_entries)?;
+                let entries = self.restore_entries(committed.context, format, encoded_entries)?;
                 applied.entry_verdicts = self.screen_entries(&entries)?;
                 self.build_commits(batch, entries, &mut applied)?;
             }

@@ -13,12 +13,11 @@ use realmlog_protocol::{
     RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
 };
 
+use super::entry_list::{ProposalFormat, encode_entries};
 use super::state::RecoveryProgress;
 use super::{RecordKey, SignedCheckpoint};
 use crate::pipeline::wire::encode_with_capacity;
 
-/// The first byte of every proposal.
-const PROPOSAL_FORMAT_VERSION: u8 = 1;
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;
 
@@ -78,25 +77,31 @@ impl From<Command> for Proposal {
 }
 
 impl Proposal {
-    pub fn encode_with_entries(&self, entries: &[EntryWithBody]) -> Bytes {
+    /// Encodes a proposal without entries, in the format that every build reads.
+    pub fn encode(&self) -> Bytes {
+        self.encode_with_entries(ProposalFormat::Plain, &[])
+    }
+
+    pub fn encode_with_entries(&self, format: ProposalFormat, entries: &[EntryWithBody]) -> Bytes {
         let body_bytes: usize =
             entries.iter().flat_map(|(_, body)| body).map(|body| body.content.len()).sum();
         let header_bytes = borsh::object_length(self).unwrap_or(0) + 8;
         let capacity = header_bytes + entries.len() * ENCODED_ENTRY_BYTES + body_bytes;
-        let entries: Vec<_> =
-            entries.iter().map(|(entry, body)| (entry.get_entry(), body)).collect();
-        encode_with_capacity(&(PROPOSAL_FORMAT_VERSION, self, entries), capacity).into()
+        let mut payload = encode_with_capacity(&(format, self), capacity);
+        let entries = entries.iter().map(|(entry, body)| (entry.get_entry(), body));
+        encode_entries(format, entries, &mut payload).expect("a Vec accepts every write");
+        payload.into()
     }
 
-    /// Returns the proposal and the encoded list of entries after it.
-    pub(super) fn decode(mut payload: &[u8]) -> io::Result<(Self, &[u8])> {
+    /// Returns the proposal, its format and the encoded list of entries after it.
+    pub(super) fn decode(mut payload: &[u8]) -> io::Result<(Self, ProposalFormat, &[u8])> {
         let version = u8::deserialize(&mut payload)?;
-        if version != PROPOSAL_FORMAT_VERSION {
-            return Err(io::Error::other(format!(
-                "a Raft entry has format version {version}, but this build reads version {PROPOSAL_FORMAT_VERSION}"
-            )));
-        }
-        Ok((Self::deserialize(&mut payload)?, payload))
+        let format = borsh::from_slice(&[version]).map_err(|_| {
+            io::Error::other(format!(
+                "a Raft entry has format version {version}, but this build reads versions 1 and 2"
+            ))
+        })?;
+        Ok((Self::deserialize(&mut payload)?, format, payload))
     }
 }
 
