@@ -94,7 +94,7 @@ address the first one. A node pushes to a peer whether or not it has subscribed,
 | `check faults --seed 2`: a restored station lacks a body, in 3 of 24 runs | **Product.** It imported a realm from the first peer that answered, which was outside the circle, and never asked the others | Each peer is asked for the missing bodies before it counts as reported |
 | The example agent finds no circle `tasks` | **Product.** A circle's name is a body, which is fetched after its first member has joined | The listing waits for it |
 | `withholding_relay_is_bypassed`, `resume_undoes_no_commit`, a dropped proof | Mocks sent each message once. With logging, every full run showed a session that ended with unconfirmed messages. The relay failures with logs stop at a commit that fits a mock's first message, when both ends can dial at once. The other two left no logs, so their cause is inferred | Mocks repeat unconfirmed messages |
-| `oversized_frames`, `withholding_relay_is_bypassed`, `reversed_runs_apply_in_order`: 10 of 60 runs, three at a time on 2 cores | They need one unbroken session. The target had an election in all 8 failed runs that were examined, and in none of 28 passed ones | They use a one-node target |
+| `oversized_frames`, `withholding_relay_is_bypassed`, `reversed_runs_apply_in_order`: 10 of 60 runs, three at a time on 2 cores | They need one unbroken session. The target had an election in all 8 failed runs that were examined, and in none of 28 passed ones | They run once against one node, and against three nodes with a repeat only after an election |
 | `bench run`: one `unknown_grant` | The generator revoked an agent and its person at once | It expects that answer |
 | "Address already in use" | Detached nodes and `bench part` hold no port reservation, and drew from the common range. Inferred from the code | Separate ranges |
 
@@ -118,3 +118,15 @@ installed. It hands over leadership and keeps its data: discarding it would cost
 In seed 100048 a follower stayed behind for 30.3 s, until a nearly idle realm's next commit. The gateway had copied a commit to one sibling and
 then lost power. That sibling became the gateway, needed nothing from the station, and had kept its session with the follower, so nobody listed heads.
 A gateway now lists them within 2 s if it holds commits that came from a sibling.
+
+## Runs after these fixes
+
+All on development-profile builds, on virtual machines of 2 or 4 cores.
+
+| Build | Check | Passed |
+|---|---|---|
+| Just before 7ed189e | `check faults`, default schedule | 144 of 144 |
+| The same | `check faults`, dense schedules | 288 of 288 |
+| The same | `check byzantine`, six at a time on 4 cores | 24 of 24 |
+| The same | `check byzantine`, two at a time on 2 cores, with the leader stopped for 2 s up to twice | 31 of 31 |
+| The same | The system tests, eight at a time on 2 cores | 10 of 10 runs |

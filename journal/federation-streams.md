@@ -32,7 +32,11 @@ All ran on a shared 32-core virtual machine at load averages of 39 to 165, so ti
 | 300 s partition at 2,000 events/s, one run | 45.8 s, over the 30 s target |
 
 The last three come from `bench run`, whose catch-up time includes committing the events that clients could not submit during the partition.
-After 300 s those were 282,000, and they drained at 4,000 to 14,000 per second. The time for the mirrors alone was not separated.
+After 300 s those were 282,000, and they drained at 4,000 to 14,000 per second.
+
+That rate was the generator's. It kept at most 128 retries in flight per thread and station. In a repeat with 212,000 waiting events, all 12 nodes and
+the generator on 4 otherwise idle cores, the mirrors were current after 12 s. The backlog then drained at a constant 5,400 events/s while the commit median stayed at
+about 80 ms, and catch-up took 63.6 s. With a window that grows while answers are fast, and a later server build, it took 32.1 s there. Each is one run.
 
 ## Failures and wrong guesses
 

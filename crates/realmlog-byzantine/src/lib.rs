@@ -6,6 +6,7 @@
 
 mod cases;
 mod command;
+mod elections;
 mod exchange;
 mod fixture;
 mod harness;

@@ -10,7 +10,7 @@ use realmlog_protocol::{
     Action, Body, Cursor, ErrorCode, EvidenceId, EvidenceObject, GrantId, Outcome, RULES_VERSION,
     RevocationEntry, Role,
 };
-use realmlog_testkit::retry_until_ok;
+use realmlog_testkit::{Organization, retry_until_ok};
 
 use crate::TIMEOUT;
 use crate::fixture::Fixture;
@@ -28,9 +28,12 @@ fn build_altered_body() -> Body {
     Body { content: vec![b'x'; build_body().content.len()].into(), ..build_body() }
 }
 
-/// The target has one node: a new leader would lack the buffered runs, which the mock does not serve.
 pub async fn check_reversed_runs_apply_in_order(harness: &Harness, seed: u64) -> Result<()> {
-    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
+    harness.run_on_both_sizes(&harness.beta, seed, push_reversed_runs).await
+}
+
+async fn push_reversed_runs(harness: &Harness, target: &Organization, seed: u64) -> Result<()> {
+    let station = harness.start_peer(seed, "station").await?;
     let reader = target.enroll_person("order-reader").await?;
     let mut fixture = Fixture::create(&station, station.id, &[], seed).await?;
     fixture
@@ -62,9 +65,12 @@ pub async fn check_reversed_runs_apply_in_order(harness: &Harness, seed: u64) ->
     Ok(())
 }
 
-/// The target has one node: a new leader would pull the commit without having waited for the relay.
 pub async fn check_withholding_relay_is_bypassed(harness: &Harness, seed: u64) -> Result<()> {
-    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.gamma);
+    harness.run_on_both_sizes(&harness.gamma, seed, withhold_relayed_run).await
+}
+
+async fn withhold_relayed_run(harness: &Harness, target: &Organization, seed: u64) -> Result<()> {
+    let station = harness.start_peer(seed, "station").await?;
     let relay = harness.start_peer(seed, "relay").await?;
     let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
     relay.push_run(target.id(), &fixture.certify_next_post().await?).await?;

@@ -114,9 +114,12 @@ pub async fn check_mutated_frames(harness: &Harness, seed: u64) -> Result<()> {
     expect_progress(harness, &station, target, &mut fixture).await
 }
 
-/// The target has one node, so that no election closes the session.
 pub async fn check_oversized_frames(harness: &Harness, seed: u64) -> Result<()> {
-    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.gamma);
+    harness.run_on_both_sizes(&harness.gamma, seed, send_oversized_frames).await
+}
+
+async fn send_oversized_frames(harness: &Harness, target: &Organization, seed: u64) -> Result<()> {
+    let station = harness.start_peer(seed, "station").await?;
     let mut fixture = harness.publish_realm(&station, target, &[], seed).await?;
     let unused_channel = Channel::new(CHANNEL_COUNT - 1, Priority::Normal);
     let (session, payload) = (station.connect(target.id()).await?, vec![0; MAX_FRAME_BYTES + 1]);

@@ -153,7 +153,7 @@ pub async fn check_notice_ends_events_in_flight(harness: &Harness, seed: u64) ->
     let organization = &fixture.writer_organization;
     let (key, checkpoint) = (&organization.station_key, organization.control.get_checkpoint());
     // A leader that loses an election does not answer, so a real sender also retries.
-    let notice = retry_until_ok(TIMEOUT, || async {
+    let notice = harness.repeat_after_election(async |_| {
         ensure!(
             send_notice(&member, station, key, checkpoint).await?,
             "the station did not answer the notice"

@@ -22,14 +22,14 @@ impl FaultInjector<'_> {
     }
 }
 
-/// Omits the lines between an injected power loss and the next start: the process still reads the
+/// Omits corruption between an injected power loss and the next start: the process still reads the
 /// files that the power loss has truncated.
 fn list_powered_lines(log: &str) -> impl Iterator<Item = &str> {
     let mut has_power = true;
     log.lines().filter(move |line| {
         has_power &= !line.contains("injecting a power loss");
         has_power |= line.contains("fault injection is enabled");
-        has_power
+        has_power || is_unexplained_error(line, true)
     })
 }
 
@@ -45,9 +45,9 @@ mod tests {
 
     #[test]
     fn lines_count_again_after_a_restart() {
-        let log = "before\ninjecting a power loss\nduring\nfault injection is enabled\nafter";
+        let log = "before\ninjecting a power loss\nduring\npanicked at\nfault injection is enabled\nafter";
         let lines: Vec<_> = list_powered_lines(log).collect();
-        assert_eq!(lines, ["before", "fault injection is enabled", "after"]);
+        assert_eq!(lines, ["before", "panicked at", "fault injection is enabled", "after"]);
     }
 
     #[test]
