@@ -15,7 +15,8 @@ fsyncs that erase a checkpointed body (they wrote every body appended since), an
 | The same over 5 s | Saturated at 50,000 events/s |
 | A pause of 24 fsync latencies per MiB | 800 to 1,100 MB/s. Latency barely rises until the device saturates, so the feedback comes late |
 | Plus write-back between checkpoints, and a new message segment at each checkpoint | Quiet machine, three runs: dirty pages stay below 5.2 GB instead of 7.6. After about 12 GB the host's throughput fell to about 400 MB/s, and two runs ended with a p50 of 300 to 400 ms |
-| A pause of 80 latencies, and a deadline of 30 s (chosen) | See `docs/performance.md` |
+| A pause of 80 latencies, and a deadline of 30 s | Quiet machine, six runs at 40,000 and 50,000 events/s: still 600 to 900 MB/s, and three runs met the same limit after about 10 GB |
+| The same without write-back between checkpoints, which commit a396377 holds (chosen) | See `docs/performance.md` |
 
 `posix_fadvise(DONTNEED)` would start write-back without `unsafe` code, but it evicts clean pages. It was not built.
 

@@ -14,9 +14,6 @@ use crate::ledger::{LedgerKind, Shared};
 use crate::priority::{ThreadPriority, lower_thread_priority};
 use crate::realm::{ResidentState, list_member_fingerprints};
 
-/// The thread checks the dirty bytes this often while the ledger grows.
-const BUSY_INTERVAL: Duration = Duration::from_secs(1);
-
 /// Owns the thread, and stops and joins it when dropped.
 pub(crate) struct MaintenanceThread {
     is_stopping: Arc<AtomicBool>,
@@ -92,7 +89,6 @@ impl Shared {
         let mut erasure = Schedule::new(self.options.maintenance_interval);
         let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
         let mut unloading = Schedule::new(self.options.idle_realm_timeout);
-        let mut previous_ends = 0;
         while !is_stopping.load(Ordering::Acquire) {
             if erasure.restart_if_due(false) {
                 self.run_task("erasure", Content::erase_queued_bodies);
@@ -113,14 +109,7 @@ impl Shared {
             if unloading.restart_if_due(false) {
                 self.lock_content().unload_idle_realms();
             }
-            let ends = self.lock_content().store.get_ends().get_total_bytes();
-            let is_busy = std::mem::replace(&mut previous_ends, ends) != ends;
-            let mut pause = if is_busy { BUSY_INTERVAL } else { Duration::MAX };
-            self.run_task("write-back", |content| {
-                pause = content.store.write_back_excess()?.unwrap_or(pause);
-                Ok(())
-            });
-            thread::park_timeout(erasure.get_remaining_time().min(pause));
+            thread::park_timeout(erasure.get_remaining_time());
         }
         self.run_task("flush", |content| content.store.flush());
     }

@@ -1,4 +1,4 @@
-//! Spreads the write-back of the logs over time.
+//! Spreads the write-back of the logs over time before an fsync.
 //!
 //! An fsync of 100 MiB of dirty pages occupies the device for long enough to delay every Raft
 //! commit on it by hundreds of milliseconds. See `journal/write-back.md`.
@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::error::Result;
 use crate::segment_log::LogSlice;
-use crate::store::{LOG_COUNT, Store};
+use crate::store::Store;
 
 const STEP_BYTES: u64 = 1 << 20;
 /// The pause after a step, in multiples of the node's fsync latency: a busy device gets less work.
@@ -18,24 +18,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(200);
 const MAX_DURATION: Duration = Duration::from_secs(30);
 /// What the permitted backlog initially exceeds the actual one by.
 const INITIAL_SLACK_BYTES: u64 = 384 << 20;
-/// Dirty bytes that are left to the kernel until the next fsync.
-const TOLERATED_BACKLOG_BYTES: u64 = 32 << 20;
-/// How much less of the device's time write-back takes while no fsync waits for it.
-const BACKGROUND_SLOWDOWN: u32 = 2;
-const BACKGROUND_STEP_COUNT: u32 = 2;
 
 impl Store {
-    /// Starts the write-back of a part of a large backlog, and returns the pause before the next call.
-    /// The kernel would otherwise reach its dirty limit, and then saturate the device for seconds.
-    pub fn write_back_excess(&self) -> Result<Option<Duration>> {
-        let backlog = self.measure_backlog(0..LOG_COUNT);
-        if backlog <= TOLERATED_BACKLOG_BYTES {
-            return Ok(None);
-        }
-        self.reduce_backlog(0..LOG_COUNT, backlog - STEP_BYTES * u64::from(BACKGROUND_STEP_COUNT))?;
-        Ok(Some(self.compute_pause() * BACKGROUND_STEP_COUNT * BACKGROUND_SLOWDOWN))
-    }
-
     /// Starts the write-back of every written byte of `logs` in steps, and blocks between them.
     pub(crate) fn write_back_gradually(
         &self,
