@@ -24,40 +24,62 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const EVENT_COUNT: usize = 128_000;
 const CHUNK_LENGTH: usize = 128;
 
+struct Gateway<'a> {
+    ledger: Arc<Ledger>,
+    is_copying: bool,
+    input: &'a [u8],
+    frames: Vec<Vec<u8>>,
+    /// The CPU time of verifying, of applying and of the checkpoint.
+    times: [Duration; 3],
+    _directory: TempDir,
+}
+
 fn main() {
     let traffic = generate_traffic(EVENT_COUNT);
     for _ in 0..3 {
-        measure_gateway(&traffic, false);
-        measure_sibling(&traffic, &measure_gateway(&traffic, true));
+        measure_sibling(&traffic, &measure_gateways(&traffic));
     }
 }
 
-/// Returns the frames of the copy stream. The first one holds the setup.
+/// Feeds a gateway without siblings and one with siblings in turns, so that both meet the same
+/// noise. Returns the frames of the copy stream, of which the first holds the setup.
 #[inline(never)]
-fn measure_gateway(traffic: &Traffic, is_copying: bool) -> Vec<Vec<u8>> {
-    let (_directory, ledger) = open_mirror(traffic);
-    let verify = |runs| -> Vec<_> {
-        let verifier = Verifier::new(ledger.get_evidence_cache(), SignaturePolicy::Verify);
-        verifier.verify_runs(runs).into_iter().map(Result::unwrap).collect()
-    };
+fn measure_gateways(traffic: &Traffic) -> Vec<Vec<u8>> {
+    let mut gateways = [false, true].map(|is_copying| {
+        let ((directory, ledger), mut frame) = (open_mirror(traffic), Vec::new());
+        apply_runs(
+            &ledger,
+            verify_runs(&ledger, traffic.setup_runs.clone()),
+            is_copying,
+            &mut frame,
+        );
+        let (input, times) = (traffic.live_runs.as_slice(), [Duration::ZERO; 3]);
+        Gateway { ledger, is_copying, input, frames: vec![frame], times, _directory: directory }
+    });
     let mut frame = Vec::new();
-    apply_runs(&ledger, verify(traffic.setup_runs.clone()), is_copying, &mut frame);
-    let mut frames = vec![frame.clone()];
-    let (mut input, mut times) = (traffic.live_runs.as_slice(), [Duration::ZERO; 3]);
     for _ in 0..EVENT_COUNT / CHUNK_LENGTH {
-        let runs = (0..CHUNK_LENGTH).map(|_| CertifiedRun::deserialize(&mut input).unwrap());
-        let runs = add_cpu_time(&mut times[0], || verify(runs.collect()));
-        add_cpu_time(&mut times[1], || apply_runs(&ledger, runs, is_copying, &mut frame));
-        frames.push(frame.clone());
+        for Gateway { ledger, is_copying, input, frames, times, .. } in &mut gateways {
+            let runs = (0..CHUNK_LENGTH).map(|_| CertifiedRun::deserialize(input).unwrap());
+            let runs = add_cpu_time(&mut times[0], || verify_runs(ledger, runs.collect()));
+            add_cpu_time(&mut times[1], || apply_runs(ledger, runs, *is_copying, &mut frame));
+            frames.push(frame.clone());
+        }
     }
-    add_cpu_time(&mut times[2], || ledger.begin_checkpoint("".into()).write().unwrap());
-    let [verify, apply, checkpoint] = times.map(|time| time / EVENT_COUNT as u32);
-    let frame_bytes = frames[1..].iter().map(Vec::len).sum::<usize>() / EVENT_COUNT;
-    println!(
-        "gateway: decode and verify {verify:.2?}, apply {apply:.2?}, checkpoint {checkpoint:.2?}, \
-         {frame_bytes} copied bytes per event"
-    );
-    frames
+    for Gateway { ledger, frames, times, .. } in &mut gateways {
+        add_cpu_time(&mut times[2], || ledger.begin_checkpoint("".into()).write().unwrap());
+        let [verify, apply, checkpoint] = times.map(|time| time / EVENT_COUNT as u32);
+        let frame_bytes = frames[1..].iter().map(Vec::len).sum::<usize>() / EVENT_COUNT;
+        println!(
+            "gateway: decode and verify {verify:.2?}, apply {apply:.2?}, checkpoint {checkpoint:.2?}, \
+             {frame_bytes} copied bytes per event"
+        );
+    }
+    std::mem::take(&mut gateways[1].frames)
+}
+
+fn verify_runs(ledger: &Ledger, runs: Vec<CertifiedRun>) -> Vec<VerifiedRun> {
+    let verifier = Verifier::new(ledger.get_evidence_cache(), SignaturePolicy::Verify);
+    verifier.verify_runs(runs).into_iter().map(Result::unwrap).collect()
 }
 
 #[inline(never)]

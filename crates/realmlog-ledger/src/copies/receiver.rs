@@ -149,7 +149,10 @@ impl Content {
             || delta.writes.len() > MAX_DELTA_BYTES
             || is_range_stored_after(commit.header.number)
         {
-            self.load_state(realm)?;
+            // The delta is now ahead of the log, so even a transient read error must stop the ledger.
+            self.update_state(realm).map_err(|error| {
+                self.build_corruption_error(format!("a state delta was not applied: {error}"))
+            })?;
         }
         Ok(())
     }
