@@ -25,9 +25,7 @@ spike when the crashed node returned. It asked for hundreds of short pages, and 
 
 ## Not built
 
-- **Siblings that copy files instead of applying commits** would save about 16% by the profile, but a sibling could
-  then serve no reads, and a failover would replay the tail.
-- **Siblings that skip V4 to V9 and trust the digest** would save about 3%, and would lose a check.
+The options for siblings are in [sibling-copies.md](sibling-copies.md).
 
 No single remaining stage exceeds 21%. The next limit on the passing rate is the busiest leader's one runtime thread,
 and above that rate its backlog drains only when the load ends.

@@ -45,6 +45,37 @@ A dictionary in memory does not allow random access, so on disk a repeated value
 Mirrors miss the target of 400, because they keep the certificate of every live run. Keeping fewer would leave a restarted mirror with a head that it cannot
 prove. Omitting the previous commit's hash would save 32 bytes, but then no commit could be read without its predecessors. Neither was built.
 
+The benchmark with 25,000 realms (`--events 3000000 --realms 25000 --admission-batch-size 8`) then went from 423 to 399 bytes without a format change:
+
+| Change | Bytes |
+|---|---|
+| A basis digest refers to its commit's record, whose location the realm has in memory. It used to compete with Merkle paths for 8,192 slots | 402 |
+| Two candidate slots per identifier | 401 |
+| References up to 256 MiB back instead of 64 MiB | 399 |
+
+## Writing
+
+Most of a `pwrite` is the kernel preparing fresh page cache pages: 3.0 of 5.3% of the main job. Direct I/O would avoid that, but recent bodies would then be
+read from the disk, and write-back would compete with Raft's fsync. It was not built. In a saturated station the write was 29% of the apply thread, so above
+32 MiB/s a second thread makes it. That gain was not measured alone.
+
+A redaction cost 45 µs, because finding its post resolved about 20 dictionary references per entry with one read each. It now decodes the chunk without
+references, and resolves only those of candidate events. On siblings that took redactions from 1.6% to about 1.3% of the main job, less than expected:
+the remaining reads are cold.
+
+## Memory over a long run
+
+A one-hour run at 400 events/s grew from 51 to 75 MiB. To see whether that ends, `experiments/soak/soak.toml` ran twice at 3,000 events/s for 18 minutes
+(3.2 million events) with bodies of at most 32 bytes. Anonymous memory of one node of the largest organization, in MiB:
+
+| Minute | 3 | 6 | 9 | 12 | 15 | 18 |
+|---|---|---|---|---|---|---|
+| 4 record keys, no churn | 47 | 52 | 66 | 59 | 57 | 61 |
+| 1,000 record keys, with churn | 63 | 77 | 90 | 96 | 102 | 110 |
+
+With a constant state, memory stops growing once the bounded tables have filled. What continues follows the records, grants and realms that the workload
+creates, since an active realm's whole state is in memory.
+
 ## Reading dictionary values
 
 A profile of history pages showed that reading each referenced value, one system call each, dominated. A cache per reader (commit `d8d3918`) starts
