@@ -55,6 +55,9 @@ pub struct RevocationReport {
 pub(crate) struct Notices {
     /// Received checkpoints that go into the next proposal of entries, ahead of the entries.
     pending_checkpoints: Mutex<HashMap<OrganizationId, (VerifiedCheckpoint, SignedCheckpoint)>>,
+    /// Held by the one notice that proposes all pending checkpoints. Collecting their evidence once
+    /// per notice would keep a leader that has thousands of notices from ever running Raft again.
+    proposal_lock: tokio::sync::Mutex<()>,
     budget: Arc<Budget<OrganizationId>>,
     session_opened: Notify,
 }
@@ -63,6 +66,7 @@ impl Default for Notices {
     fn default() -> Self {
         Self {
             pending_checkpoints: Mutex::default(),
+            proposal_lock: tokio::sync::Mutex::default(),
             budget: Budget::new(MAX_NOTICES_IN_PROGRESS),
             session_opened: Notify::new(),
         }
@@ -220,8 +224,9 @@ impl Node {
         if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_idle_notice") {
             return Ok(());
         }
+        sleep(MAX_PENDING_DURATION).await;
+        let _proposal_guard = self.notices.proposal_lock.lock().await;
         loop {
-            sleep(MAX_PENDING_DURATION).await;
             // Every other pending checkpoint has a call of its own.
             if self.read_state().covers_checkpoint(awaited) {
                 return Ok(());
@@ -243,6 +248,7 @@ impl Node {
             if result.is_ok() {
                 return Ok(());
             }
+            sleep(MAX_PENDING_DURATION).await;
         }
     }
 
