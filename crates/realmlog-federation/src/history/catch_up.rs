@@ -166,6 +166,7 @@ impl Context {
 
     async fn run_catch_up(self: Arc<Self>, realm: RealmId, new_source: Arc<Notify>) {
         self.intake_queue.apply_received_copies().await;
+        self.intake_queue.wait_for_received_pushes().await;
         let started_at = Instant::now();
         while self.live_runs.is_waiting_for_evidence(&realm)
             && started_at.elapsed()

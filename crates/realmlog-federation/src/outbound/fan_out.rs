@@ -71,6 +71,17 @@ impl Context {
     ) {
         let stream = streams.get_mut(&Link::Organization(*receiver));
         let Some(stream) = stream.filter(|stream| !stream.is_overflowed) else { return };
+        let realm = run.commits[0].commit.get_header().realm;
+        let announced_number = stream.announced_numbers.get(&realm).copied();
+        let is_announced = |applied: &Arc<AppliedCommit>| {
+            Some(applied.commit.get_header().number) <= announced_number
+        };
+        let commits = &run.commits[run.commits.partition_point(is_announced)..];
+        if commits.is_empty() {
+            return;
+        }
+        stream.announced_numbers.remove(&realm);
+        let run = OutgoingRun { commits, ..*run };
         let mut body_bytes = 0;
         let bodies = run.list_bodies(receiver).map(|(_, _, body)| body);
         let bodies = bodies.inspect(|body| body_bytes += body.map_or(0, |body| body.content.len()));

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{OrganizationId, encode};
+use realmlog_protocol::{OrganizationId, RealmId, encode};
 use realmlog_transport::{Link, Session};
 
 use crate::context::Context;
@@ -31,6 +32,8 @@ pub(super) struct OutboundStream {
     cursor: Option<ChangeCursor>,
     has_sent_since_cursor: bool,
     pub is_overflowed: bool,
+    /// Heads that a returning peer learned before their commits were published. It pulls those.
+    pub announced_numbers: HashMap<RealmId, u64>,
     /// The mirror's cursor and the round when this peer was last sent heads for comparison.
     pub comparison_cursor: ChangeCursor,
     pub comparison_round: u64,
@@ -80,6 +83,7 @@ impl Context {
             cursor: None,
             has_sent_since_cursor: false,
             is_overflowed: false,
+            announced_numbers: HashMap::default(),
             comparison_cursor: ChangeCursor::default(),
             // Reconnecting does not move a peer ahead of the others.
             comparison_round: state.comparison_round,
@@ -110,7 +114,7 @@ impl Context {
 
     fn resume_stream(&self, link: Link, cursor: ChangeCursor) {
         // Locked throughout, so that no run is dropped between the listing and the end of overflow.
-        let mut state = self.outbound.state.lock();
+        let state = &mut *self.outbound.state.lock();
         let Some(stream) = state.streams.get_mut(&link) else { return };
         stream.is_overflowed = false;
         stream.comparison_cursor = ChangeCursor::default();
@@ -133,7 +137,11 @@ impl Context {
                 });
             }
         }
-        if let Link::Organization(_) = link {
+        if let Link::Organization(peer) = link {
+            if [cursor.epoch, state.published_cursor.epoch] == [new_cursor.epoch; 2] {
+                stream.announced_numbers =
+                    self.select_unpublished_heads(&peer, &heads, state.published_cursor);
+            }
             self.counters.heads_sent.add(heads.len());
             stream.send_cursor(new_cursor);
         }
@@ -182,6 +190,19 @@ impl Context {
             self.ledgers.governed.get_last_visible_commit(&head.realm, peer)?.min(head.number);
         let state_digest = (number == head.number).then_some(head.state_digest);
         Some(AnnouncedHead { realm: head.realm, number, state_digest })
+    }
+
+    fn select_unpublished_heads(
+        &self,
+        peer: &OrganizationId,
+        heads: &[AnnouncedHead],
+        published: ChangeCursor,
+    ) -> HashMap<RealmId, u64> {
+        let (realms, _) =
+            self.ledgers.governed.list_changed_realms_of_organization(peer, published);
+        let realms = HashSet::from_iter(realms);
+        let heads = heads.iter().filter(|head| realms.contains(&head.realm));
+        heads.map(|head| (head.realm, head.number)).collect()
     }
 
     fn list_governed_heads(
