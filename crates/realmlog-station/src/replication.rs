@@ -89,20 +89,19 @@ pub(crate) struct EncodedProposal {
 }
 
 impl EncodedProposal {
-    pub fn new(node: &Node, mut proposal: Proposal, entries: Vec<EntryWithBody>) -> Self {
+    pub fn new(mut proposal: Proposal, entries: Vec<EntryWithBody>) -> Self {
         let (mut evidence_payloads, mut evidence_bytes) = (Vec::new(), 0);
         for object in std::mem::take(&mut proposal.evidence) {
             if evidence_bytes > MAX_EVIDENCE_BYTES_PER_PROPOSAL {
                 let evidence = std::mem::take(&mut proposal.evidence);
                 let part = Proposal { evidence, ..Proposal::default() };
-                evidence_payloads.push(part.encode());
+                evidence_payloads.push(part.encode_with_entries(&[]));
                 evidence_bytes = 0;
             }
             evidence_bytes += borsh::object_length(&object).unwrap_or(0);
             proposal.evidence.push(object);
         }
-        let payload =
-            proposal.encode_with_entries(node.shared_state.get_proposal_format(), &entries);
+        let payload = proposal.encode_with_entries(&entries);
         Self {
             large_closure_roots: proposal.large_closure_roots,
             evidence_payloads,
@@ -120,7 +119,7 @@ impl Node {
         entries: Vec<EntryWithBody>,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
-        self.replicate_encoded(EncodedProposal::new(self, proposal, entries), priority).await
+        self.replicate_encoded(EncodedProposal::new(proposal, entries), priority).await
     }
 
     pub async fn replicate_encoded(
@@ -152,7 +151,7 @@ impl Node {
             let objects = batch.map_err(convert_ledger_error)?.into_iter();
             let evidence = objects.map(|(_, object)| object).collect();
             let proposal = Proposal { evidence, ..Proposal::default() };
-            self.propose(proposal.encode(), Vec::new(), Priority::Normal).await?;
+            self.propose(proposal.encode_with_entries(&[]), Vec::new(), Priority::Normal).await?;
         }
         Ok(())
     }
@@ -189,7 +188,7 @@ impl Node {
             return self.replicate(proposal, Vec::new(), Priority::Normal).await;
         }
         let (sender, mut receiver) = oneshot::channel();
-        self.deferred_proposals.lock().push((proposal.encode(), sender));
+        self.deferred_proposals.lock().push((proposal.encode_with_entries(&[]), sender));
         let submitted = match timeout(delay + CYCLE_START_TIMEOUT, &mut receiver).await {
             Ok(submitted) => submitted,
             Err(_) => {

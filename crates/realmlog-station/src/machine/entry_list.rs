@@ -16,6 +16,7 @@ const PART_ENTRIES: usize = 192;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 pub(crate) enum ProposalFormat {
+    /// Only in logs that version 0.1.0 wrote.
     Plain = 1,
     Compact = 2,
 }
@@ -23,8 +24,8 @@ pub(crate) enum ProposalFormat {
 /// Consecutive entries of a proposal, and their bodies.
 pub(super) type Part = (Vec<Entry>, Vec<Option<Body>>);
 
+/// Appends `entries` in format 2.
 pub(super) fn encode_entries<'a>(
-    format: ProposalFormat,
     entries: impl ExactSizeIterator<Item = (&'a Entry, &'a Option<Body>)>,
     output: &mut Vec<u8>,
 ) -> io::Result<()> {
@@ -32,7 +33,7 @@ pub(super) fn encode_entries<'a>(
     let mut previous = None;
     for (Entry { event, admission }, body) in entries {
         event.serialize(output)?;
-        match previous.replace(admission).filter(|_| format == ProposalFormat::Compact) {
+        match previous.replace(admission) {
             Some(previous) => encode_difference(admission, previous, output)?,
             None => admission.serialize(output)?,
         }
@@ -131,10 +132,11 @@ mod tests {
     #[test]
     fn both_formats_restore_every_entry_and_refuse_a_truncated_list() {
         let entries = build_entries();
-        let [plain, compact] = [ProposalFormat::Plain, ProposalFormat::Compact].map(|format| {
-            let mut bytes = Vec::new();
-            encode_entries(format, entries.iter().map(|(entry, body)| (entry, body)), &mut bytes)
-                .unwrap();
+        let (plain, mut compact) = (encode(&entries), Vec::new());
+        encode_entries(entries.iter().map(|(entry, body)| (entry, body)), &mut compact).unwrap();
+        assert!(compact.len() + 180 * entries.len() < plain.len());
+        for (format, bytes) in [(ProposalFormat::Plain, plain), (ProposalFormat::Compact, compact)]
+        {
             let parts = decode_parts(format, &bytes).unwrap().into_iter();
             assert!(
                 parts
@@ -142,9 +144,6 @@ mod tests {
                     .eq(entries.clone())
             );
             assert!((0..2000).all(|length| decode_parts(format, &bytes[..length]).is_err()));
-            bytes
-        });
-        assert!(plain == encode(&entries));
-        assert!(compact.len() + 180 * entries.len() < plain.len());
+        }
     }
 }

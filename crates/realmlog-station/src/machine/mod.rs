@@ -202,9 +202,6 @@ impl Machine {
     ) -> Result<Applied, Failure> {
         let (proposal, format, encoded_entries) =
             Proposal::decode(&committed.payload).map_err(|error| Failure::Fatal(error.into()))?;
-        if format == ProposalFormat::Compact {
-            self.shared.enable_compact_proposals();
-        }
         match batch.put_evidence(&proposal.evidence) {
             Err(LedgerError::MissingEvidence(id)) => return Err(describe_missing_evidence(&id)),
             result => result?,

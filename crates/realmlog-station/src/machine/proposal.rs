@@ -77,19 +77,14 @@ impl From<Command> for Proposal {
 }
 
 impl Proposal {
-    /// Encodes a proposal without entries, in the format that every build reads.
-    pub fn encode(&self) -> Bytes {
-        self.encode_with_entries(ProposalFormat::Plain, &[])
-    }
-
-    pub fn encode_with_entries(&self, format: ProposalFormat, entries: &[EntryWithBody]) -> Bytes {
+    pub fn encode_with_entries(&self, entries: &[EntryWithBody]) -> Bytes {
         let body_bytes: usize =
             entries.iter().flat_map(|(_, body)| body).map(|body| body.content.len()).sum();
         let header_bytes = borsh::object_length(self).unwrap_or(0) + 8;
         let capacity = header_bytes + entries.len() * ENCODED_ENTRY_BYTES + body_bytes;
-        let mut payload = encode_with_capacity(&(format, self), capacity);
+        let mut payload = encode_with_capacity(&(ProposalFormat::Compact, self), capacity);
         let entries = entries.iter().map(|(entry, body)| (entry.get_entry(), body));
-        encode_entries(format, entries, &mut payload).expect("a Vec accepts every write");
+        encode_entries(entries, &mut payload).expect("a Vec accepts every write");
         payload.into()
     }
 

@@ -1,7 +1,6 @@
 //! The replicated state that lives outside the ledger's realms. A checkpoint holds it whole.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -14,7 +13,7 @@ use realmlog_protocol::{
 };
 use tokio::sync::watch;
 
-use super::{ProposalFormat, SignedCheckpoint};
+use super::SignedCheckpoint;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StationState {
@@ -208,8 +207,6 @@ pub(crate) struct SharedState {
     pub state: RwLock<StationState>,
     pub revocation_count: watch::Sender<u64>,
     pub mode: watch::Sender<Mode>,
-    /// Whether this node has learned that every replica reads [`ProposalFormat::Compact`].
-    has_compact_proposals: AtomicBool,
 }
 
 /// The rarely changing part of [`StationState`] to which background tasks react.
@@ -227,18 +224,6 @@ impl SharedState {
             state: RwLock::new(StationState::new(organization)),
             revocation_count: watch::Sender::default(),
             mode: watch::Sender::default(),
-            has_compact_proposals: AtomicBool::new(false),
-        }
-    }
-
-    pub fn enable_compact_proposals(&self) {
-        self.has_compact_proposals.store(true, Ordering::Relaxed);
-    }
-
-    pub fn get_proposal_format(&self) -> ProposalFormat {
-        match self.has_compact_proposals.load(Ordering::Relaxed) {
-            true => ProposalFormat::Compact,
-            false => ProposalFormat::Plain,
         }
     }
 

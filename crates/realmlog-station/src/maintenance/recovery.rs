@@ -214,7 +214,8 @@ impl Node {
         if self.consensus.get_health().leader.is_some() {
             return self.call_leader(LeaderRequest::Halt { max_key_epoch: None }).await;
         }
-        let payload = Proposal::from(Command::Halt { max_key_epoch: None }).encode();
+        let payload =
+            Proposal::from(Command::Halt { max_key_epoch: None }).encode_with_entries(&[]);
         self.consensus.force_recovery(voters, Some(payload)).await.map_err(convert_consensus_error)
     }
 }

@@ -43,7 +43,7 @@ pub(super) fn build_sequence(
         entries.push((entry, body));
     }
     let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
-    let proposal = EncodedProposal::new(node, proposal, entries);
+    let proposal = EncodedProposal::new(proposal, entries);
     Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups } })
 }
 
