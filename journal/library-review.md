@@ -13,12 +13,7 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 | The compact codec accepted batch paths of any length, and a one-byte reference decodes to a 32-byte sibling. | A peer's 16 MiB frame could decode to 512 MiB, which federation's budgets counted as one entry. | Refuse paths above `MerklePath::MAX_LENGTH`, which never verify. Such a run is now a decoding error and yields no misbehaviour proof. | `batch_path_above_the_length_limit_is_refused` |
 | The store closed segments before it synced them. | Linux reports a write-back error to a descriptor opened later only while the inode stays cached. | A segment stays open until a checkpoint covers it. | `segments_stay_open_until_a_checkpoint_has_synced_them` |
 | An injected power loss undid file contents only. | Fault tests could not detect a missing directory sync. The Raft directory's creation and the `init` marker's removal had none. | It also undoes file creations and removals. Renames and directories are still not undone. | `power_loss_undoes_creations_and_removals_after_the_last_directory_sync` |
-
-## Open
-
-- A redaction is not postponed by an export. If it erases a body between the reads of two chunks that the body
-  spans, the copy has a present marker and a failing checksum. A replica repairs that by applying the redaction.
-  A backup whose checkpoint precedes the redaction does not.
+| A redaction was not postponed by an export. | A backup could hold a body with a present marker and a failing checksum. | An exported file gets only the marker, and is zeroed later. | `erasure_and_discarding_do_not_damage_a_partly_copied_export` |
 
 ## Read without findings
 
@@ -31,7 +26,55 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 | Operator routes | Token layers, the minimum token length, join tokens and file names in backups. |
 | Confidentiality | Events, records, subscriptions, audit pages, proofs and explanations in the API; body filters in federation's history pages, body requests and fan-out. |
 
-## Not covered
+## Second review: the redesigns after `3646dd6`
 
-Merkle maps and mountain ranges, the reducer, most of the ledger, and most peer message handlers of the station and
-federation were not read.
+Another model that wrote none of the code read the changes through `9e9cc60`, and also the reducer, the Merkle map, the
+mountain range and the ledger, which the first review had left out. It found no way to get an invalid event accepted,
+split verdicts, lose a confirmed commit or leak a body. The defects below were found by reading and were not reproduced.
+
+| Defect | Consequence | Fix |
+|---|---|---|
+| Messages between nodes changed, but the protocol name did not. | Nodes of two builds connected and misread each other. The documented rolling upgrade would have failed writes. | `realmlog/2` and an upgrade note (`5779f6a`). |
+| The revocation index wrote its checkpoint on the inserting thread. | Every 98,000th revocation held the station's state lock through a paced write-back and several fsyncs. | A background thread (`de3c45e`). |
+| Revocation entries are unsigned, so a peer can add forks that all revoke one grant. | Each event under that grant read all of them from disk. | The answer per log and grant is cached (`de3c45e`). |
+| A sibling added a commit to its state delta before it loaded the state. | After a transient read error, the state was one commit ahead of the log. | The ledger stops and is fetched again (`0a65fb6`). |
+
+### Open
+
+- The cached answer holds for one log. A dishonest organization that revokes its own grant on many forks, and changes
+  its checkpoint with each event, still makes each lookup read all those forks. That costs time and changes no verdict.
+- Under load, the fsync after a misbehaviour proof waits up to 30 s for paced write-back. A power loss in that time can
+  lose the proof, until another member sends it again.
+- Fast failover needs two followers that have lost the leader, whatever the station's size. With five nodes, two
+  isolated ones raise their term and cause one election when they return.
+
+### Changes to fault tests and benchmarks
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `011b03e`, `39d4a7e`, `3dcf255`, `52a4617` | A real quarantine, a lost revocation, unexplained corruption and unsynced file names are detected. | Stricter. |
+| `381d0fa`, `4935196`, `35da99a`, `cac45f7`, `5b0dc17`, `2e19c46` | New cases. | Stricter. |
+| `9cef1ed` | The long revocation log has 400,000 entries instead of 160,000. Mocks serve no segments. | Stricter, but no mock sends a false segment. |
+| `67cb8fa` | A mock repeats unconfirmed messages on a new session. | As strict: a message that a node has received is not repeated. |
+| `a654e43` | Port ranges. The generator accepts `unknown_grant` for an agent whose person it has also revoked. | As strict. |
+| `f742538` | One signer may fill 574 of a queue's 1,021 slots instead of 510. | Follows the new budget rule, and adds a check per connection. |
+| `914b104`, `5285b84` | Three scenarios moved to a one-node target, and a notice was retried after any failure. | Weaker. `37b9a6f` runs both sizes and repeats a step only after an election. |
+| `5dcc4f5` | Log lines after an injected power loss were ignored, panics included. | Weaker. `37b9a6f` counts panics again. |
+| `7b58a27` | `bench run` keeps no undo log unless its schedule has a power loss. | Saves about 1% of CPU time, which is no gain of the product. |
+| `06c2720` | The generator's retry window grows from 128 up to 4,096. | Can shorten a catch-up by itself. |
+| `bf3e920` | `bench subscriptions` measures after a control phase, with paused clients on their own runtime. | Not comparable with earlier figures. |
+| `cc5772a` | `bench verify` applied 256 commits per call, and a node at most 96 entries. | `f73ccd9` uses 96. |
+| `9f28fe9`, `cba5128` | Fewer presigned events, and a measurement of the AVX2 backend. | Neutral. |
+
+### Checked without findings
+
+| Area | Checked |
+|---|---|
+| Reducer, against `docs/protocol.md` | The commit rules, V4 to V9, every action's effect, rollback after a wrong digest, and V7 across a staged run. |
+| Skipped and cached checks | The memo of own admissions, the revocation filter and archive generations, scope summaries, pooled receipts, absent index keys, sibling templates and state deltas. |
+| Apply | A proposer's entries and a follower's decoded ones give one verdict. Barriers, checkpoints and purges use the state machine's position, not openraft's. Failover matches openraft's `handle_transfer_leader`. |
+| `unsafe` | Feature detection of all four kernels, the exactness and limb bounds of the AVX2 multiplication, digit layouts and scalar reduction. |
+| I/O | `O_DIRECT` blocks and reserved segments in the write-ahead log, `sync_file_range` without wait flags, failed background writes, and the accounting of the TLS send buffer. |
+| Format 1 | Two three-node organizations ran the build of `3646dd6`, were killed, and restarted with the new one. Event listings were equal, a newly joined circle's bodies arrived, and a scrub passed. In a second run, three sampled grants of 1,100 revoked ones stayed revoked, also after a checkpoint and the loss of one disk per station. |
+
+The SDKs, the console, the audit tool and most of the CLI were not read.
