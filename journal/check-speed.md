@@ -73,6 +73,9 @@ The other changes were measured by removing one at a time, on a busier machine:
 Wrong guesses: signature batches of 1,024, 2,048 or 16,384 events were no faster than 4,096, and a hand-inlined decoder for hashes gained at most 1%.
 The smaller entries were not measured alone.
 
+Two runs of the comparison on the shared machine gave median ratios to ruma of 9.5 (8.7 to 10.4) and 11.9 (11.2 to 13.3). AVX2 reached 6.0 and 7.5,
+and the portable backend 2.4 and 3.0. With 448 events per signature batch, as in live intake, seven pairs of runs gave 7.0 to 12.1, with a median of 8.8.
+
 At 5.3 µs per event, the multiscalar multiplication takes 0.9 µs, decompression 0.6, 41 SHA-256 blocks 0.7 and SHA-512 0.1, against about 1.3 µs for
 their arithmetic instructions alone. No other function takes more than 0.2 µs; most of the rest is cache misses.
 

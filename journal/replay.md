@@ -22,7 +22,7 @@ and `memmove` and the dictionary about a quarter.
 
 Together they gain about 10% for 85 MiB, which is close to the noise; they were not measured one by one. The guess that the serial stage alone was the limit
 was wrong. The joiner spends 16 to 26 us of CPU per event, so four full cores would give 155,000 to 250,000/s, and it still uses little more than two.
-**The target of 250,000/s is missed by 2 to 2.5x.** Not tried: store appends on a thread of their own, and refilling the window while a batch is applied.
+That version missed the target of 250,000/s by 2 to 2.5x.
 
 | 3 million events, own | Result |
 |---|---|
@@ -34,6 +34,30 @@ was wrong. The joiner spends 16 to 26 us of CPU per event, so four full cores wo
 Half of the live events cross a 40 ms link, and they set the p99. For the other half it rose by up to 1.28x with one joiner, and 1.68x with ten.
 
 A restart with 30 million events and 5,000 other realms took 0.75 s for a mirror and 3.1 s for the station's leader (shared, files in memory).
+
+## The second round
+
+Single runs of 2 million events on the shared machine, with its data on disk, at load averages of 40 to 130. Each row includes those above it and
+other work on the ledger, so small differences mean nothing. The rates include about 3 s for the first 22,000 evidence objects.
+
+| Version | Events/s | CPU-seconds of the station |
+|---|---|---|
+| Before | 88,000 | 15 |
+| Stage 1 of the [second design of the check](check-speed.md) | 124,000 | 24 |
+| 96 pages in flight instead of 40; only missing evidence is looked up; organizations are copied only when they change | 45,000 | 99 |
+| At most 32 MiB of unanswered requests; a literal cache without a lock; 96 commits reduced together | 127,000 | 17 |
+| The applying thread takes the next page itself | 147,000 | 13 |
+
+- Nearly every page names a new revocation or grant, so it waits for several round trips. The larger window alone was a wrong guess: it exceeded the
+  source's budget of 48 MiB per link, 3.4 million events were verified, and the source's 16 threads spent about 40% of their time on one mutex.
+- The applying thread was idle 22% of the time, and 16% after the last row. It shared its core with the verifying threads, so four cores now run three of them.
+
+**30 million events took 164 s (183,000/s), so the target of 120 s is missed by 1.4x.** The joiner used 555 MiB and 2.7 cores, and the live p99 was 1.05x.
+The limit is the serial stage, about 5 µs per event, of which the store takes half. Not built: store appends on a thread of their own, for which rules V6 and V7
+need a view of the commits that are not stored yet, and keeping a page's hashes while it waits for evidence. At 14.7 µs per event, four full cores give 272,000/s.
+
+Ten joiners of 3 million events, on 24 CPUs, took 45 to 70 s. The live p99 was 1.02x on tmpfs, and 1.03x, 1.03x, 1.08x, **70x and 129x** on the disk that
+all nodes and other work shared. The cause of the two stalls is unknown; a probe of fsync latency ran only beside later runs, and saw at most 44 ms.
 
 ## First contact with 5 million revocations
 
