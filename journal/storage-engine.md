@@ -75,6 +75,7 @@ A one-hour run at 400 events/s grew from 51 to 75 MiB. To see whether that ends,
 
 With a constant state, memory stops growing once the bounded tables have filled. What continues follows the records, grants and realms that the workload
 creates, since an active realm's whole state is in memory.
+Both runs stalled during the same minute, on a machine with other heavy work. A repeat of the first 510 s did not stall there.
 
 ## Reading dictionary values
 
