@@ -11,7 +11,9 @@ use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use realmlog_core::VerifiedCheckpoint;
-use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, Rejection, decode, encode};
+use realmlog_protocol::{
+    AuthorityCheckpoint, EvidenceId, KeyEpoch, OrganizationId, Rejection, decode, encode,
+};
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -30,6 +32,7 @@ const MAX_NOTICES_IN_PROGRESS: usize = 4096;
 /// A notice with more new revocations gets its own proposal, so that it delays no cycle.
 const MAX_DEFERRED_REVOCATIONS: u64 = 256;
 const MAX_PENDING_DURATION: Duration = Duration::from_millis(100);
+const MAX_EVIDENCE_ATTEMPTS: u32 = 8;
 const MAX_NOTICE_BYTES: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -172,6 +175,25 @@ impl Node {
             .collect()
     }
 
+    /// Retries with backoff, because a sender repeats its notice only on a new session.
+    async fn fetch_notice_evidence(
+        &self,
+        sender: OrganizationId,
+        ids: &[EvidenceId],
+    ) -> Result<(), Rejection> {
+        for attempt_index in 0..MAX_EVIDENCE_ATTEMPTS {
+            if ids.iter().all(|id| self.is_evidence_available(id))
+                || self.fetch_evidence(sender, ids.to_vec()).await
+            {
+                break;
+            }
+            tracing::debug!(%sender, attempt_index, "cannot fetch the evidence of a notice");
+            sleep(RETRY_DELAY * (1 << attempt_index)).await;
+            self.require_leadership()?;
+        }
+        Ok(())
+    }
+
     async fn accept_notice(
         &self,
         notice: SignedCheckpoint,
@@ -179,9 +201,7 @@ impl Node {
     ) -> Result<(), Rejection> {
         let checkpoint = *notice.get_checkpoint();
         let (organization, evidence_ids) = (checkpoint.organization, notice.list_evidence_ids());
-        if !evidence_ids.iter().all(|id| self.is_evidence_available(id)) {
-            self.fetch_evidence(organization, evidence_ids.clone()).await;
-        }
+        self.fetch_notice_evidence(organization, &evidence_ids).await?;
         let verified =
             self.evidence.resolve_checkpoint(&checkpoint).map_err(convert_check_error)?;
         self.counters.notices_received.add(1);
