@@ -231,7 +231,8 @@ impl Disk {
         if faults.sync_delay_ms > 0 {
             std::thread::sleep(Duration::from_millis(faults.sync_delay_ms));
         }
-        if faults.fail_sync {
+        // Read again, so that no fsync fails after the fault has been removed.
+        if self.get_faults().fail_sync {
             return Err(io::Error::other("injected fsync failure"));
         }
         self.check_power()
