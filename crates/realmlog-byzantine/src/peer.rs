@@ -204,8 +204,12 @@ impl MockPeer {
         runs: Vec<CertifiedRun>,
     ) -> Result<()> {
         let head = find_head(&runs).context("runs is empty")?;
-        self.lock_exchange(organization).served_runs.insert(head.realm, runs);
-        self.send_message(organization, &Message::Heads { kind, heads: vec![head] }).await
+        let message = OutgoingMessage::Encoded(encode(&Message::Heads { kind, heads: vec![head] }));
+        let session = self.connect(organization).await?;
+        // Under one lock, so that no answer to a `Subscribe` announces the head first.
+        let mut exchange = self.lock_exchange(organization);
+        exchange.served_runs.insert(head.realm, runs);
+        Ok(exchange.outbox.send_message(&session, message)?)
     }
 
     pub async fn send_request(&self, link: Link, request: &Request) -> Result<Response> {

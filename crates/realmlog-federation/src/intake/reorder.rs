@@ -145,10 +145,14 @@ impl Context {
     /// The caller is the writer of the realm of `delivery`, and stops being it.
     pub fn write_pulled_delivery(self: &Arc<Self>, delivery: VerifiedDelivery) {
         let (realm, last_number) = (delivery.get_realm(), delivery.get_last_number());
-        let is_new = last_number >= self.get_next_number(&realm);
-        self.write_and_release(vec![delivery], HashSet::from_iter([realm]));
-        if is_new && last_number < self.get_next_number(&realm) {
+        // Recorded first, so that nobody sees the commits and takes them for pushed ones.
+        if last_number >= self.get_next_number(&realm) {
             self.reorder_buffer.last_pulled_numbers.lock().insert(realm, last_number);
+        }
+        self.write_and_release(vec![delivery], HashSet::from_iter([realm]));
+        if last_number >= self.get_next_number(&realm) {
+            // The run was refused or buffered.
+            self.reorder_buffer.last_pulled_numbers.lock().insert(realm, 0);
         }
         self.request_forwarding();
     }
