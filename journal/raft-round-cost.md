@@ -24,7 +24,7 @@ Zero-filling about halves both, because the fsync commits no file system metadat
 Recycling old segments would avoid the second write, but would keep redacted bodies on disk.
 
 Wrong guess: that large fill writes create large folios that slow later small writes. No difference shows above the noise.
-`O_DIRECT` may save a fifth more. That is within the noise here, and it needs aligned buffers and a fallback, so it is not used. Measure it again on a quiet machine.
+`O_DIRECT` may save a fifth more. That is within the noise here, and it needs aligned buffers and a fallback, so it was not used at first. See [station-pipeline.md](station-pipeline.md).
 
 ## Fewer wake-ups
 

@@ -23,7 +23,7 @@ It would save about 0.2 ms a cycle and only in cycles that forward nothing, so a
 
 ## Leaves per signature
 
-Calculated from 10 us per signature and 32 bytes per level, not measured:
+Calculated from 10 us per signature and 32 bytes per level. [station-pipeline.md](station-pipeline.md) has the later measurement.
 
 | Leaves | Signing per event | Path in each stored and delivered entry |
 |---|---|---|
