@@ -28,7 +28,7 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 
 ## Second review: the redesigns after `3646dd6`
 
-Another model that wrote none of the code read the changes through `9e9cc60`, and also the reducer, the Merkle map, the
+Another model that wrote none of the code read the changes through `722ea42`, and also the reducer, the Merkle map, the
 mountain range and the ledger, which the first review had left out. It found no way to get an invalid event accepted,
 split verdicts, lose a confirmed commit or leak a body. The defects below were found by reading and were not reproduced.
 
@@ -57,6 +57,7 @@ split verdicts, lose a confirmed commit or leak a body. The defects below were f
 | `9cef1ed` | The long revocation log has 400,000 entries instead of 160,000. Mocks serve no segments. | Stricter, but no mock sends a false segment. |
 | `67cb8fa` | A mock repeats unconfirmed messages on a new session. | As strict: a message that a node has received is not repeated. |
 | `a654e43` | Port ranges. The generator accepts `unknown_grant` for an agent whose person it has also revoked. | As strict. |
+| `5ab225d`, `722ea42` | A delayed fsync fails by the fault at its end instead of its start. A mock serves and announces a run under one lock. | As strict. |
 | `f742538` | One signer may fill 574 of a queue's 1,021 slots instead of 510. | Follows the new budget rule, and adds a check per connection. |
 | `914b104`, `5285b84` | Three scenarios moved to a one-node target, and a notice was retried after any failure. | Weaker. `37b9a6f` runs both sizes and repeats a step only after an election. |
 | `5dcc4f5` | Log lines after an injected power loss were ignored, panics included. | Weaker. `37b9a6f` counts panics again. |
