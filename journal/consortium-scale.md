@@ -50,12 +50,50 @@ Then the network between a third of the host groups and the rest was cut for 60 
 
 | Observation | Cause | Change |
 |---|---|---|
-| 900 nodes on one shared 32-core machine stopped committing during set-up, at a load average of 2,000. 450 nodes on an idle 8-core machine did the same | Inferred from the code: both ends dialed every link at once and tried further nodes after 600 ms, so handshakes timed out after using their CPU time and were repeated | Dials are paced by how late the node's timers fire. A build with that (and other commits) completed the set-up of the 450 nodes in 113 s and served traffic. **The 900-node run was not repeated** |
+| 900 nodes on one shared 32-core machine stopped committing during set-up, at a load average of 2,000. 450 nodes on an idle 8-core machine did the same | Inferred from the code: both ends dialed every link at once and tried further nodes after 600 ms, so handshakes timed out after using their CPU time and were repeated | Dials are paced by how late the node's timers fire. A build with that (and other commits) completed the set-up of the 450 nodes in 113 s and served traffic. See the second round |
 | Catch-up of 33 s after a 40 s partition of 3 of 20 organizations, with 425,000 retries | The generator sent all waiting requests at once. They timed out at the busiest station, which still processed them | At most 128 retries per generator thread and station: 17 s and 183,000 retries. This changed the client, and the build also had other commits |
 | A "failover" of 20 s | The benchmark's own bug: the hosts disagreed about the leader, and two of them killed a node | Each host asks only its own nodes. Not repeated on many machines |
 | The history stalled for about 60 s at `14bbeda`, but not at `4483554` | Not found | None |
 
 A cap on concurrent dials was rejected without a trial: during a partition, unreachable peers would hold its slots for seconds each.
+
+## Second round
+
+Machines had 8 cores (6 for 20 organizations), about 1.9 per organization instead of 3.2, so the figures are not directly comparable. One run each, without a violation; `de3c45e` for 300 organizations and `272ebc1` for the others.
+
+| Organizations (server machines) | 20 (6) | 100 (24) | 300 (72) | Limit |
+|---|---|---|---|---|
+| Server cores used; CPU per delivery | 7.5; 597 µs | 40; 377 µs | 142; 267 µs | |
+| Commit p50, p99 | 64, 116 ms | 68, 141 ms | 79, **181** ms | 150 |
+| Delivery p50, p99 | 108, 171 ms | 141, 225 ms | 174, **283** ms | 250 |
+| Worst receiver's p99 | 189 ms | **356** ms | **2,376** ms | 350 |
+| Burst delivery p99 | 176 ms | 307 ms | **6,357** ms | 500 |
+| Failover | 0.33 s | 0.34 s | 0.67 s | 2 |
+| Revocation enforcement | 59 ms | 124 ms | **1,691** ms | 1,000 |
+| Busiest node: cores | 0.33 | 0.54 | 0.83 | 2 |
+| Peak memory: median node, largest | 81, 215 MiB | 137, 371 MiB | 221, 783 MiB | 1,024 |
+| Highest egress; disk growth | 13 Mbit/s; 1.4 MiB/s | 71; 5.1 | 223; 6.0 | |
+
+**The burst is still lost on the three largest leaders' runtime threads.** At the base rate those threads were already running or runnable nearly all the time, while the median machine was half idle.
+In a local profile of such a station, socket writes were 47% of that thread. More than two worker threads give a multi-threaded runtime; that was not tried at this size.
+
+These changes were found by reading and profiling, and were measured only together:
+
+| Cost on the runtime thread | Change |
+|---|---|
+| Head comparison listed all changed realms for each of 60 peers every 2 s | One listing per round. Received heads are compared on the intake thread |
+| Each subscription visited every realm | A filter of organizations per realm, so it visits the shared ones |
+| Each admission read a head under its realm's lock, which threads of lower priority hold | Heads have a table of their own. Afterwards the thread waited 30 ms in 6 s for locks |
+| Each pushed bundle was verified and written by itself, 8% of the thread | Once per cycle |
+
+A cursor that survives a leader change was not built: the largest station lists about 10,000 heads, 0.7 MB, to all its peers together (calculated). On 36 server machines the full rate was not sustained, before or after the first three changes.
+
+**Outages.** With 300 organizations, 4 of 72 machines destroyed and a third cut off for 60 s, **the run failed**: 860,000 events were queued at the heal, and 49,000 were never answered. One station that had lost a replica stopped committing.
+Each of its waiting revocation notices read the unreplicated revocations of all partners every 100 ms, which starved the Raft round that would have ended the wait. One notice at a time now does that.
+**That run was not repeated**, and no test reproduces the fault. With the fix, 100 organizations (`consortium-100-outages` × 0.3333; 1 of 24 machines destroyed, 9 cut off for 60 s) caught up in 17.6 s, without a violation, and committed every valid event.
+
+**900 nodes on one machine.** The full workload needs 190 to 270 GB of memory in all. `consortium-one-machine` has all nodes, keys and realms, but few members, no history and 500 events/s. It completed in 100 s with about 35 GB on 32 shared cores:
+no violation, and every valid event committed. The machine was saturated for the first 25 s (commit p99 15 s), for a reason that was not established; afterwards the p99 was 100 to 130 ms.
 
 ## What would break first at 3,000 organizations
 
@@ -68,12 +106,5 @@ These are projections from the figures above.
 
 ## First contact with 5 million revocations
 
-Calculated from the formats, not measured. A peer needs an organization's whole revocation log before it can judge one of its admissions.
-
-| Cost | Value |
-|---|---|
-| Transfer | 105 bytes per entry, 525 MB. A log above 131,072 entries is walked back and then fetched again, so about 1.05 GB |
-| Time | At least 611 sequential requests of 16,384 entries: 24 s of 40 ms round trips, plus 8 s at 1 Gbit/s, plus hashing and storing. The realms that name the log wait meanwhile |
-| Memory | The index of revocations is never evicted: a 20-byte node and two hash table slots per entry, about 750 MB **on every node of every partner** |
-
-The memory is the real limit, and it means that memory does grow with revocation history. The remedy is an index on disk behind a filter of revoked grants.
+A peer needs an organization's whole revocation log before it can judge one of its admissions. That takes about 40 s, 320 MB of transfer and 1.5 GB of disk per node, and the realms that name the log wait meanwhile.
+Memory is bounded: see `revocation-memory.md`.

@@ -45,9 +45,10 @@ event to apply (5 µs): about 14 µs on a free core, and 21 µs with both thread
 | Slow | 16.5, 17.4, 17.1 | 18.4, 18.9, 18.5 | 2, 2, 2 | 1, 1, 1 | 13.1, 5.8, 14.5x | 3.1, 2.5, 3.3x |
 | Lying | 15.0, 13.7, 14.0 | 9.9, 11.3, 11.2 | 3, 3, 2 | 2, 2, 2 | 13.5, 6.3, 10.9x | 3.8, 2.5, 2.9x |
 
-With 300 servers on the loaded 32-CPU machine, healthy runs took 6.9 to 13.8 s, and the station served 0.2 to 0.7 GB.
+With 300 servers on the 32-CPU machine, healthy runs took 6.9 to 13.8 s while other work loaded it. When it was nearly quiet, a later build took 7.0 and 6.6 s (healthy), 6.3 s (dead),
+12.9 s (slow) and 7.9 s (lying), with at most 1, 1, 1, 1 and 2 fetches, and the other realm's p99 at 1.4, 5.1, 6.2, 1.5 and 2.8x. The station served 0.9 to 2.0 GB.
 
-**The fetch limits are now met; the 5 s and the 1.2x are not.** A bundle still costs 43 to 56 µs, and the profile is flat: the kernel has a quarter, much of it page faults, and no function has more than 5%.
+**The fetch limits are now met; the 5 s and the 1.2x are not.** A bundle still costs 37 to 56 µs, and the profile is flat: the kernel has a quarter, much of it page faults, and no function has more than 5%.
 The wrong guess was that cryptography dominated. With only 3 servers the ratio is already 1.6x, because the station orders 10,000 events and replicates their evidence in about a second.
 Two jemalloc arenas instead of the default changed nothing (129 against 130 CPU-seconds), and neither did keeping the data in memory.
 
