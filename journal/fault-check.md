@@ -130,3 +130,12 @@ All on development-profile builds, on virtual machines of 2 or 4 cores.
 | The same | `check byzantine`, six at a time on 4 cores | 24 of 24 |
 | The same | `check byzantine`, two at a time on 2 cores, with the leader stopped for 2 s up to twice | 31 of 31 |
 | The same | The system tests, eight at a time on 2 cores | 10 of 10 runs |
+| b19e306 | `check faults`, default and dense schedules | 199 of 200, and 160 of 160 |
+| The same | `check byzantine`, three at a time on 2 cores | 46 of 48 |
+| The same | The system tests, eight at a time on 2 cores | 12 of 14 runs |
+
+| Failure at b19e306 | Cause | Fix |
+|---|---|---|
+| Seed 140401: a node exited after the heal | The injected disk failed a delayed fsync although its fault had been removed | It reads the faults after the delay |
+| `notice_ends_events_in_flight`, three times: no answer | **Product.** A station tried each notice once. The first guess, a timeout of the evidence request, was logged once in 40 runs. In the failed runs the leader had lacked a majority for a moment, without an election | It retries for about 13 s |
+| `withholding_relay_is_bypassed`, once, without an election | Not logged. Reading found two races: a pulled commit was visible before it was recorded as pulled, and a mock could answer a `Subscribe` with the head before it announced it as relayed | Both closed |

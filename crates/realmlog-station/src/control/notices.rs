@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use realmlog_core::VerifiedCheckpoint;
 use realmlog_protocol::{
-    AuthorityCheckpoint, EvidenceId, KeyEpoch, OrganizationId, Rejection, decode, encode,
+    AuthorityCheckpoint, KeyEpoch, OrganizationId, Rejection, decode, encode, require,
 };
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ const MAX_NOTICES_IN_PROGRESS: usize = 4096;
 /// A notice with more new revocations gets its own proposal, so that it delays no cycle.
 const MAX_DEFERRED_REVOCATIONS: u64 = 256;
 const MAX_PENDING_DURATION: Duration = Duration::from_millis(100);
-const MAX_EVIDENCE_ATTEMPTS: u32 = 8;
+const MAX_RETRY_COUNT: u32 = 8;
 const MAX_NOTICE_BYTES: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -175,33 +175,40 @@ impl Node {
             .collect()
     }
 
-    /// Retries with backoff, because a sender repeats its notice only on a new session.
-    async fn fetch_notice_evidence(
-        &self,
-        sender: OrganizationId,
-        ids: &[EvidenceId],
-    ) -> Result<(), Rejection> {
-        for attempt_index in 0..MAX_EVIDENCE_ATTEMPTS {
-            if ids.iter().all(|id| self.is_evidence_available(id))
-                || self.fetch_evidence(sender, ids.to_vec()).await
-            {
-                break;
-            }
-            tracing::debug!(%sender, attempt_index, "cannot fetch the evidence of a notice");
-            sleep(RETRY_DELAY * (1 << attempt_index)).await;
-            self.require_leadership()?;
-        }
-        Ok(())
-    }
-
+    /// Retries with backoff, because a sender repeats its notice only on a new session. An evidence
+    /// request can time out, and a busy leader can lack a majority for a moment.
     async fn accept_notice(
         &self,
         notice: SignedCheckpoint,
         responder: Option<Responder>,
     ) -> Result<(), Rejection> {
+        let mut retry_count = 0;
+        while let Err(rejection) = self.store_notice(notice.clone(), responder.is_some()).await {
+            if !rejection.code.is_retryable() || retry_count == MAX_RETRY_COUNT {
+                return Err(rejection);
+            }
+            sleep(RETRY_DELAY * (1 << retry_count)).await;
+            retry_count += 1;
+        }
+        if let Some(responder) = responder {
+            responder.respond(&[]);
+        }
+        Ok(())
+    }
+
+    async fn store_notice(
+        &self,
+        notice: SignedCheckpoint,
+        is_awaited: bool,
+    ) -> Result<(), Rejection> {
         let checkpoint = *notice.get_checkpoint();
         let (organization, evidence_ids) = (checkpoint.organization, notice.list_evidence_ids());
-        self.fetch_notice_evidence(organization, &evidence_ids).await?;
+        require!(
+            evidence_ids.iter().all(|id| self.is_evidence_available(id))
+                || self.fetch_evidence(organization, evidence_ids.clone()).await,
+            StationUnavailable,
+            "organization {organization} has not supplied the evidence of its notice"
+        );
         let verified =
             self.evidence.resolve_checkpoint(&checkpoint).map_err(convert_check_error)?;
         self.counters.notices_received.add(1);
@@ -216,7 +223,7 @@ impl Node {
         }
         let is_long =
             self.read_state().count_new_revocations(&checkpoint) > MAX_DEFERRED_REVOCATIONS;
-        if responder.is_some() || is_long {
+        if is_awaited || is_long {
             let mut evidence = EvidenceCollector::default();
             evidence.add_closures(&self.ledgers, evidence_ids)?;
             // Only a short log may use the disk space that is reserved for revocations.
@@ -227,9 +234,8 @@ impl Node {
             let proposal = Proposal { checkpoints: vec![notice], ..evidence.into_proposal() };
             self.replicate(proposal, Vec::new(), priority).await?;
         }
-        match responder {
-            Some(responder) => responder.respond(&[]),
-            None => self.store_pending_checkpoints(&verified).await?,
+        if !is_awaited {
+            self.store_pending_checkpoints(&verified).await?;
         }
         Ok(())
     }
