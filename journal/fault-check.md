@@ -139,3 +139,5 @@ All on development-profile builds, on virtual machines of 2 or 4 cores.
 | Seed 140401: a node exited after the heal | The injected disk failed a delayed fsync although its fault had been removed | It reads the faults after the delay |
 | `notice_ends_events_in_flight`, three times: no answer | **Product.** A station tried each notice once. The first guess, a timeout of the evidence request, was logged once in 40 runs. In the failed runs the leader had lacked a majority for a moment, without an election | It retries for about 13 s |
 | `withholding_relay_is_bypassed`, once, without an election | Not logged. Reading found two races: a pulled commit was visible before it was recorded as pulled, and a mock could answer a `Subscribe` with the head before it announced it as relayed | Both closed |
+
+With these fixes `check byzantine` passed 48 of 48 seeds, three at a time on 2 cores of a busy machine.
