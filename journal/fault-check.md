@@ -141,3 +141,4 @@ All on development-profile builds, on virtual machines of 2 or 4 cores.
 | `withholding_relay_is_bypassed`, once, without an election | Not logged. Reading found two races: a pulled commit was visible before it was recorded as pulled, and a mock could answer a `Subscribe` with the head before it announced it as relayed | Both closed |
 
 With these fixes `check byzantine` passed 48 of 48 seeds, three at a time on 2 cores of a busy machine.
+Those runs allowed 10 attempts for a step that an election interrupts. That limit had been raised from 3 after failures under CPU starvation, so it is 3 again.

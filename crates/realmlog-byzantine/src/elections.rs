@@ -7,7 +7,7 @@ use realmlog_testkit::Organization;
 use crate::harness::{Harness, derive_seed};
 use crate::observer::Violation;
 
-const MAX_ATTEMPT_COUNT: usize = 10;
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 impl Harness {
     /// Calls `attempt` again only if it fails, accepts and leaks nothing, and overlaps an election.
