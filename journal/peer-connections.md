@@ -15,7 +15,7 @@ Polling with a backoff capped at 2 s could double a failover. Instead a follower
 
 ## Dead peers
 
-A heartbeat per second to 299 peers would cost about 2% of a core at 40 µs per send or receive. Here any received byte counts as an answer, a keepalive is sent only when data went one way for 1.5 s, and an idle link is pinged every 10 s. One 500 ms timer serves all sessions. A gateway with 299 idle peers uses 0.19 to 0.21% of a core in the transport (three runs).
+A heartbeat per second to 299 peers would cost about 2% of a core at 40 µs per send or receive. Here any received byte counts as an answer, a keepalive is sent only when data went one way for 1.5 s, and an idle link is pinged every 10 s (since raised to 30 s). One 500 ms timer serves all sessions. A gateway with 299 idle peers uses 0.19 to 0.21% of a core in the transport (three runs).
 
 ## What failed
 
