@@ -45,8 +45,6 @@ split verdicts, lose a confirmed commit or leak a body. The defects below were f
   its checkpoint with each event, still makes each lookup read all those forks. That costs time and changes no verdict.
 - Under load, the fsync after a misbehaviour proof waits up to 30 s for paced write-back. A power loss in that time can
   lose the proof, until another member sends it again.
-- Fast failover needs two followers that have lost the leader, whatever the station's size. With five nodes, two
-  isolated ones raise their term and cause one election when they return.
 
 ### Changes to fault tests and benchmarks
 
@@ -60,6 +58,7 @@ split verdicts, lose a confirmed commit or leak a body. The defects below were f
 | `5ab225d`, `722ea42` | A delayed fsync fails by the fault at its end instead of its start. A mock serves and announces a run under one lock. | As strict. |
 | `f742538` | One signer may fill 574 of a queue's 1,021 slots instead of 510. | Follows the new budget rule, and adds a check per connection. |
 | `914b104`, `5285b84` | Three scenarios moved to a one-node target, and a notice was retried after any failure. | Weaker. `37b9a6f` runs both sizes and repeats a step only after an election. |
+| `37b9a6f` | Up to three attempts on three nodes after an election, besides the one attempt on one node. | Stricter than its parent. Weaker than before `914b104`: a false quarantine, a reordered subscription or an accepted oversized frame was also repeated if it overlapped an election. Those now fail at once. |
 | `5dcc4f5` | Log lines after an injected power loss were ignored, panics included. | Weaker. `37b9a6f` counts panics again. |
 | `7b58a27` | `bench run` keeps no undo log unless its schedule has a power loss. | Saves about 1% of CPU time, which is no gain of the product. |
 | `06c2720` | The generator's retry window grows from 128 up to 4,096. | Can shorten a catch-up by itself. |

@@ -63,7 +63,9 @@ impl Report {
         let Err(error) = result else { return };
         match error.downcast_ref() {
             Some(Violation::InvalidAccepted) => self.invalid_events_accepted += 1,
-            Some(Violation::RealmStalled) => self.honest_realms_stalled += 1,
+            Some(Violation::RealmStalled | Violation::RealmStopped) => {
+                self.honest_realms_stalled += 1
+            }
             Some(Violation::DataLeaked) => self.data_leak_count += 1,
             None => {}
         }

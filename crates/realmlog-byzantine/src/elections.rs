@@ -1,7 +1,7 @@
 //! Repeats a step that needs one unbroken session, if an election at `alpha` has interrupted it.
 //! A machine that is short of CPU time causes such elections.
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use realmlog_testkit::Organization;
 
 use crate::harness::{Harness, derive_seed};
@@ -10,7 +10,7 @@ use crate::observer::Violation;
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 impl Harness {
-    /// Calls `attempt` again only if it fails, accepts and leaks nothing, and overlaps an election.
+    /// Calls `attempt` again only if it overlaps an election and its failure is not a safety violation.
     pub async fn repeat_after_election(
         &self,
         attempt: impl AsyncFn(usize) -> Result<()>,
@@ -18,12 +18,11 @@ impl Harness {
         for index in 1..MAX_ATTEMPT_COUNT {
             let election_count = self.count_elections()?;
             let Err(error) = attempt(index).await else { return Ok(()) };
+            if is_safety_violation(&error) {
+                return Err(error);
+            }
             self.alpha.wait_for_leader().await?;
-            let is_unsafe = matches!(
-                error.downcast_ref(),
-                Some(Violation::InvalidAccepted | Violation::DataLeaked)
-            );
-            if is_unsafe || self.count_elections()? == election_count {
+            if self.count_elections()? == election_count {
                 return Err(error);
             }
             eprintln!("repeating a step that an election interrupted: {error:#}");
@@ -49,4 +48,9 @@ impl Harness {
         let logs = self.alpha.nodes().iter().map(|node| std::fs::read(node.log_path()));
         logs.map(|log| Ok(String::from_utf8_lossy(&log?).matches("role=Leader").count())).sum()
     }
+}
+
+/// An election can delay a realm. It explains no other violation.
+fn is_safety_violation(error: &Error) -> bool {
+    error.downcast_ref::<Violation>().is_some_and(|violation| *violation != Violation::RealmStalled)
 }

@@ -23,6 +23,8 @@ pub enum Violation {
     InvalidAccepted,
     #[error("a realm with a valid log stalled")]
     RealmStalled,
+    #[error("a realm with a valid log was quarantined or diverged")]
+    RealmStopped,
     #[error("data reached a peer that is not entitled to it")]
     DataLeaked,
 }
@@ -70,7 +72,7 @@ impl Observation {
             (Expected::Running | Expected::NotAhead | Expected::UpgradeRequired, _)
                 if self.is_stopped() =>
             {
-                return Err(Violation::RealmStalled);
+                return Err(Violation::RealmStopped);
             }
             (Expected::NotAhead, _) => return Ok(true),
             (Expected::Running | Expected::Resumed, _) => !self.is_stopped(),
@@ -198,7 +200,7 @@ mod tests {
     }
 
     #[test]
-    fn quarantine_matches_only_its_own_code_and_stalls_a_valid_realm() {
+    fn quarantine_matches_only_its_own_code_and_stops_a_valid_realm() {
         let reason = "wrong_state_digest".to_owned();
         let observation = Observation {
             head: Some((5, HEAD.compute_hash())),
@@ -207,6 +209,6 @@ mod tests {
         let compare = |expected| observation.compare(&HEAD, expected);
         assert_eq!(compare(Expected::Stopped(Some(ErrorCode::WrongStateDigest))), Ok(true));
         assert_eq!(compare(Expected::Stopped(Some(ErrorCode::GrantRevoked))), Ok(false));
-        assert_eq!(compare(Expected::Running), Err(Violation::RealmStalled));
+        assert_eq!(compare(Expected::Running), Err(Violation::RealmStopped));
     }
 }

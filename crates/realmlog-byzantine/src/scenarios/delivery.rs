@@ -56,11 +56,9 @@ async fn push_reversed_runs(harness: &Harness, target: &Organization, seed: u64)
     let mut subscription = reader.subscribe(fixture.realm.id, EventQuery::default());
     for entry in fixture.realm.run.commits.iter().flat_map(|commit| &commit.entries) {
         let event = tokio::time::timeout(TIMEOUT, subscription.next_event()).await??;
-        ensure!(
-            event.event_id == entry.event.compute_id(),
-            "the event at {} differs",
-            event.cursor
-        );
+        let description = format!("the event at {} differs", event.cursor);
+        Violation::InvalidAccepted
+            .report_if(event.event_id != entry.event.compute_id(), &description)?;
     }
     Ok(())
 }

@@ -127,7 +127,7 @@ async fn send_oversized_frames(harness: &Harness, target: &Organization, seed: u
     expect_progress(harness, &station, target, &mut fixture).await?;
     ensure!(!session.is_closed(), "a frame of {MAX_FRAME_BYTES} bytes closed the session");
     send_unchecked_frame(&session, unused_channel, &payload);
-    wait_until_closed(&session).await?;
+    wait_until_closed(&session).await.context(Violation::InvalidAccepted)?;
     expect_progress(harness, &station, target, &mut fixture).await
 }
 
