@@ -4,13 +4,15 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use realmlog_protocol::{RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject};
+use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
@@ -107,7 +109,16 @@ async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<(
     Ok(Json(node.station.skip_unreachable_organizations().await?))
 }
 
-async fn stream_backup(State(node): NodeState) -> Result<Body, RouteError> {
+#[derive(Deserialize)]
+struct BackupQuery {
+    #[serde(default)]
+    skip_scrub: bool,
+}
+
+async fn stream_backup(
+    State(node): NodeState,
+    Query(query): Query<BackupQuery>,
+) -> Result<Body, RouteError> {
     let consensus = node.station.get_consensus();
     let write_checkpoint = async {
         let barrier = consensus.wait_for_read_barrier().await?;
@@ -117,7 +128,15 @@ async fn stream_backup(State(node): NodeState) -> Result<Body, RouteError> {
         .await
         .map_err(|error| reject!(StationUnavailable, "cannot write a checkpoint: {error}"))?;
     let (organization, ledger) = (node.station.get_organization(), node.ledgers.governed.clone());
-    let files = run_blocking(move || Ok(ledger.export_checkpoint()?)).await?;
+    let export_files = move || {
+        let files = ledger.export_checkpoint()?;
+        if !query.skip_scrub {
+            let hint = "the scrub failed; back up another node, or pass --skip-scrub";
+            ledger.scrub_files(drop).context(hint)?;
+        }
+        Ok(files)
+    };
+    let files = run_blocking(export_files).await?;
     let (sender, mut receiver) = mpsc::channel(MAX_BUFFERED_CHUNKS);
     tokio::task::spawn_blocking(move || {
         if let Err(error) = write_backup(ChunkWriter(sender.clone()), organization, time, files) {

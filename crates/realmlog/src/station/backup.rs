@@ -17,8 +17,9 @@ use crate::offline_key::check_path_is_unused;
 use crate::output::{Output, format_time};
 use crate::setup::ConfigArgument;
 
-/// The node writes a checkpoint before it sends the first byte.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The node writes a checkpoint and scrubs its ledger before it sends the first byte.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6 * 60 * 60);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -28,13 +29,20 @@ pub struct Arguments {
     config: ConfigArgument,
 }
 
-pub async fn create_backup(
-    Arguments { file: path, config }: Arguments,
-    output: Output,
-) -> Result<()> {
+#[derive(Args)]
+pub struct BackupArguments {
+    #[command(flatten)]
+    common: Arguments,
+    /// Copy the files without verifying their checksums, to save a damaged node's data
+    #[arg(long)]
+    skip_scrub: bool,
+}
+
+pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result<()> {
+    let BackupArguments { common: Arguments { file: path, config }, skip_scrub } = arguments;
     check_path_is_unused(&path)?;
     let partial_path = path.with_added_extension("partial");
-    let downloaded = download_backup(&config.connect()?, &partial_path).await;
+    let downloaded = download_backup(&config.connect()?, &partial_path, skip_scrub).await;
     let header = downloaded.and_then(|()| verify_backup(&partial_path));
     let header = header.inspect_err(|_| drop(fs::remove_file(&partial_path)))?;
     fs::rename(&partial_path, &path)?;
@@ -46,15 +54,17 @@ pub async fn create_backup(
     )
 }
 
-async fn download_backup(node: &OperatorClient, path: &Path) -> Result<()> {
+async fn download_backup(node: &OperatorClient, path: &Path, skip_scrub: bool) -> Result<()> {
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
     let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-    let mut response =
-        node.with_timeout(RESPONSE_TIMEOUT).open_stream("/operator/station/backup").await?;
-    let progress = ProgressBar::new_spinner()
-        .with_style(ProgressStyle::with_template("{spinner} {bytes} at {bytes_per_sec}")?);
+    let progress = ProgressBar::new_spinner().with_message("preparing the node's checkpoint");
+    progress.enable_steady_tick(Duration::from_millis(200));
+    let route = format!("/operator/station/backup?skip_scrub={skip_scrub}");
+    let mut response = node.with_timeout(RESPONSE_TIMEOUT).open_stream(&route).await?;
+    progress.set_style(ProgressStyle::with_template("{spinner} {bytes} at {bytes_per_sec}")?);
+    progress.reset();
     let mut writer = progress.wrap_write(&file);
-    while let Some(chunk) = tokio::time::timeout(RESPONSE_TIMEOUT, response.chunk()).await?? {
+    while let Some(chunk) = tokio::time::timeout(CHUNK_TIMEOUT, response.chunk()).await?? {
         writer.write_all(&chunk)?;
     }
     Ok(file.sync_all()?)

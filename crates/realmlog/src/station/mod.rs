@@ -28,7 +28,7 @@ pub enum Command {
     /// Agree to become the station of a realm
     AcceptTransfer(AcceptArguments),
     /// Copy the realms, grants and revocations of a running station to a file
-    Backup(backup::Arguments),
+    Backup(backup::BackupArguments),
     /// Unpack a backup into the empty data directory of a stopped node
     Restore(backup::Arguments),
     /// Restart a station that has lost data, with a new key and the copies of its peers

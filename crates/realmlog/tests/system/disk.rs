@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use realmlog_client::BodyStatus;
 use realmlog_protocol::{ErrorCode, MessageReference};
-use realmlog_testkit::{FederationOptions, LocalFederation, OrganizationSpec, retry_until_ok};
+use realmlog_testkit::{
+    FederationOptions, LocalFederation, Node, OrganizationSpec, retry_until_ok,
+};
 
 use crate::support::*;
 
@@ -149,6 +151,29 @@ async fn scheduled_and_requested_scrubs_report_a_damaged_body() {
 }
 
 #[tokio::test]
+async fn backup_copies_unread_damage_only_on_request() {
+    let federation = start_federation(1, 1).await;
+    let (organization, cli) = (federation.organization(0), Cli::new());
+    let (node, owner) = (organization.node(0), organization.enroll_person("alice").await.unwrap());
+    let realm = owner.create_realm("notes", organization.id()).await.unwrap();
+    owner.post_message(realm, realm.get_root_circle(), "unread body").await.unwrap();
+    let command = format!("station backup --config {}", node.directory().display());
+    cli.run_json(&format!("{command} intact.bin")).await;
+    damage_last_message(node);
+
+    cli.assert_failure(&format!("{command} damaged.bin"), "messages log fails its checksum").await;
+
+    assert_eq!(fs::read_dir(cli.directory()).unwrap().count(), 1, "expected only intact.bin");
+    cli.run_json(&format!("{command} damaged.bin --skip-scrub")).await;
+}
+
+fn damage_last_message(node: &Node) {
+    let path = node.data_directory().join("governed/0000000000000000.messages");
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"?", file.metadata().unwrap().len() - 1).unwrap();
+}
+
+#[tokio::test]
 async fn snapshot_does_not_copy_unread_damage_from_the_leader() {
     let federation = start_with_storage_config(3, "").await;
     let organization = federation.organization(0);
@@ -162,9 +187,7 @@ async fn snapshot_does_not_copy_unread_damage_from_the_leader() {
         Ok(())
     });
     purge.await.unwrap();
-    let path = leader.data_directory().join("governed/0000000000000000.messages");
-    let file = fs::File::options().write(true).open(path).unwrap();
-    file.write_all_at(b"?", file.metadata().unwrap().len() - 1).unwrap();
+    damage_last_message(&leader);
 
     let follower = organization.nodes().iter().find(|node| node.id() != leader.id()).unwrap();
     follower.wipe_disk().unwrap();
