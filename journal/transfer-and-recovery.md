@@ -39,4 +39,20 @@ would shorten it, but the bodies of foreign circles may not be sent earlier.
 
 An independent run restored such a backup. `certify` could only sign a second rotation from the same key. The directory compared key epochs alone, so
 peers accepted it, and V4 then refused the organization's events for good in realms that had seen the first. `certify --repeat-rotation` now signs the same
-rotation again, and the directory and the handshake keep the lineage that they saw first. Commit certificates are still ordered by key epoch alone.
+rotation again, and the directory and the handshake keep the lineage that they saw first.
+
+## Certificates under conflicting root rotations
+
+Commit certificates were still ordered by key epoch alone. The suspected defect was that a node accepts relayed commits under a rotation that conflicts with the one
+that it knows. The scenario `conflicting_rotation_retires_no_key` showed a worse one: a single pushed certificate of a higher generation retired the genuine key.
+The directory refused the thief and the epoch table refused the owner, so the organization lost its connections and its realms stalled without a proof.
+
+| Option | Verdict |
+|---|---|
+| Refuse certificates outside the lineage that the node saw first | Rejected. The result would depend on arrival order. A station could show each member its own lineage and history, and neither would accept the other's half of the fork proof |
+| Refuse those that conflict with the station's frontier in the realm | Rejected without building it. It is a function of the log, but changes the validity rules of format 1. A fork proof is judged without the state at its position, so the thief could still stop the realm |
+| A higher epoch retires only certificates of its own root and that root's predecessors | Chosen. V4 orders epochs in the same way, and the result does not depend on arrival order |
+
+So accepting the relayed commits is correct: both rotations are signed by the same key, and no evidence tells the owner from the thief. Two histories now end in a
+quarantine with a proof. The design says that any higher epoch retires a lower one; this narrows "higher" to one lineage.
+A thief can choose an epoch that no `Resume` exceeds. Closing that needs a rotation that its key cannot sign twice, which is a new format.

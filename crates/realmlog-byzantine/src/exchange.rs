@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use foldhash::HashMap;
 use realmlog_federation::wire::{
-    AnnouncedHead, HeadsKind, Message, MisbehaviourProof, PageRequest, Request, Response,
-    RunWithBodies, STREAM_CHANNEL, StreamDecoder, decode_compact_runs, encode_page,
+    AnnouncedHead, EvidenceRequest, HeadsKind, Message, MisbehaviourProof, PageRequest, Request,
+    Response, RevocationSegment, RunWithBodies, STREAM_CHANNEL, StreamDecoder, decode_compact_runs,
+    encode_page,
 };
 use realmlog_protocol::{
     CertifiedRun, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
@@ -19,6 +20,7 @@ use crate::runs::{attach_bodies, build_body, skip_commits};
 use crate::station_wire::EventItem;
 
 type BuildOutcome = Box<dyn Fn(&Entry) -> Outcome + Send>;
+pub type EditSegment = fn(&mut RevocationSegment);
 
 /// What a mock serves to one organization, and what it has received from it.
 #[derive(Default)]
@@ -26,6 +28,10 @@ pub struct Exchange {
     pub served_runs: HashMap<RealmId, Vec<CertifiedRun>>,
     /// The answer to a request for each id, which need not hash to that id.
     pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
+    /// Each served revocation segment takes one of these edits, until none is left.
+    pub segment_edits: Vec<EditSegment>,
+    /// The edited segments that were served.
+    pub false_segments: Vec<RevocationSegment>,
     /// Answers each admitted event. The default is a refusal.
     pub build_outcome: Option<BuildOutcome>,
     /// All but the heads and cursors. Compact runs are stored as [`Message::Runs`].
@@ -110,11 +116,35 @@ impl Exchange {
             Request::Bodies { cursors, .. } => {
                 Response::Bodies(vec![Some(build_body()); cursors.len()])
             }
-            Request::Revocations(_) => Response::NotFound,
+            Request::Revocations(item) => {
+                self.serve_segment(item).map_or(Response::NotFound, Response::Revocations)
+            }
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
         };
         self.requests.push(request);
         Ok(encode(&response))
+    }
+
+    fn serve_segment(&mut self, request: &EvidenceRequest) -> Option<RevocationSegment> {
+        let find_entry = |id: &EvidenceId| match **self.served_evidence.get(id)? {
+            EvidenceObject::Revocation(entry) => Some(entry),
+            _ => None,
+        };
+        let ancestors =
+            std::iter::successors(find_entry(&request.id), |entry| find_entry(&entry.previous));
+        let entries: Vec<_> = ancestors.take(request.ancestor_count as usize + 1).collect();
+        let first = entries.last()?;
+        let mut segment = RevocationSegment {
+            organization: first.organization,
+            first_count: first.count,
+            previous: first.previous,
+            grants: entries.iter().rev().map(|entry| entry.grant).collect(),
+        };
+        if let Some(edit_segment) = self.segment_edits.pop() {
+            edit_segment(&mut segment);
+            self.false_segments.push(segment.clone());
+        }
+        Some(segment)
     }
 
     fn find_page(&self, request: &PageRequest) -> Option<Vec<u8>> {

@@ -5,6 +5,7 @@ mod delivery;
 mod forks;
 mod malformed;
 mod revocation;
+mod revocation_segments;
 mod tenures;
 
 use anyhow::Result;
@@ -55,7 +56,9 @@ declare_scenarios! {
     revocation::check_station_cannot_ignore_revocation,
     revocation::check_notice_ends_events_in_flight,
     revocation::check_forged_notice_revokes_nothing,
+    revocation_segments::check_false_segments_change_no_verdict,
     tenures::check_retired_key_loses_sessions,
+    tenures::check_conflicting_rotation_retires_no_key,
     tenures::check_resume_needs_root_and_new_epoch,
     tenures::check_resume_undoes_no_commit,
     tenures::check_former_station_cannot_fork,

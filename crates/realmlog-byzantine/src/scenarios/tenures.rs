@@ -55,6 +55,53 @@ pub async fn check_retired_key_loses_sessions(harness: &Harness, seed: u64) -> R
     harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
 
+/// A relay has a stolen root key, signs its rotation again and rotates on to a higher key epoch.
+/// `target` learns the genuine rotation first, and `other_member` the conflicting one.
+pub async fn check_conflicting_rotation_retires_no_key(harness: &Harness, seed: u64) -> Result<()> {
+    let (station, relay) =
+        (harness.start_peer(seed, "station").await?, harness.start_peer(seed, "relay").await?);
+    let (target, other_member) = (&harness.beta, &harness.gamma);
+    let mut fixture =
+        harness.publish_realm(&station, target, &[other_member.id(), relay.id], seed).await?;
+    let mut conflicting = fixture.station.clone();
+    conflicting.seed = derive_seed(seed, "conflicting keys");
+    (0..2).for_each(|_| conflicting.rotate_root_key());
+    let conflicting_evidence: Vec<_> =
+        conflicting.identity.list_evidence().into_iter().map(Arc::new).collect();
+    harness.publish_log(&relay, &fixture, other_member).await?;
+    relay.push_evidence(other_member.id(), conflicting_evidence.clone()).await?;
+    harness.wait_for_intake(&relay, other_member).await?;
+
+    fixture.station.rotate_root_key();
+    let previous_session = station.connect(target.id()).await?;
+    station
+        .transport
+        .replace_identity(fixture.station.identity.clone(), fixture.station.station_key.clone())?;
+    previous_session.close();
+    fixture.commit_posts(1).await?;
+    harness.publish_log(&station, &fixture, target).await?;
+    relay.push_evidence(target.id(), conflicting_evidence).await?;
+    harness.wait_for_intake(&relay, target).await?;
+
+    fixture.commit_posts(1).await?;
+    harness.publish_log(&station, &fixture, target).await.context(Violation::RealmStalled)?;
+    harness.publish_log(&relay, &fixture, other_member).await?;
+
+    // Evidence cannot tell which rotation is genuine, so both members accept both certificates.
+    let mut fork = fixture.clone();
+    (fork.station, fork.realm.time) = (conflicting, fork.realm.time + 1);
+    let fork_run = fork.certify_next_post().await?;
+    for member in [target, other_member] {
+        relay.push_run(member.id(), &fork_run).await?;
+        harness.expect_realm(member, &fork.get_head(), Expected::Running).await?;
+    }
+    station.push_run(target.id(), &fixture.certify_next_post().await?).await?;
+    for member in [target, other_member] {
+        harness.expect_realm(member, &fork.get_head(), Expected::Stopped(None)).await?;
+    }
+    Ok(())
+}
+
 pub async fn check_resume_needs_root_and_new_epoch(harness: &Harness, seed: u64) -> Result<()> {
     let (station, relay) =
         (harness.start_peer(seed, "station").await?, harness.start_peer(seed, "relay").await?);

@@ -77,7 +77,7 @@ impl Context {
             if let EvidenceObject::StationCertificate(_) = ***object
                 && let Ok(station) = self.evidence_cache.get_station(&object.get_id())
             {
-                self.observe_key_epoch(station.organization, station.key_epoch);
+                self.observe_key_epoch(&station);
             }
         }
         if policy == SignaturePolicy::Verify && self.is_gateway() {

@@ -179,7 +179,7 @@ impl Context {
         if self.relies_on_retired_key(delivery) {
             return false;
         }
-        self.observe_key_epoch(certifier.organization, certifier.key_epoch);
+        self.observe_key_epoch(certifier);
         self.is_accepting_commits(&realm, origin)
             && (next_number > 0
                 || find_genesis_station(&delivery.run.commits[0])

@@ -62,7 +62,7 @@ impl Context {
         let has_evidence = |id: &_| {
             let is_stored = self.ensure_mirror_evidence(id, mirror.get_change_cursor().epoch);
             if let Some(station) = self.evidence_cache.find_station(id) {
-                self.observe_key_epoch(station.organization, station.key_epoch);
+                self.observe_key_epoch(&station);
             }
             is_stored
         };

@@ -125,8 +125,10 @@ impl Context {
         for (realm, value) in self.ledgers.mirror.list_realm_metadata(METADATA_NAME) {
             let mut record: RealmRecord = decode(&value)?;
             record.incident.iter_mut().for_each(|incident| self.incidents.charge_proof(incident));
-            if let Some(resumption) = &record.resumption {
-                self.observe_key_epoch(resumption.station, resumption.key_epoch);
+            if let Some(resumption) = &record.resumption
+                && let Some(station) = self.load_station(&resumption.resume.station_certificate)
+            {
+                self.observe_key_epoch(&station);
             }
             self.incidents.records.write().insert(realm, record);
             self.schedule_divergence_check(&realm);
@@ -162,13 +164,17 @@ impl Context {
         mut incident: Incident,
     ) -> Result<()> {
         self.update_record(batch, realm, |record| {
-            let is_new = record.incident.as_ref().is_none_or(|earlier| earlier.verdict < incident.verdict);
+            let is_new =
+                record.incident.as_ref().is_none_or(|earlier| earlier.verdict < incident.verdict);
             if is_new {
                 let Incident { verdict, commit_number, station, reason, .. } = &incident;
-                tracing::error!(%realm, %station, commit_number, ?verdict, reason, "stored a misbehaviour proof");
+                tracing::error!(
+                    %realm, %station, commit_number, ?verdict, reason,
+                    "stored a misbehaviour proof"
+                );
                 self.counters.proofs_stored.add(1);
                 self.incidents.charge_proof(&mut incident);
-record.incident = Some(incident);
+                record.incident = Some(incident);
             }
             is_new
         })

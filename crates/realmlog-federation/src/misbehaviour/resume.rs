@@ -114,7 +114,7 @@ impl Context {
             )
             .into());
         }
-        self.observe_key_epoch(organization, key_epoch);
+        self.observe_key_epoch(&station);
         Ok(Resumption { resume, station: organization, key_epoch })
     }
 
