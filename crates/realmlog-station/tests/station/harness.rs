@@ -31,8 +31,9 @@ pub struct Cluster {
     pub nodes: Vec<TestNode>,
     pub root_key: SigningKey,
     pub keys: StationKeys,
-    network: TestNetwork,
+    pub network: TestNetwork,
     directory: TempDir,
+    configure_consensus: fn(&mut ConsensusConfig),
 }
 
 /// Returns the first `Some` that `probe` gives.
@@ -53,6 +54,14 @@ impl Cluster {
     }
 
     pub async fn start_with_config(node_count: u16, config: StationConfig) -> Self {
+        Self::start_with_consensus(node_count, config, |_| {}).await
+    }
+
+    pub async fn start_with_consensus(
+        node_count: u16,
+        config: StationConfig,
+        configure_consensus: fn(&mut ConsensusConfig),
+    ) -> Self {
         let [root_key, next_root_key, signing_key] =
             std::array::from_fn(|_| SigningKey::generate());
         let identity = StationIdentity::create_organization(
@@ -66,7 +75,8 @@ impl Cluster {
         let (keys, directory) = (StationKeys { signing_key, identity }, TempDir::new().unwrap());
         let voters: Vec<_> = (0..node_count).collect();
         realmlog_consensus::initialize(&directory.path().join("0/raft"), &voters).unwrap();
-        let mut cluster = Self { nodes: Vec::new(), root_key, keys, network, directory };
+        let mut cluster =
+            Self { nodes: Vec::new(), root_key, keys, network, directory, configure_consensus };
         for transport in transports {
             let node = cluster.start_node(transport, config.clone()).await;
             cluster.nodes.push(node);
@@ -98,6 +108,7 @@ impl Cluster {
         };
         let mut consensus = ConsensusConfig::new(directory.join("raft"), index);
         consensus.disk = disk.clone();
+        (self.configure_consensus)(&mut consensus);
         let parts = StationParts {
             config,
             consensus,

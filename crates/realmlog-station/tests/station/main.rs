@@ -3,4 +3,5 @@
 mod control;
 mod failures;
 mod harness;
+mod notices;
 mod submissions;

@@ -1,0 +1,176 @@
+//! Revocation notices from other organizations, which send each notice once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::future::{BoxFuture, join_all, ready};
+use realmlog_core::testing::TestOrganization;
+use realmlog_protocol::*;
+use realmlog_station::{PeerServices, StationConfig};
+use realmlog_store::disk::DiskFaults;
+use realmlog_transport::{Channel, Link, LinkFaults, PeerSelector, Priority, Transport};
+
+use crate::harness::*;
+
+const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Another organization, with one revocation.
+struct Partner {
+    organization: TestOrganization,
+    transport: Transport,
+    link: Link,
+}
+
+impl Partner {
+    async fn connect(cluster: &Cluster, node: &TestNode, seed: u64) -> Self {
+        let mut organization = TestOrganization::new(seed, &Arc::default());
+        let person = organization.add_person();
+        organization.revoke_grant(None, person.grant_id).unwrap();
+        let (identity, key) = (organization.identity.clone(), organization.station_key.clone());
+        let transport = cluster
+            .network
+            .add_organization(&format!("partner-{seed}"), identity, key, 1)
+            .remove(0);
+        cluster.network.start(&transport);
+        // A link to one node does not depend on which node is the gateway.
+        let link = Link::Bulk(node.transport.local_node());
+        transport.connect(link, CALL_TIMEOUT).await.unwrap();
+        Self { organization, transport, link }
+    }
+
+    fn store_evidence(&self, node: &TestNode) {
+        let mirror = &node.ledgers.mirror;
+        mirror.get_evidence_cache().verify_and_insert(&self.organization.evidence);
+        let mut batch = mirror.begin_batch();
+        batch.put_evidence(&self.organization.evidence).unwrap();
+        batch.finish().unwrap();
+    }
+
+    fn encode_notice(&self) -> Vec<u8> {
+        let (key, checkpoint) =
+            (&self.organization.station_key, self.organization.control.get_checkpoint());
+        encode(&(
+            EventId::ZERO,
+            Admission::sign_batch(key, checkpoint, 0, &[EventId::ZERO]).remove(0),
+        ))
+    }
+
+    async fn send_notice(&self) {
+        let session = self.transport.connect(self.link, CALL_TIMEOUT).await.unwrap();
+        session.send(NOTICE_CHANNEL, &self.encode_notice()).unwrap();
+    }
+}
+
+/// A federation layer whose every request fails.
+#[derive(Default)]
+struct UnreachablePeers {
+    fetch_count: AtomicUsize,
+}
+
+impl PeerServices for UnreachablePeers {
+    fn push_evidence(&self, _: OrganizationId, _: &[EvidenceId]) {}
+
+    fn push_evidence_for_realms(&self, _: &[(RealmId, [EvidenceId; 3])]) {}
+
+    fn store_pushed_evidence(&self, _: &[EvidenceId]) {}
+
+    fn fetch_evidence(&self, _: OrganizationId, _: Vec<EvidenceId>) -> BoxFuture<'static, bool> {
+        self.fetch_count.fetch_add(1, Ordering::Relaxed);
+        Box::pin(ready(false))
+    }
+
+    fn list_partner_organizations(&self) -> Vec<OrganizationId> {
+        Vec::new()
+    }
+
+    fn check_realm(&self, _: &RealmId) -> Result<(), Rejection> {
+        Ok(())
+    }
+
+    fn complete_bodies(&self, _: RealmId) -> BoxFuture<'static, bool> {
+        Box::pin(ready(false))
+    }
+
+    fn request_bodies(
+        &self,
+        _: OrganizationId,
+        _: RealmId,
+        _: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>> {
+        Box::pin(ready(None))
+    }
+
+    fn recover_from_peer(&self, _: OrganizationId) -> BoxFuture<'static, bool> {
+        Box::pin(ready(false))
+    }
+}
+
+async fn wait_for_stored_revocations(node: &TestNode, expected_count: u64) {
+    let is_stored = || node.station.get_status().foreign_revocation_count == expected_count;
+    wait_for("the partners' revocations", async || is_stored().then_some(())).await;
+}
+
+#[tokio::test]
+async fn notice_is_stored_after_its_evidence_request_has_failed() {
+    let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
+    let node = cluster.wait_for_leader().await;
+    node.station.set_peer_services(peers.clone());
+    let partner = Partner::connect(&cluster, node, 1).await;
+
+    partner.send_notice().await;
+    let has_fetched = || peers.fetch_count.load(Ordering::Relaxed) > 0;
+    wait_for("an evidence request", async || has_fetched().then_some(())).await;
+    partner.store_evidence(node);
+
+    wait_for_stored_revocations(node, 1).await;
+}
+
+#[tokio::test]
+async fn notice_is_stored_after_the_leader_has_regained_its_majority() {
+    let cluster = Cluster::start_with_consensus(3, StationConfig::default(), |config| {
+        config.leader_timeout = Duration::from_secs(3600)
+    })
+    .await;
+    let leader = cluster.wait_for_leader().await;
+    let partner = Partner::connect(&cluster, leader, 1).await;
+    partner.store_evidence(leader);
+    let siblings = cluster.nodes.iter().map(|node| node.transport.local_node()).collect();
+    leader.transport.set_faults(LinkFaults::block(PeerSelector::Nodes(siblings)));
+    wait_for("the loss of the majority", async || (!leader.station.is_leader()).then_some(()))
+        .await;
+
+    partner.send_notice().await;
+    let has_retried = || leader.station.get_counters().notices_received > 1;
+    wait_for("a second attempt", async || has_retried().then_some(())).await;
+    leader.transport.set_faults(LinkFaults::default());
+
+    wait_for_stored_revocations(leader, 1).await;
+}
+
+#[tokio::test]
+async fn concurrent_notices_have_one_proposal_in_flight() {
+    const PARTNER_COUNT: u64 = 32;
+    const SYNC_DELAY_MS: u64 = 500;
+    let cluster = Cluster::start(1).await;
+    let node = cluster.wait_for_leader().await;
+    let partners =
+        join_all((0..PARTNER_COUNT).map(|seed| Partner::connect(&cluster, node, seed))).await;
+    partners.iter().for_each(|partner| partner.store_evidence(node));
+    node.disk.set_faults(DiskFaults { sync_delay_ms: SYNC_DELAY_MS, ..DiskFaults::default() });
+    let get_applied_index = || node.station.get_consensus().get_status().applied_index;
+    let (first_index, started_at) = (get_applied_index(), Instant::now());
+
+    join_all(partners.iter().map(Partner::send_notice)).await;
+
+    wait_for_stored_revocations(node, PARTNER_COUNT).await;
+    // This entry follows every proposal that is still in flight.
+    node.station.write_annotations(vec![(Hash::ZERO, "last".into())]).await.unwrap();
+    let entry_count = get_applied_index() - first_index;
+    let max_entry_count = started_at.elapsed().as_millis() as u64 / SYNC_DELAY_MS + 2;
+    assert!(
+        entry_count <= max_entry_count,
+        "{entry_count} entries, expected at most {max_entry_count}"
+    );
+}
