@@ -26,3 +26,14 @@ save a quarter of the ledger bytes and, by the profile, about 10% of CPU. It was
 mean fetching every realm again.
 
 **Cost.** A checkpoint can end 30 s later, so a crash replays more, and an erasure can wait 60 s longer.
+
+**Who waits for it.** Two soak runs stalled for the same 60 s, so every lock that is held during the pauses was traced by reading.
+Applying, reads and intake take none of them, and a stall in two runs at once points to the host. These did wait, and now suspend the pacing:
+
+| Waiter | Waited for | For up to |
+|---|---|---|
+| Sending a snapshot | The leader's checkpoint in progress | 30 s |
+| Installing a snapshot, or resetting a ledger | A checkpoint, then an erasure | 60 s |
+| A shutdown, which fails after 20 s | A checkpoint in progress, then its own | 60 s |
+
+The sync after a proof stays paced. The verdict takes effect and spreads without it, and a dishonest station could otherwise force a burst every 5 s.

@@ -84,7 +84,8 @@ impl Consensus {
         let open = move || {
             config.disk.create_directory(&config.directory)?;
             let doubts = config.is_restored.then_some(Doubt::Stale).into_iter().collect();
-            let node = Arc::new(Node::new(config, network, MachineHost::new(state_machine)?));
+            let machine = MachineHost::new(state_machine, config.disk.clone())?;
+            let node = Arc::new(Node::new(config, network, machine));
             inspect_disk(&node, doubts).map(|inspection| (node, inspection))
         };
         let (node, inspection) = run_blocking(open).await?;

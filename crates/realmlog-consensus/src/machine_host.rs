@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use realmlog_store::disk::Disk;
 use tokio::sync::watch;
 
 use crate::records::{LogId, Membership};
@@ -125,13 +126,14 @@ impl GuardedMachine {
 pub(crate) struct MachineHost {
     /// Held during every blocking operation, and taken before `machine`.
     operation_lock: Mutex<()>,
+    disk: Disk,
     machine: tokio::sync::Mutex<GuardedMachine>,
     checkpoint: Mutex<AppliedState>,
     pub applied: watch::Sender<AppliedState>,
 }
 
 impl MachineHost {
-    pub fn new(mut machine: impl StateMachine) -> io::Result<Self> {
+    pub fn new(mut machine: impl StateMachine, disk: Disk) -> io::Result<Self> {
         let metadata = machine.get_checkpoint_metadata();
         let loaded =
             metadata.and_then(|metadata| metadata.as_deref().map(AppliedState::decode).transpose());
@@ -145,6 +147,7 @@ impl MachineHost {
         };
         Ok(Self {
             operation_lock: Mutex::new(()),
+            disk,
             machine: tokio::sync::Mutex::new(GuardedMachine {
                 machine: Box::new(machine),
                 is_consistent,
@@ -181,9 +184,17 @@ impl MachineHost {
         Ok(outputs)
     }
 
+    /// Lets a checkpoint in progress finish at full speed. Its paced write-back can take 30 s.
+    fn lock_operations_urgently(&self) -> MutexGuard<'_, ()> {
+        self.operation_lock.try_lock().unwrap_or_else(|| {
+            let _suspension = self.disk.suspend_pacing();
+            self.operation_lock.lock()
+        })
+    }
+
     /// Waits for the operations in progress, and fails if the state is unusable.
     pub fn check_consistency(&self) -> Result<()> {
-        let _operation = self.operation_lock.lock();
+        let _operation = self.lock_operations_urgently();
         self.machine.blocking_lock().check_consistency()
     }
 
@@ -204,7 +215,7 @@ impl MachineHost {
     }
 
     pub fn export_snapshot(&self) -> Result<Snapshot> {
-        let _operation = self.operation_lock.lock();
+        let _operation = self.lock_operations_urgently();
         self.machine.blocking_lock().machine.export_snapshot()
     }
 
@@ -232,7 +243,7 @@ impl MachineHost {
         state: AppliedState,
         replace: impl FnOnce(&mut GuardedMachine) -> Result<()>,
     ) -> Result<()> {
-        let _operation = self.operation_lock.lock();
+        let _operation = self.lock_operations_urgently();
         let mut guarded = self.machine.blocking_lock();
         replace(&mut guarded)?;
         guarded.is_consistent = true;

@@ -104,6 +104,7 @@ impl Ledger {
         replace_files: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<()> {
         let Shared { directory, kind, evidence_cache, disk, options, .. } = &*self.shared;
+        let _suspension = disk.suspend_pacing();
         let mut content = self.shared.content.write();
         content.failure.get_or_init(|| "replacing the ledger's content failed".to_owned());
         replace_files()?;

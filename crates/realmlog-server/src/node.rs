@@ -171,6 +171,7 @@ impl Node {
             }
         };
         tracing::info!("shutting down");
+        let _suspension = self.disk.suspend_pacing();
         tokio::time::timeout(SHUTDOWN_TIMEOUT, self.shut_down())
             .await
             .context("the shutdown timed out")?;

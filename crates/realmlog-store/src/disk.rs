@@ -4,6 +4,7 @@
 //! fsync, fill the disk, and drop unsynced writes as a power loss does.
 
 mod name_log;
+mod pacing;
 
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
@@ -17,6 +18,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::name_log::NameLog;
+use self::pacing::Pacing;
+pub use self::pacing::PacingSuspension;
 
 /// The faults that a [`Disk`] injects. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,8 +82,7 @@ const MAX_UNDO_RECORDS: usize = 262_144;
 /// A handle to a node's disk. Clones share the injected faults.
 #[derive(Clone, Default)]
 pub struct Disk {
-    /// When the last fsync of a file ended, and a moving average of their latencies.
-    sync_latency: Arc<Mutex<Option<(Instant, Duration)>>>,
+    pub(crate) pacing: Arc<Pacing>,
     fault_state: Option<Arc<Mutex<FaultState>>>,
 }
 
@@ -99,12 +101,6 @@ impl Disk {
     /// Creates a disk that tracks unsynced writes and accepts [`Disk::set_faults`].
     pub fn with_fault_injection() -> Self {
         Self { fault_state: Some(Arc::default()), ..Self::default() }
-    }
-
-    /// Returns the average latency of recent fsyncs, or zero if none ended in the last second.
-    pub(crate) fn get_recent_sync_latency(&self) -> Duration {
-        let record = self.sync_latency.lock().filter(|(time, _)| time.elapsed().as_secs() == 0);
-        record.map_or(Duration::ZERO, |(_, latency)| latency)
     }
 
     /// Replaces the injected faults. Has no effect without fault injection.
@@ -388,10 +384,7 @@ impl DiskFile {
     fn sync_and_record_latency(&self) -> io::Result<()> {
         let started_at = Instant::now();
         self.file.sync_data()?;
-        let latency = started_at.elapsed();
-        let mut record = self.disk.sync_latency.lock();
-        let average = record.map_or(latency, |(_, average)| (average * 3 + latency) / 4);
-        *record = Some((started_at + latency, average));
+        self.disk.pacing.record_sync(started_at);
         Ok(())
     }
 

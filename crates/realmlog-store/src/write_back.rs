@@ -30,8 +30,7 @@ impl Store {
         loop {
             let remaining_fraction = 1.0 - started_at.elapsed().div_duration_f64(MAX_DURATION);
             let limit = (initial_limit as f64 * remaining_fraction) as u64;
-            let kept_bytes =
-                self.measure_backlog(logs.clone()).saturating_sub(STEP_BYTES).min(limit);
+            let kept_bytes = self.compute_kept_bytes(logs.clone()).min(limit);
             self.reduce_backlog(logs.clone(), kept_bytes)?;
             if kept_bytes == 0 {
                 return Ok(());
@@ -40,8 +39,17 @@ impl Store {
         }
     }
 
+    /// Returns the backlog that the next step leaves.
+    fn compute_kept_bytes(&self, logs: impl Iterator<Item = usize>) -> u64 {
+        if self.directory.disk.pacing.is_suspended() {
+            return 0;
+        }
+        self.measure_backlog(logs).saturating_sub(STEP_BYTES)
+    }
+
     fn compute_pause(&self) -> Duration {
-        (self.directory.disk.get_recent_sync_latency() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)
+        let latency = self.directory.disk.pacing.get_recent_sync_latency();
+        (latency * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)
     }
 
     fn measure_backlog(&self, logs: impl Iterator<Item = usize>) -> u64 {
@@ -84,5 +92,27 @@ impl Store {
             drop(state);
             file.start_write_back(offset..offset + length as u64);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Disk;
+    use crate::store::{BodyLog, DEFAULT_SEGMENT_BYTES, LOG_COUNT};
+
+    #[test]
+    fn one_step_takes_the_whole_backlog_only_while_pacing_is_suspended() {
+        let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::new());
+        let store = Store::open(directory.path(), disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
+        for _ in 0..3 {
+            store.lock_writer().append_body(BodyLog::Messages, &[&vec![0; STEP_BYTES as usize]]);
+        }
+        store.flush().unwrap();
+
+        let suspension = disk.suspend_pacing();
+        assert_eq!(store.compute_kept_bytes(0..LOG_COUNT), 0);
+        drop(suspension);
+        assert!(store.compute_kept_bytes(0..LOG_COUNT) >= 2 * STEP_BYTES);
     }
 }
