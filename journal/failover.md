@@ -16,3 +16,6 @@ Turning it off costs one election timeout when a whole station restarts.
 
 It reuses openraft's leadership transfer, which bypasses the lease. That is safe because no read here relies on a lease.
 A power loss, pause or partition closes no connection, and still takes the election timeout.
+
+With five nodes, two followers are no majority: two that were cut off raised their term and deposed a working leader. The early election now needs a
+majority of disconnected followers, which is still two of three.

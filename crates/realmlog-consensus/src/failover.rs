@@ -1,16 +1,24 @@
 //! Starts an election without the election timeout when the leader's process has ended.
 //!
-//! Two followers must both have lost their connections to it, so that one broken link deposes no
+//! A majority must have lost its connections to it, so that a minority's broken links depose no
 //! leader. No read relies on a lease, so an unnecessary election costs only time.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 use crate::message::{Body, NO_RESPONSE, RaftRequest};
-use crate::records::{LogId, Vote, get_node_index};
+use crate::records::{LogId, RaftId, Vote, get_node_index};
 use crate::replica::{Replica, Requester, RunningReplica};
 
 /// A live leader reconnects within this time.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(100);
+/// A follower that is still disconnected repeats its report within this time.
+const REPORT_LIFETIME: Duration = Duration::from_millis(750);
+
+/// The leader that each sibling has lost, and when it last said so.
+pub(crate) type DisconnectionReports = Mutex<BTreeMap<RaftId, (Vote, Instant)>>;
 
 #[derive(Default)]
 pub(crate) struct LeaderLinkMonitor {
@@ -34,7 +42,7 @@ impl LeaderLinkMonitor {
     }
 }
 
-/// Of two followers that have lost the same leader, the one with the more current log campaigns.
+/// Of a majority that has lost the same leader, the follower with the most current log campaigns.
 pub(crate) fn handle_leader_disconnected(
     running: &RunningReplica,
     sender: Requester,
@@ -45,11 +53,20 @@ pub(crate) fn handle_leader_disconnected(
     if let Some((from, last)) = find_disconnected_leader(&running.replica)
         && from == sender_vote
         && (last, to) > (sender_last, sender.raft_id)
+        && completes_majority(running, sender.raft_id, from)
     {
         running
             .raft_requests
             .enqueue_request(sender, RaftRequest::TransferLeader { from, to, last });
     }
+}
+
+/// Records the report of `sender`, and returns whether the reporters and this replica are a quorum.
+fn completes_majority(running: &RunningReplica, sender: RaftId, vote: Vote) -> bool {
+    let (replica, mut reports) = (&running.replica, running.disconnection_reports.lock());
+    reports.retain(|_, (lost_vote, time)| *lost_vote == vote && time.elapsed() < REPORT_LIFETIME);
+    reports.insert(sender, (vote, Instant::now()));
+    replica.get_membership().has_quorum(|id| id == replica.raft_id || reports.contains_key(&id))
 }
 
 /// Returns the leader's vote and the last log id of a voter that has no connection to its leader.

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::apply_queue::{ApplyQueue, apply_deferred_entries};
 use crate::barrier::{self, BarrierQueue};
+use crate::failover::DisconnectionReports;
 use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE, Response};
 use crate::node::{Node, run_blocking};
@@ -268,6 +269,7 @@ pub(crate) struct RunningReplica {
     pub raft: Raft,
     pub raft_requests: RequestQueue,
     pub snapshot_steps: mpsc::Sender<IncomingStep>,
+    pub disconnection_reports: DisconnectionReports,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -285,7 +287,14 @@ impl RunningReplica {
         tasks.spawn(apply_deferred_entries(Arc::clone(&replica)));
         tasks.spawn(barrier::run_rounds(Arc::clone(&replica)));
         tasks.spawn(compaction::run_compaction(Arc::clone(&replica), raft.clone()));
-        Ok(Self { replica, raft, raft_requests, snapshot_steps, tasks: Mutex::new(tasks) })
+        Ok(Self {
+            replica,
+            raft,
+            raft_requests,
+            snapshot_steps,
+            disconnection_reports: Mutex::default(),
+            tasks: Mutex::new(tasks),
+        })
     }
 
     /// Stops Raft, fails everything that waits and closes the log.

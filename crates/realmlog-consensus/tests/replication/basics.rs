@@ -268,3 +268,24 @@ async fn killed_leader_is_replaced_without_a_timeout_and_deposes_nobody_when_it_
         assert_eq!(station.get_status(new_leader).health, health);
     }
 }
+
+#[tokio::test]
+async fn only_a_majority_of_disconnected_followers_starts_an_election() {
+    let station =
+        Station::start_with(5, |config| config.leader_timeout = Duration::from_secs(3600)).await;
+    let leader = station.wait_for_leader().await;
+    let term = station.get_status(leader).health.term;
+    let disconnect_follower = |offset| {
+        let (mut links, follower) = (station.links.lock(), (leader + offset) % 5);
+        links.is_blocking_visible = true;
+        links.blocked.extend([(leader, follower), (follower, leader)]);
+    };
+    let has_new_term = || station.list_statuses().iter().any(|status| status.health.term > term);
+
+    [1, 2].into_iter().for_each(disconnect_follower);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(!has_new_term(), "{:?}", station.list_statuses());
+
+    disconnect_follower(3);
+    station.wait_until("an election", has_new_term).await;
+}

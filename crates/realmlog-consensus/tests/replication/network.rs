@@ -16,6 +16,8 @@ pub struct Links {
     pub inboxes: BTreeMap<NodeIndex, UnboundedSender<(NodeIndex, Bytes)>>,
     /// Pairs of sender and receiver.
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
+    /// Whether a sender sees a blocked link as a closed connection.
+    pub is_blocking_visible: bool,
     /// While set, one message in 50 is lost and one in 10 is delayed.
     pub fault_generator: Option<StdRng>,
 }
@@ -49,7 +51,9 @@ impl Network for Endpoint {
     }
 
     fn is_connected(&self, target: NodeIndex) -> bool {
-        self.links.lock().inboxes.contains_key(&target)
+        let links = self.links.lock();
+        links.inboxes.contains_key(&target)
+            && !(links.is_blocking_visible && links.blocked.contains(&(self.node_index, target)))
     }
 
     fn list_siblings(&self) -> Vec<NodeIndex> {
