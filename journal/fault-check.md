@@ -142,3 +142,15 @@ All on development-profile builds, on virtual machines of 2 or 4 cores.
 
 With these fixes `check byzantine` passed 48 of 48 seeds, three at a time on 2 cores of a busy machine.
 Those runs allowed 10 attempts for a step that an election interrupts. That limit had been raised from 3 after failures under CPU starvation, so it is 3 again.
+
+## Races in `dev`, and damage in backups
+
+The `dev` system test failed once without a log. Reading found three races, of which the first two were reproduced. Which one caused that failure is unknown.
+
+| Race | Fix |
+|---|---|
+| Looking up a data directory's owner takes a shared lock, which made a starting node exit with "in use" | A node retries the lock for 2 s |
+| `dev up` took a killed node that still held its lock for a running one, and waited 60 s for it | It starts a node whenever that has no process |
+| Nothing reserves the ports of a stopped `dev` node, so the tutorial test could draw them | Tests with a `dev` federation run one at a time |
+
+A backup copied unread damage as a snapshot had, and reported "wrote and verified", because its hash covers the damaged bytes. The node now scrubs first.

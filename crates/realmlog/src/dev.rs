@@ -1,11 +1,14 @@
 //! `realmlog dev`: a federation on this machine that keeps running between commands.
 
+use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Child;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
+use futures::future::try_join_all;
 use realmlog_client::files::{read_json_file, save_key, write_json_file};
 use realmlog_client::{Context, Contexts, get_home_directory};
 use realmlog_protocol::OrganizationId;
@@ -15,6 +18,7 @@ use realmlog_testkit::{
     FederationOptions, LocalFederation, OperatorClient, Organization, OrganizationSpec,
     build_server_command, retry_until_ok,
 };
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +27,7 @@ const DEFAULT_COUNT: u16 = 3;
 const PERSON_NAMES: [&str; 6] = ["alice", "bob", "carol", "dave", "erin", "frank"];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_START_COUNT: usize = 5;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -235,21 +240,31 @@ async fn resume_federation(
             && organizations.iter().all(|member| is_compatible(node_count, member.nodes.len())),
         "a federation of another size exists; run `realmlog dev down` first"
     );
-    let configs = state.load_configs()?;
-    for (node, config) in state.nodes().zip(&configs) {
-        if DataLock::find_owner(&config.data_directory)?.is_none() {
-            build_server_command(&std::env::current_exe()?, &node.directory)?.spawn()?;
+    try_join_all(state.nodes().map(resume_node)).await.map(drop)
+}
+
+/// Waits until `node` is ready, and starts it whenever it has no process: one that was just killed
+/// can still hold its lock or its ports.
+async fn resume_node(node: &DevNode) -> Result<()> {
+    let config = NodeConfig::load(&node.directory)?;
+    let operator = OperatorClient::from_config(&config)?.with_timeout(STATUS_TIMEOUT);
+    let children = RefCell::new(Vec::<Child>::new());
+    let start_if_stopped = || {
+        let mut children = children.borrow_mut();
+        let has_live_child = children.last_mut().map(Child::try_wait).transpose()? == Some(None);
+        if !has_live_child && DataLock::find_owner(&config.data_directory)?.is_none() {
+            ensure!(children.len() < MAX_START_COUNT, "the node exited {MAX_START_COUNT} times");
+            children
+                .push(build_server_command(&std::env::current_exe()?, &node.directory)?.spawn()?);
         }
-    }
-    for (node, config) in state.nodes().zip(&configs) {
-        let operator = OperatorClient::from_config(config)?.with_timeout(STATUS_TIMEOUT);
-        let ready = retry_until_ok(PROCESS_TIMEOUT, || async {
-            ensure!(operator.get_status().await?.is_ready, "the node is not ready");
-            Ok(())
-        });
-        ready.await.with_context(|| format!("see node.log in {}", node.directory.display()))?;
-    }
-    Ok(())
+        Ok(())
+    };
+    let ready = retry_until_ok(PROCESS_TIMEOUT, || async {
+        start_if_stopped()?;
+        ensure!(operator.get_status().await?.is_ready, "the node is not ready");
+        Ok(())
+    });
+    ready.await.with_context(|| format!("see node.log in {}", node.directory.display()))
 }
 
 async fn print_status(directory: &Path, json: bool) -> Result<()> {
@@ -290,8 +305,10 @@ async fn stop_nodes(state: &DevState) -> Result<usize> {
         if let Some(process_id) = DataLock::find_owner(&config.data_directory)? {
             let process_id =
                 Pid::from_raw(process_id.try_into()?).context("the process id is 0")?;
-            kill_process(process_id, Signal::KILL)?;
-            stopped_node_count += 1;
+            match kill_process(process_id, Signal::KILL) {
+                Err(Errno::SRCH) => {}
+                result => result.map(|()| stopped_node_count += 1)?,
+            }
         }
     }
     for config in &configs {

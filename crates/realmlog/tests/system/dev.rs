@@ -1,8 +1,15 @@
 //! `realmlog dev`.
 
+use std::time::Duration;
+
 use realmlog_client::Contexts;
+use realmlog_server::data_lock::DataLock;
+use tokio::sync::Mutex;
 
 use crate::support::{Cli, create_shared_realm};
+
+/// Held while a test has a `dev` federation. Another one could take the ports of a stopped node.
+pub static DEV_PORTS: Mutex<()> = Mutex::const_new(());
 
 /// Stops the detached nodes even if the test fails.
 struct DevGuard<'a>(&'a Cli);
@@ -15,7 +22,7 @@ impl Drop for DevGuard<'_> {
 
 #[tokio::test]
 async fn dev_federation_keeps_its_data_until_it_is_removed() {
-    let cli = Cli::new();
+    let (_ports, cli) = (DEV_PORTS.lock().await, Cli::new());
     let _guard = DevGuard(&cli);
     let load_contexts = || Contexts::load(&cli.directory().join("contexts.toml")).unwrap();
     cli.run_json("dev up --organizations 2 --nodes 1").await;
@@ -34,4 +41,21 @@ async fn dev_federation_keeps_its_data_until_it_is_removed() {
     assert_eq!(cli.run_json("dev down").await["stopped_node_count"], 2);
     assert!(!cli.directory().join("dev").exists());
     assert_eq!(load_contexts().iter().count(), 0);
+}
+
+#[tokio::test]
+async fn dev_up_restarts_a_node_whose_process_is_still_ending() {
+    let (_ports, cli) = (DEV_PORTS.lock().await, Cli::new());
+    let _guard = DevGuard(&cli);
+    cli.run_json("dev up --organizations 1 --nodes 1").await;
+    cli.run_json("dev down --keep-data").await;
+    let data_lock = DataLock::acquire(&cli.directory().join("dev/alpha-0/data")).unwrap();
+    let release_lock = async move {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        drop(data_lock);
+    };
+
+    let (status, ()) = tokio::join!(cli.run_json("dev up"), release_lock);
+
+    assert_eq!(status["organizations"][0]["nodes"][0]["role"], "leader");
 }

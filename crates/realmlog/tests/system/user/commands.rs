@@ -44,7 +44,7 @@ async fn read_stdout(command: &mut Command) -> Vec<u8> {
 async fn tutorial_commands_work() {
     let blocks = include_str!("../../../../../docs/tutorial.md").split("```sh\n").skip(1);
     let script: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
-    let cli = Cli::new();
+    let (_ports, cli) = (crate::dev::DEV_PORTS.lock().await, Cli::new());
     let search_path = format!(
         "{}:{}",
         Path::new(BINARY).parent().unwrap().display(),
