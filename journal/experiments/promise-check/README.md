@@ -56,6 +56,6 @@ Partitions and power loss come from outside. Marks tell the checker what to expe
 
 | `$OPERATE send_mark ...` | Send it |
 |---|---|
-| `minority_start NODE_INDEX...` | After these nodes have lost their majority |
+| `minority_start INDEX...` | After these nodes have lost their majority |
 | `minority_end` | Before they regain it |
 | `heal LIMIT_SECONDS` | Just before the last fault ends |

@@ -12,9 +12,9 @@ from operator import itemgetter
 
 from topology import (
     EXCLUDED_ORGANIZATION,
-    NODE_INDEXES,
     ORGANIZATION_BY_NODE,
     ORGANIZATIONS,
+    STATION_NODES,
     Record,
 )
 
@@ -45,7 +45,7 @@ class History:
         self.valid_until = {item["grant"]: item["time"] for item in records["revocation_request"]}
         self.logs: dict[str, list[tuple[int, str]]] = {realm: [] for realm in ORGANIZATIONS}
         for page in records["final_page"]:
-            if page["node"] == NODE_INDEXES[page["realm"]][0]:
+            if page["node"] == STATION_NODES[page["realm"]][0]:
                 self.logs[page["realm"]] += [(entry[0], entry[1]) for entry in page["events"]]
         self.positions = {event: position for position, event in chain(*self.logs.values())}
 
@@ -198,7 +198,7 @@ def check_minority(history: History) -> Violations:
         end = min(item["time"] for item in history.select("minority_end") if item["time"] > start)
         reads = (read for read in history.select(*READS) if read["start"] > start)
         for record in chain(history.select_new_receipts(start), reads):
-            lacks_station = "position" in record and nodes >= set(NODE_INDEXES[record["realm"]])
+            lacks_station = "position" in record and nodes >= set(STATION_NODES[record["realm"]])
             if record["time"] < end and (record["node"] in nodes or lacks_station):
                 yield record
 
@@ -251,15 +251,20 @@ def check_refusals(history: History) -> Violations:
 
 
 def check_replaced_disks(history: History) -> Violations:
-    for mark in history.select("disk_replacement"):
-        # A mirror may lag, so it is compared only with what this node had already served.
-        reads = [read for read in history.select(*READS) if read["node"] == mark["node"]]
-        station = ORGANIZATION_BY_NODE[mark["node"]]
-        required = {read["realm"]: read["commit"] for read in reads if read["time"] < mark["time"]}
-        required[station] = history.get_confirmed_commits(mark["time"])[station]
-        for read in reads:
-            if read["start"] > mark["time"] and read["commit"] < required.get(read["realm"], 0):
-                yield {"mark": mark, "required": required[read["realm"]], **read}
+    served: dict[tuple[int, str], int] = defaultdict(int)
+    required: dict[tuple[int, str], int] = defaultdict(int)
+    records = history.select("disk_replacement", *READS)
+    for record in sorted(records, key=lambda item: item.get("start", item["time"])):
+        node, station = record["node"], ORGANIZATION_BY_NODE[record["node"]]
+        if record["type"] == "disk_replacement":
+            # A mirror may lag, so it is compared only with what this node had already served.
+            required |= {(node, realm): served[node, realm] for realm in ORGANIZATIONS}
+            required[node, station] = history.get_confirmed_commits(record["time"])[station]
+            continue
+        replica = node, record["realm"]
+        served[replica] = max(served[replica], record["commit"])
+        if record["commit"] < required[replica]:
+            yield {"required": required[replica], **record}
 
 
 def check_failover(history: History) -> Violations:

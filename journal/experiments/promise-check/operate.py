@@ -18,9 +18,9 @@ from urllib.request import urlopen
 
 from topology import (
     MARK_PORT,
-    NODE_INDEXES,
     ORGANIZATION_BY_NODE,
     ORGANIZATIONS,
+    STATION_NODES,
     get_body_prefix,
     get_ports,
     get_url,
@@ -81,7 +81,7 @@ class Operator:
             "directory_file": self.keys / "consortium.json",
         }
         key = self.call_cli("consortium create", **files)["consortium_key"]
-        for name, indexes in NODE_INDEXES.items():
+        for name, indexes in STATION_NODES.items():
             self.call_cli(
                 "init",
                 consortium_key=key,
@@ -101,7 +101,7 @@ class Operator:
     def join_node(self) -> None:
         """Run on all hosts at once. Each first node publishes join tokens over plain HTTP."""
         self.disk.mkdir(exist_ok=True)
-        first, *others = NODE_INDEXES[self.organization]
+        first, *others = STATION_NODES[self.organization]
         port = get_ports(first)[2]
         if self.index != first:
             url = f"http://{self.hosts[first]}:{port}/{self.index}"
@@ -130,7 +130,7 @@ class Operator:
 
     def enrol_persons(self) -> None:
         """Write the recorder's credential files into the directory."""
-        for name, indexes in NODE_INDEXES.items():
+        for name, indexes in STATION_NODES.items():
             connection = {
                 "endpoint": ",".join(get_url(self.hosts, index) for index in indexes),
                 "ca_certificate": self.keys / name / "client-ca.pem",
@@ -215,7 +215,7 @@ class Operator:
 
     def replace_disk(self, state: str, condition: str = "if-ready") -> None:
         """Restart with an `empty` or `stale` disk. Unless `always`, only if all nodes vote."""
-        if condition != "always" and not all(map(self.is_ready, NODE_INDEXES[self.organization])):
+        if condition != "always" and not all(map(self.is_ready, STATION_NODES[self.organization])):
             return
         self.stop_node()
         if state == "empty":

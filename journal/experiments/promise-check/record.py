@@ -27,9 +27,9 @@ from realmlog.submission import Draft, Failure, Submission, sign_draft, submit_o
 from realmlog.types import Event, parse_content, parse_event
 from topology import (
     EXCLUDED_ORGANIZATION,
-    NODE_INDEXES,
     ORGANIZATION_BY_NODE,
     ORGANIZATIONS,
+    STATION_NODES,
     Record,
     get_body_prefix,
     get_url,
@@ -88,7 +88,7 @@ class Recorder:
         self.tasks = tasks
         self.stopped = asyncio.Event()
         self.nodes = [connect(name, [index]) for index, name in enumerate(ORGANIZATION_BY_NODE)]
-        self.pools = {name: connect(name, list(indexes)) for name, indexes in NODE_INDEXES.items()}
+        self.pools = {name: connect(name, list(indexes)) for name, indexes in STATION_NODES.items()}
         self.operator_tokens = {
             name: (options.key_directory / f"{name}-node/identity/operator.token").read_text()
             for name in ORGANIZATIONS
@@ -107,6 +107,9 @@ class Recorder:
         owner = self.persons[realm, "member"]
         root = await owner.client.create_realm(realm)
         circles = {"root": root, "private": await root.create_circle("private")}
+        # A node that has replayed only these commits does not know the other members.
+        for _ in range(100):
+            await root.post_message("before the memberships")
         for person in self.persons.values():
             for name in person.list_circles(realm) if person is not owner else []:
                 last = await circles[name].add_member(person.client.credential.identity)
@@ -124,7 +127,7 @@ class Recorder:
 
     def list_nodes(self, organization: str) -> list[int]:
         """Omit one node in every other 8 s period, because followers without reads apply late."""
-        indexes, period = list(NODE_INDEXES[organization]), int(time.monotonic() / 8)
+        indexes, period = list(STATION_NODES[organization]), int(time.monotonic() / 8)
         if period % 2:
             del indexes[period // 2 % len(indexes)]
         return indexes

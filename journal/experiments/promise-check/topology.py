@@ -4,9 +4,9 @@ from typing import Any
 
 Record = dict[str, Any]
 
-NODE_INDEXES = {"alpha": range(5), "beta": range(5, 8), "gamma": range(8, 11)}
-ORGANIZATIONS = list(NODE_INDEXES)
-ORGANIZATION_BY_NODE = [name for name, indexes in NODE_INDEXES.items() for _ in indexes]
+STATION_NODES = {"alpha": range(5), "beta": range(5, 8), "gamma": range(8, 11)}
+ORGANIZATIONS = list(STATION_NODES)
+ORGANIZATION_BY_NODE = [name for name, indexes in STATION_NODES.items() for _ in indexes]
 # Realms have their station's name. This organization has no member in the realm's private circle.
 EXCLUDED_ORGANIZATION = {"alpha": "beta", "beta": "gamma", "gamma": "alpha"}
 MARK_PORT = 7599
