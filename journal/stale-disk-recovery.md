@@ -37,3 +37,16 @@ A test of a restore from a checkpoint alone picked an older log as the seed, bec
 ## Discarding data
 
 A recovering node always discards its state machine, although a committed prefix would be valid. Keeping it would save a snapshot transfer, but after a forced recovery the prefix may belong to an abandoned history.
+
+## Reads from an old mirror
+
+Raft's recovery covered only the governed ledger. An independent run on separate machines saw a node with a replaced disk answer at commit 31 of a
+mirrored realm that it had served at commit 3,661, in 4 of 11 replacements.
+
+| Option | Verdict |
+|---|---|
+| Wait only after Raft has found the disk doubtful | Rejected: a discarded mirror and a power loss leave the Raft log intact |
+| Refuse reads whenever a realm is catching up | Rejected: a busy realm can be slightly behind for minutes, and a member can announce any head |
+| After every start, wait for the first heads of each sibling | Chosen. It is a fixed target per realm, from a trusted source that already listed it |
+
+If all nodes of an organization lose mirrored commits together, nobody inside it knows, and reads without `min_commit` lag until the stations have sent them again.

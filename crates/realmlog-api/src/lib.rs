@@ -43,6 +43,8 @@ pub trait NodeView: Send + Sync + 'static {
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
     /// Applies the commits that the node has received and deferred. Called before each read.
     fn prepare_for_read(&self) -> BoxFuture<'_, ()>;
+    /// Waits until a restarted node has caught up in `realm`, or in all realms if it is `None`.
+    fn wait_for_catch_up(&self, realm: Option<RealmId>) -> BoxFuture<'_, Result<(), Rejection>>;
 }
 
 /// The parts of an [`Api`].

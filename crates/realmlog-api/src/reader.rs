@@ -166,6 +166,8 @@ impl Reader {
         let count_before_barrier = state.hub.get_commit_count(&realm);
         self.authorize(state).await?;
         wait_result?;
+        // After the barrier, which has connected this node to the siblings whose heads it needs.
+        state.node.wait_for_catch_up(Some(realm)).await?;
         let result = RealmSource::open(state, realm).and_then(|source| read(&source));
         match state.hub.get_commit_count(&realm).cmp(&count_before_barrier) {
             Ordering::Less => return Err(ApiError::from_lost_realm(&realm)),

@@ -12,8 +12,8 @@ use tokio_util::sync::CancellationToken;
 use crate::error::{FederationError, Result};
 use crate::wire::{Message, REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL};
 use crate::{
-    FederationConfig, StationLink, bodies, counters, evidence, history, inbound, intake,
-    key_epochs, misbehaviour, outbound, policy, topology, workers,
+    FederationConfig, StationLink, bodies, counters, evidence, history, inbound, initial_heads,
+    intake, key_epochs, misbehaviour, outbound, policy, topology, workers,
 };
 
 /// How many other members are tried after the sender and the station have failed.
@@ -34,6 +34,7 @@ pub(crate) struct Context {
     pub key_epochs: key_epochs::KeyEpochs,
     pub policy: policy::PolicyState,
     pub inbound: inbound::InboundStreams,
+    pub initial_heads: initial_heads::InitialHeads,
     pub outbound: outbound::Outbound,
     pub siblings: outbound::SiblingOutbox,
     pub intake_queue: intake::IntakeQueue,

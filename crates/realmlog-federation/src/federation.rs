@@ -62,6 +62,7 @@ impl Federation {
             key_epochs: Default::default(),
             policy: Default::default(),
             inbound: Default::default(),
+            initial_heads: Default::default(),
             outbound: Default::default(),
             intake_queue: IntakeQueue::new(publish_interval / 2),
             siblings: Default::default(),
@@ -100,6 +101,7 @@ impl Federation {
     /// Connects the station. Until then governed commits are announced but not certified.
     pub fn start(&self, station: Arc<dyn StationLink>) {
         let _ = self.0.station.set(station);
+        self.0.initial_heads.record_start();
     }
 
     /// Ends all tasks.
@@ -112,6 +114,12 @@ impl Federation {
     /// follower applies copies only once per second, so call this before serving a client's read.
     pub async fn prepare_for_read(&self) {
         self.0.intake_queue.apply_received_copies().await;
+    }
+
+    /// Waits until a restarted node has caught up in `realm`, or in all realms if it is `None`.
+    /// Fails with `replica_behind` after 3 s.
+    pub async fn wait_for_initial_heads(&self, realm: Option<&RealmId>) -> Result<(), Rejection> {
+        self.0.wait_for_initial_heads(realm).await
     }
 
     /// Makes a follower apply copies at once while `has_waiting_readers` returns true.

@@ -30,7 +30,9 @@ impl Context {
         }
         let is_urgent = matches!(kind, HeadsKind::Complete | HeadsKind::Changed);
         for head in heads.iter().filter(|_| is_urgent) {
-            self.record_claim(head.realm, link, head.number);
+            if self.record_claim(head.realm, link, head.number) {
+                self.initial_heads.record_head(head.realm, link, head.number);
+            }
         }
         heads.retain(|head| self.compare_digest(head).map_or(!is_urgent, |is_equal| !is_equal));
         if heads.is_empty() {

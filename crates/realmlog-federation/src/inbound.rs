@@ -79,6 +79,7 @@ impl Handler for StreamHandler {
         context.refresh_topology();
         context.add_to_audiences(session.peer().organization);
         context.open_outbound_stream(session);
+        context.await_initial_heads(link);
         let cursor = context.inbound.cursors.lock().get(&link).copied().unwrap_or_default();
         context.send_message(link, &Message::Subscribe(cursor));
         context.send_incidents(link);
@@ -184,7 +185,10 @@ impl Context {
                 }
                 self.receive_heads(link, kind, heads);
             }
-            Message::Cursor(cursor) => self.inbound.advance_cursor(link, cursor),
+            Message::Cursor(cursor) => {
+                self.initial_heads.complete_listing(link);
+                self.inbound.advance_cursor(link, cursor);
+            }
             Message::Runs(runs) => return Ok(Some(PushedData::Runs(runs))),
             Message::CompactRuns(runs) => return Ok(Some(PushedData::CompactRuns(runs.into()))),
             Message::CopiedRuns(runs) => return Ok(Some(PushedData::CopiedRuns(runs.into()))),

@@ -15,6 +15,7 @@ mod federation;
 mod heads;
 mod history;
 mod inbound;
+mod initial_heads;
 mod intake;
 mod key_epochs;
 mod maintenance;

@@ -90,6 +90,10 @@ impl NodeView for Node {
         self.federation.prepare_for_read().boxed()
     }
 
+    fn wait_for_catch_up(&self, realm: Option<RealmId>) -> BoxFuture<'_, Result<(), Rejection>> {
+        async move { self.federation.wait_for_initial_heads(realm.as_ref()).await }.boxed()
+    }
+
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
         self.federation.check_realm(realm).or_else(|rejection| {
             let station = self.ledgers.get_head(realm).map(|head| head.station);

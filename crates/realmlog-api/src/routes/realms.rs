@@ -40,6 +40,7 @@ async fn list_realms(
     LiveReader(reader): LiveReader,
     Query(query): Query<RealmQuery>,
 ) -> Result<Json<Vec<RealmView>>> {
+    state.node.wait_for_catch_up(None).await?;
     let mut views = Vec::new();
     for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
         let build_view = |source: RealmSource<'_>| {

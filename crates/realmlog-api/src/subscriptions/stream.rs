@@ -57,6 +57,7 @@ pub(crate) async fn open_subscription(
     let end_commit = api.hub.get_commit_count(&realm);
     let authority = Ok(Arc::new(reader.authorize(&api).await?));
     wait_result?;
+    api.node.wait_for_catch_up(Some(realm)).await?;
     let heartbeat_count = handle.feed.get_heartbeat_count();
     let mut subscriber = Box::new(Subscriber {
         api,

@@ -144,6 +144,9 @@ impl Context {
             }
             self.counters.heads_sent.add(heads.len());
             stream.send_cursor(new_cursor);
+        } else {
+            // To a sibling, it only marks the end of the listing.
+            stream.send_message(&Message::Cursor(new_cursor));
         }
     }
 

@@ -6,5 +6,6 @@ mod evidence;
 mod misbehaviour;
 mod policy;
 mod relays;
+mod restarts;
 mod support;
 mod tenures;

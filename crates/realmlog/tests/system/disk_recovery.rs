@@ -1,11 +1,14 @@
-//! A station's node returns with an empty, stale or damaged disk while a client writes.
+//! A node returns with an empty, stale or damaged disk.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
+use realmlog_client::{Client, EventQuery};
 use realmlog_testkit::{Node, retry_until_ok};
+use realmlog_transport::LinkRule;
 
+use crate::partners::connect_to_node;
 use crate::support::*;
 
 fn list_files(node: &Node, directory_name: &str) -> Vec<PathBuf> {
@@ -67,4 +70,47 @@ async fn node_with_a_doubtful_disk_rejoins_under_a_new_raft_id() {
     let operators: Vec<_> =
         organization.nodes().iter().map(|node| node.operator().clone()).collect();
     wait_for_equal_heads(&operators, realm).await;
+}
+
+#[tokio::test]
+async fn node_catches_up_with_its_siblings_before_it_serves_its_mirror() {
+    let federation = start_federation(2, 3).await;
+    let organization = federation.organization(1);
+    let owner = federation.organization(0).enroll_person("alice").await.unwrap();
+    let member = organization.enroll_person("bob").await.unwrap();
+    let realm = create_shared_realm(&owner, &member).await;
+    let (node, copy) = (organization.node(2), federation.directory().join("copy"));
+    let operators: Vec<_> =
+        federation.list_local_nodes().iter().map(|node| node.operator().clone()).collect();
+    wait_for_equal_heads(&operators, realm).await;
+    node.stop().await.unwrap();
+    node.copy_disk(&copy).unwrap();
+    organization.start().await.unwrap();
+    let post = owner.post_message(realm, realm.get_root_circle(), "later").await.unwrap();
+    // Pulling a realm and its evidence then takes longer than a read barrier.
+    let delay = LinkRule { delay_ms: 100.0, ..LinkRule::default() };
+    node.update_faults(|faults| faults.link.rules.push(delay)).await.unwrap();
+
+    for has_stale_mirror in [false, true] {
+        wait_for_equal_heads(&operators, realm).await;
+        node.stop().await.unwrap();
+        let mirror = node.data_directory().join("mirror");
+        fs::remove_dir_all(&mirror).unwrap();
+        if has_stale_mirror {
+            fs::rename(copy.join("mirror"), &mirror).unwrap();
+        }
+        node.start().unwrap();
+        retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+
+        // A new client passes no `min_commit`.
+        let [reader, lister, subscriber] =
+            [(); 3].map(|()| Client::new(connect_to_node(node), member.credential()));
+        let mut subscription = subscriber.subscribe(realm, EventQuery::default());
+        let (head, realms, event) =
+            tokio::join!(reader.get_head(realm), lister.list_realms(), subscription.next_event());
+        assert_eq!(head.unwrap().commit_number, post.commit_number);
+        let numbers: Vec<_> = realms.unwrap().iter().map(|view| view.head.commit_number).collect();
+        assert_eq!(numbers, [post.commit_number]);
+        event.unwrap();
+    }
 }

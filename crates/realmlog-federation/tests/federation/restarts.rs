@@ -1,0 +1,55 @@
+//! When a restarted node may serve reads of its mirror.
+
+use std::time::{Duration, Instant};
+
+use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message};
+use realmlog_protocol::RealmId;
+
+use crate::support::*;
+
+/// After this time a node no longer waits for a source to connect.
+const LISTING_TIMEOUT: Duration = Duration::from_millis(2_500);
+
+async fn wait_until_readable(node: &Node, realm: Option<&RealmId>) {
+    let wait = async { while node.federation.wait_for_initial_heads(realm).await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn empty_mirror_is_readable_only_at_the_head_of_its_sibling_or_station() {
+    for node_count in [1, 2] {
+        let mut consortium = Consortium::start(&[1, node_count]);
+        let mut realm = consortium.create_realm(0, &[1]);
+        consortium.commit_posts(&mut realm, 0, 100);
+        consortium.wait_for_head(&realm, &[1]).await;
+        for selection in [Some(&realm.id), None] {
+            let started_at = Instant::now();
+            consortium.restart_node(1, 0, false).await;
+
+            let node = consortium.get_gateway(1);
+            wait_until_readable(node, selection).await;
+
+            let is_at_head = node.get_head_hash(&realm) == Some(realm.get_head().hash);
+            assert!(is_at_head || started_at.elapsed() >= LISTING_TIMEOUT);
+        }
+    }
+}
+
+#[tokio::test]
+async fn neither_an_unreachable_source_nor_a_false_head_blocks_reads() {
+    for node_count in [1, 2] {
+        let mut consortium = Consortium::start(&[1, node_count, 1]);
+        let realm = consortium.create_realm(0, &[1, 2]);
+        consortium.wait_for_head(&realm, &[1, 2]).await;
+        consortium.organizations[0].nodes.clear();
+        consortium.organizations[1].nodes.truncate(1);
+        consortium.restart_node(1, 0, true).await;
+        let heads = vec![AnnouncedHead { realm: realm.id, number: 1_000, state_digest: None }];
+        consortium.connect_all(&[1, 2]).await;
+        consortium.send_message(2, 1, &Message::Heads { kind: HeadsKind::Changed, heads }).await;
+
+        for selection in [Some(&realm.id), None] {
+            wait_until_readable(consortium.get_gateway(1), selection).await;
+        }
+    }
+}
