@@ -21,3 +21,11 @@ pub fn to_instant(time: Micros) -> tokio::time::Instant {
 pub async fn sleep_until(time: Micros) {
     tokio::time::sleep_until(to_instant(time)).await;
 }
+
+/// Like [`sleep_until`], on a blocking thread, because tokio's timer is up to 2 ms late.
+pub async fn sleep_precisely_until(time: Micros) {
+    let sleep = move || std::thread::sleep(Duration::from_micros(time.saturating_sub(get_time())));
+    if get_time() < time {
+        let _ = tokio::task::spawn_blocking(sleep).await;
+    }
+}

@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Offer this many events per second instead of saturating the station
     #[arg(long)]
     rate: Option<f64>,
+    /// With --rate, send the due events once per this many milliseconds; 0 sends each on schedule
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..=1000))]
+    dispatch_interval_ms: u64,
     /// Events per request in batch mode
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..=1024))]
     batch_size: u16,
@@ -73,7 +76,8 @@ pub async fn run(arguments: Arguments) -> Result<Report> {
         Mode::Single => (None, 4096, 300_000.0),
         Mode::Batch => (Some(usize::from(arguments.batch_size)), 16_384, 500_000.0),
     };
-    let mut traffic = TrafficOptions { batch_size, ..TrafficOptions::default() };
+    let dispatch_interval = arguments.dispatch_interval_ms * 1000;
+    let mut traffic = TrafficOptions { batch_size, dispatch_interval, ..TrafficOptions::default() };
     if arguments.rate.is_none() {
         let event_count = arguments.in_flight.unwrap_or(default_in_flight) as usize;
         traffic.pacing =

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use super::arrival_queues::ArrivalQueues;
 use super::content::ContentEvent;
 use super::{Draw, FailedEvent, Generator, Worker};
-use crate::clock::{get_time, sleep_until, to_instant};
+use crate::clock::{get_time, sleep_precisely_until, sleep_until, to_instant};
 use crate::model::distribution::{SeededRng, create_rng};
 use crate::model::operations::Operation;
 use crate::model::{Micros, seconds_to_micros};
@@ -24,8 +24,8 @@ const MAX_OPEN_LOOP_REQUESTS: usize = 400_000;
 pub(super) const MAX_REQUEST_EVENTS: usize = 1024;
 /// The most events that a worker signs before it reads responses again.
 const MAX_EVENTS_PER_YIELD: usize = 128;
-/// How much of the schedule a closed-loop worker takes at a time.
-const CLOSED_LOOP_STEP: Micros = 10_000;
+/// How much of the schedule a worker without a dispatch interval takes at a time.
+const SCHEDULE_STEP: Micros = 10_000;
 
 /// When arrivals are submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +43,8 @@ pub struct TrafficOptions {
     /// Puts this many events of any of an organization's signers in each request. `None` applies
     /// the workload's `max_events_per_submission` to each signer's simultaneous events.
     pub batch_size: Option<usize>,
-    /// An open-loop worker sends what is due once per interval. The wait counts as latency.
+    /// An open-loop worker sends what is due once per interval. The wait counts as latency. With
+    /// 0, it sends each event at its scheduled time.
     pub dispatch_interval: Micros,
     /// Events that a closed-loop run signs before it starts, so that signing does not limit its rate.
     pub presigned_event_count: usize,
@@ -163,26 +164,42 @@ impl Dispatcher {
         get_end_time: impl Fn() -> Micros,
         drain_duration: Micros,
     ) {
-        let mut schedule_time = 0;
+        let (mut schedule_time, step) = (0, if interval == 0 { SCHEDULE_STEP } else { interval });
         while let Some(remaining @ 1..) = get_end_time().checked_sub(start_time + schedule_time) {
-            schedule_time += interval.min(remaining);
+            schedule_time += step.min(remaining);
             let draws = arrivals.take_draws(self.worker.index, schedule_time, start_time);
             let (due_time, deadline) =
                 (start_time + schedule_time, get_end_time().saturating_add(drain_duration));
-            if get_time() < due_time {
+            if interval > 0 && get_time() < due_time {
                 sleep_until(due_time).await;
             }
             if !self.wait_for_capacity(MAX_OPEN_LOOP_REQUESTS, deadline).await {
                 draws.iter().for_each(|draw| self.record_unsent(draw));
                 continue;
             }
-            self.worker.tally.lock().record_dispatch_delay(get_time().saturating_sub(due_time));
+            if interval > 0 {
+                self.dispatch_due_operations(draws, due_time).await;
+                continue;
+            }
             for draw in draws {
-                self.dispatch_operation(draw).await;
+                let due_time = draw.scheduled_time;
+                sleep_precisely_until(due_time).await;
+                self.dispatch_due_operations([draw], due_time).await;
             }
-            if self.batch_size.is_none() {
-                self.send_events();
-            }
+        }
+    }
+
+    async fn dispatch_due_operations(
+        &mut self,
+        draws: impl IntoIterator<Item = Draw>,
+        due_time: Micros,
+    ) {
+        self.worker.tally.lock().record_dispatch_delay(get_time().saturating_sub(due_time));
+        for draw in draws {
+            self.dispatch_operation(draw).await;
+        }
+        if self.batch_size.is_none() {
+            self.send_events();
         }
     }
 
@@ -208,7 +225,7 @@ impl Dispatcher {
         *self.worker.presigned_events.lock() = presigned_events;
         let mut schedule_time = 0;
         while request_count > 0 && get_time() < get_end_time() {
-            schedule_time += CLOSED_LOOP_STEP;
+            schedule_time += SCHEDULE_STEP;
             for draw in arrivals.take_draws(self.worker.index, schedule_time, 0) {
                 if self.wait_for_capacity(request_count, get_end_time()).await {
                     self.dispatch_operation(Draw { scheduled_time: get_time(), ..draw }).await;
