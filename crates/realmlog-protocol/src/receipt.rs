@@ -5,8 +5,10 @@ use realmlog_crypto::{Hash, MerklePath, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitCertificate, CommitHeader, Cursor, EntriesSummary, EventId, Rejection, StationAuthority,
-    commit::hash_handoff, hash_entry, require,
+    CommitCertificate, CommitHeader, Cursor, Domain, EntriesSummary, EventId, Rejection,
+    StationAuthority,
+    commit::{EntrySummary, hash_handoff},
+    hash_entry, require,
 };
 
 /// How a submission ended.
@@ -78,15 +80,45 @@ impl ReceiptBuilder {
     pub fn new(
         header: CommitHeader,
         handoff: Option<&CommitCertificate>,
-        entries: impl Iterator<Item = (EventId, Hash)> + Clone,
+        entries: impl Iterator<Item = (EventId, Hash)>,
     ) -> Self {
-        let attestation_hashes: Vec<_> = entries.clone().map(|(_, hash)| hash).collect();
-        let tree = (attestation_hashes.len() > 1).then(|| {
-            let leaves =
-                (0..).zip(entries).map(|(index, (id, hash))| hash_entry(index, &id, &hash));
-            MerkleTree::build(&leaves.collect::<Vec<_>>())
-        });
-        Self { header, handoff_hash: handoff.map(hash_handoff), attestation_hashes, tree }
+        Self::build_batch([(&header, handoff, entries)].into_iter()).swap_remove(0)
+    }
+
+    /// Returns [`Self::new`] of each of `commits`, computed in parallel lanes.
+    pub fn build_batch<'a, Entries: Iterator<Item = (EventId, Hash)>>(
+        commits: impl ExactSizeIterator<
+            Item = (&'a CommitHeader, Option<&'a CommitCertificate>, Entries),
+        >,
+    ) -> Vec<Self> {
+        let (mut builders, mut summaries) = (Vec::with_capacity(commits.len()), Vec::new());
+        for (header, handoff, entries) in commits {
+            let start = summaries.len();
+            summaries.extend((0..).zip(entries).map(
+                |(entry_index, (event_id, attestation_hash))| EntrySummary {
+                    entry_index,
+                    event_id,
+                    attestation_hash,
+                },
+            ));
+            let attestation_hashes: Vec<_> =
+                summaries[start..].iter().map(|summary| summary.attestation_hash).collect();
+            if attestation_hashes.len() == 1 {
+                summaries.pop();
+            }
+            let handoff_hash = handoff.map(hash_handoff);
+            builders.push(Self { header: *header, handoff_hash, attestation_hashes, tree: None });
+        }
+        let leaves = Domain::Entry.hash_batch(summaries.iter());
+        let mut remaining_leaves = &leaves[..];
+        let with_trees: Vec<_> =
+            builders.iter_mut().filter(|builder| builder.attestation_hashes.len() > 1).collect();
+        let trees =
+            MerkleTree::build_batch(with_trees.iter().filter_map(|builder| {
+                remaining_leaves.split_off(..builder.attestation_hashes.len())
+            }));
+        with_trees.into_iter().zip(trees).for_each(|(builder, tree)| builder.tree = Some(tree));
+        builders
     }
 
     /// Returns the receipt of the entry at `entry_index`, which must exist.

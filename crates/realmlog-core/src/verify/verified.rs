@@ -196,7 +196,19 @@ impl VerifiedCommit {
     }
 
     pub fn to_receipt_builder(&self) -> ReceiptBuilder {
-        let entries = self.entries.iter().map(VerifiedEntry::get_hashes);
-        ReceiptBuilder::new(self.header, self.get_handoff(), entries)
+        Self::create_receipt_builders([self].into_iter()).swap_remove(0)
+    }
+
+    /// Returns [`Self::to_receipt_builder`] of each of `commits`, computed in parallel lanes.
+    pub fn create_receipt_builders<'a>(
+        commits: impl ExactSizeIterator<Item = &'a Self>,
+    ) -> Vec<ReceiptBuilder> {
+        ReceiptBuilder::build_batch(commits.map(|commit| {
+            (
+                &commit.header,
+                commit.get_handoff(),
+                commit.entries.iter().map(VerifiedEntry::get_hashes),
+            )
+        }))
     }
 }

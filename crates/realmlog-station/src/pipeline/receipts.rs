@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use realmlog_core::VerifiedCommit;
 use realmlog_crypto::prefetch_value;
 use realmlog_ledger::LedgerError;
 use realmlog_protocol::{
@@ -81,12 +82,11 @@ pub(super) fn answer_events(
     };
     let mut receipts = ReceiptBatch::default();
     receipts.slots.reserve(slots.len());
-    receipts.builders.reserve(applied.commits.len());
     applied.commits.iter().for_each(|commit| prefetch_value(&**commit));
-    for applied_commit in &applied.commits {
-        receipts.commit_hashes.push(applied_commit.commit.get_hash());
-        receipts.builders.push(applied_commit.commit.to_receipt_builder());
-    }
+    let commits = applied.commits.iter().map(|applied_commit| &applied_commit.commit);
+    commits.clone().for_each(|commit| prefetch_value(commit.get_entries()));
+    receipts.commit_hashes.extend(commits.clone().map(VerifiedCommit::get_hash));
+    receipts.builders = VerifiedCommit::create_receipt_builders(commits);
     for ((key, slot), verdict) in slots.into_iter().zip(applied.entry_verdicts) {
         match verdict {
             Ok(position) => receipts.slots.push((position, slot)),
