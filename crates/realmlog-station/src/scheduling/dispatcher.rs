@@ -15,6 +15,14 @@ const URGENT_CYCLE_COUNT: usize = 2;
 /// After this long without a new cycle, the running ones count as stalled, as by a slow fsync.
 const STALL_DURATION: Duration = Duration::from_millis(25);
 const MAX_STALLED_CYCLES: usize = 64;
+/// Without remote traffic, this many cycles may share the bytes that full ones would hold.
+const MAX_LOCAL_CYCLES: usize = 24;
+/// Such a cycle waits until it holds one part in this many of the running bytes.
+const LOCAL_CYCLE_DIVISOR: usize = 12;
+/// What a running cycle counts for beside its events, since a Raft round has a fixed cost.
+const CYCLE_OVERHEAD_BYTES: usize = 64 << 10;
+/// The longest time from the start of one such cycle to that of the next.
+const MAX_LOCAL_DELAY: Duration = Duration::from_millis(4);
 
 /// Occupies one of the limited cycles until it is dropped.
 pub(crate) struct CyclePermit {
@@ -36,14 +44,15 @@ impl Drop for CyclePermit {
     fn drop(&mut self) {
         let mut state = self.node.queue.state.lock();
         state.running_bytes -= self.byte_count;
-        let was_at_limit =
-            self.is_isolated || state.shared_cycle_count >= get_max_content_cycles(&self.node);
+        let may_unblock_cycle = self.is_isolated
+            || state.awaited_bytes.is_some()
+            || state.shared_cycle_count >= get_max_content_cycles(&self.node);
         match self.is_isolated {
             true => state.has_isolated_cycle = false,
             false => state.shared_cycle_count -= 1,
         }
         drop(state);
-        if was_at_limit {
+        if may_unblock_cycle {
             self.node.queue.changed.notify_one();
         }
     }
@@ -53,6 +62,13 @@ impl Drop for CyclePermit {
 /// limit bounds the work that is ahead of a revocation, and keeps the backlog in the fair queue.
 fn get_max_content_cycles(node: &Node) -> usize {
     (3 * node.config.get_worker_count() - 2).min(8)
+}
+
+/// Returns the content that starts a cycle while no interval applies. Starting one whenever the limit
+/// allows would give a few tiny cycles and one large one, and leave the stages idle in turn.
+fn compute_min_local_bytes(state: &QueueState) -> usize {
+    let overhead_bytes = state.shared_cycle_count.saturating_sub(1) * CYCLE_OVERHEAD_BYTES;
+    ((state.running_bytes + overhead_bytes) / LOCAL_CYCLE_DIVISOR).min(state.cycle_bytes)
 }
 
 enum Decision {
@@ -69,6 +85,7 @@ struct Dispatcher {
 
 impl Dispatcher {
     fn decide_next_step(&mut self, state: &mut QueueState, pacing: &Pacing) -> Decision {
+        state.awaited_bytes = None;
         if !state.has_isolated_cycle
             && let Some(batch) = state.lanes.take_isolated_batch(MIN_CYCLE_BYTES)
         {
@@ -82,8 +99,11 @@ impl Dispatcher {
                 && state.shared_cycle_count < MAX_STALLED_CYCLES
                 && (content_bytes > 0 || state.lanes.has_urgent_request())
         });
+        let is_local = !pacing.has_remote_traffic(now);
+        let may_exceed_limit = is_local && state.shared_cycle_count < MAX_LOCAL_CYCLES;
         let may_start = |max_count| {
-            state.shared_cycle_count < max_count || stall_time.is_some_and(|time| now >= time)
+            state.shared_cycle_count < max_count
+                || stall_time.is_some_and(|time| may_exceed_limit || now >= time)
         };
         let has_content = content_bytes > 0 && may_start(self.max_content_cycles);
         let has_urgent = state.lanes.has_urgent_request()
@@ -96,6 +116,14 @@ impl Dispatcher {
         if !delay.is_zero() && !is_full {
             self.has_delayed = true;
             return Decision::WaitUntil(now + delay);
+        }
+        if is_local && !has_urgent && !is_full {
+            let required_bytes = compute_min_local_bytes(state);
+            let deadline = self.last_start_time + MAX_LOCAL_DELAY;
+            if content_bytes < required_bytes && now < deadline {
+                state.awaited_bytes = Some(required_bytes);
+                return Decision::WaitUntil(deadline);
+            }
         }
         let batch = state.lanes.take_batch(state.cycle_bytes, has_content);
         state.shared_cycle_count += 1;

@@ -23,8 +23,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
 /// The aim for a round trip plus three intervals: two waits for a cycle, and the cycles' own work.
 const LATENCY_BUDGET: Duration = Duration::from_millis(105);
-/// The interval while no event crosses organizations.
-const LOCAL_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_INTERVAL: Duration = Duration::from_micros(500);
 /// A shorter wait would cost more for its timer than it saves.
 const MIN_RESPONSE_DELAY: Duration = Duration::from_millis(2);
 /// Cycles that may start without delay after an idle period.
@@ -44,11 +43,12 @@ struct State {
 }
 
 impl State {
+    fn has_remote_traffic(&self, now: Instant) -> bool {
+        self.last_probe_time.is_some_and(|time| now < time + 2 * PROBE_INTERVAL)
+    }
+
     fn get_interval(&self, now: Instant) -> Duration {
-        match self.last_probe_time.is_some_and(|time| now < time + 2 * PROBE_INTERVAL) {
-            true => self.remote_interval,
-            false => LOCAL_INTERVAL,
-        }
+        if self.has_remote_traffic(now) { self.remote_interval } else { Duration::ZERO }
     }
 }
 
@@ -57,10 +57,15 @@ impl Pacing {
         let state = State {
             refilled_at: Instant::now(),
             round_trips: VecDeque::new(),
-            remote_interval: LOCAL_INTERVAL,
+            remote_interval: MIN_INTERVAL,
             last_probe_time: None,
         };
         Self { max_interval, state: Mutex::new(state) }
+    }
+
+    /// Returns whether events have recently crossed organizations. Otherwise there is no interval.
+    pub fn has_remote_traffic(&self, now: Instant) -> bool {
+        self.state.lock().has_remote_traffic(now)
     }
 
     /// Returns how long the next cycle must wait, unless it is full.
@@ -116,7 +121,7 @@ impl Pacing {
 /// Below a tenth of `round_trip`, more cycles would cost CPU time and save a client little.
 fn compute_interval(round_trip: Duration) -> Duration {
     let budgeted_interval = LATENCY_BUDGET.saturating_sub(round_trip) / 3;
-    budgeted_interval.clamp(round_trip / 10, round_trip / 2).max(LOCAL_INTERVAL)
+    budgeted_interval.clamp(round_trip / 10, round_trip / 2).max(MIN_INTERVAL)
 }
 
 pub(crate) fn register_probe_handler(node: &Arc<Node>) {
@@ -195,6 +200,6 @@ mod tests {
             assert!(delays[..BURST_CYCLE_COUNT as usize].iter().all(Duration::is_zero));
             assert_eq!(delays[99], expected_ms * MILLISECOND);
         }
-        assert_eq!(list_delays(&pacing, &mut now, false)[99], LOCAL_INTERVAL);
+        assert_eq!(list_delays(&pacing, &mut now, false)[99], Duration::ZERO);
     }
 }

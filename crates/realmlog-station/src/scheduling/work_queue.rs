@@ -47,6 +47,8 @@ pub(super) struct QueueState {
     pub cycle_bytes: usize,
     /// The size of what the running cycles may still order.
     pub running_bytes: usize,
+    /// The content for which the dispatcher waits, if that is less than a full cycle.
+    pub awaited_bytes: Option<usize>,
     pub shared_cycle_count: usize,
     pub has_isolated_cycle: bool,
     suspects: Suspects<Sender>,
@@ -154,10 +156,11 @@ impl WorkQueue {
         }
     }
 
-    /// Wakes the dispatcher for the first content, and when the content fills a cycle.
+    /// Wakes the dispatcher for the first content, and when there is enough for a cycle.
     fn announce_content(&self, state: MutexGuard<'_, QueueState>, previous_bytes: usize) {
         let added_bytes = previous_bytes + 1..=state.lanes.get_content_bytes();
-        let is_due = previous_bytes == 0 || added_bytes.contains(&state.cycle_bytes);
+        let is_due = previous_bytes == 0
+            || added_bytes.contains(&state.awaited_bytes.unwrap_or(state.cycle_bytes));
         drop(state);
         if is_due {
             self.changed.notify_one();
