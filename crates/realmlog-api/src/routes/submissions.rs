@@ -5,8 +5,8 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use hyper::body::Incoming;
 use realmlog_client::{Denial, SubmitRequest, SubmitResponse};
-use realmlog_protocol::{Outcome, Submission, decode, encode};
-use realmlog_station::ClientId;
+use realmlog_protocol::{Outcome, Submission, decode};
+use realmlog_station::{ClientId, encode_outcomes};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -32,7 +32,8 @@ pub(crate) async fn submit_batch(
     body: Incoming,
 ) -> Result<Response> {
     let submissions = decode_batch(&state.body_budget.read_body(body).await?)?;
-    Ok(Response::new(Body::from(encode(&submit_all(state, client, submissions).await))))
+    let outcomes = submit_all(state, client, submissions).await;
+    Ok(Response::new(Body::from(encode_outcomes(&outcomes))))
 }
 
 pub(crate) fn decode_batch(body: &[u8]) -> Result<Vec<Submission>> {

@@ -15,6 +15,7 @@ pub(crate) use budget::Budget;
 pub(crate) use dispatcher::{CyclePermit, run_dispatcher};
 pub(crate) use lanes::Batch;
 pub(crate) use pacing::{Pacing, observe_remote_traffic, register_probe_handler};
+pub use request::encode_outcomes;
 pub(crate) use request::{
     Job, OutcomeHandler, Reply, Request, Slot, Work, estimate_event_bytes, estimate_job_bytes,
     reject_jobs,

@@ -34,6 +34,11 @@ pub(crate) fn estimate_job_bytes<'a, Stage: 'a>(
     jobs.into_iter().map(|job| estimate_event_bytes(&job.body)).sum()
 }
 
+/// Returns the Borsh encoding of `outcomes`.
+pub fn encode_outcomes(outcomes: &[Outcome]) -> Vec<u8> {
+    encode_with_capacity(&outcomes, outcomes.len() * ENCODED_OUTCOME_BYTES)
+}
+
 /// One event, at the stage in which it enters a cycle.
 #[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each event")]
 pub(crate) enum Work {
@@ -81,11 +86,7 @@ impl Reply {
         match self {
             Self::Task(sender) => drop(sender.send(outcomes.into())),
             Self::Handler(handler, token) => handler(token, outcomes.as_ref()),
-            Self::Remote(responder) => {
-                let outcomes = outcomes.as_ref();
-                let capacity = outcomes.len() * ENCODED_OUTCOME_BYTES;
-                responder.respond(&encode_with_capacity(&outcomes, capacity));
-            }
+            Self::Remote(responder) => responder.respond(&encode_outcomes(outcomes.as_ref())),
         }
     }
 }
