@@ -17,7 +17,8 @@ use crate::replica::Replica;
 use crate::{CommittedProposal, Role};
 
 /// A longer backlog is applied in several calls, between which other tasks run.
-const MAX_APPLY_BYTES: usize = 1 << 20;
+const MAX_APPLY_BYTES: usize = 4 << 20;
+const MAX_DEFERRED_BYTES: usize = 1 << 20;
 /// Commits that follow one another within this time count as load.
 const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_DELAY: Duration = Duration::from_millis(250);
@@ -65,7 +66,7 @@ impl ApplyQueue {
                 && entry.log_id.ballot.leader != replica.raft_id
         };
         if is_busy
-            && backlog.byte_count < MAX_APPLY_BYTES
+            && backlog.byte_count < MAX_DEFERRED_BYTES
             && replica.node.get_health().role == Role::Follower
             && !is_recent(*self.last_read_at.lock(), READER_TIMEOUT)
             && backlog.entries.iter().all(is_foreign_proposal)

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::ConsensusError;
 use crate::message::{Body, Response};
 use crate::planted_bug::PlantedBug;
-use crate::records::{Ballot, RaftId, get_index_or_zero, get_next_index};
+use crate::records::{Ballot, EntryContent, RaftId, get_index_or_zero, get_next_index};
 use crate::replica::{Replica, Requester};
 
 /// Long enough to outlast an election.
@@ -69,7 +69,13 @@ fn enqueue_waiter(replica: &Replica, waiter: Waiter) -> Result<(), ConsensusErro
     Ok(())
 }
 
-pub(crate) async fn wait_for_barrier(replica: &Replica) -> Result<ReadBarrier, ConsensusError> {
+/// Returns whether a reader can ignore the proposal with this payload.
+pub type PayloadFilter = fn(&[u8]) -> bool;
+
+pub(crate) async fn wait_for_barrier(
+    replica: &Replica,
+    is_irrelevant: Option<PayloadFilter>,
+) -> Result<ReadBarrier, ConsensusError> {
     let machine = &replica.node.machine;
     if PlantedBug::AdmitWithoutReadIndex.is_enabled() {
         let log_index = get_index_or_zero(machine.get_applied().last);
@@ -78,7 +84,10 @@ pub(crate) async fn wait_for_barrier(replica: &Replica) -> Result<ReadBarrier, C
     replica.apply_queue.record_read();
     let (sender, receiver) = oneshot::channel();
     enqueue_waiter(replica, Waiter::Local(sender))?;
-    let barrier = receiver.await.map_err(|_| ConsensusError::NoQuorum)?;
+    let mut barrier = receiver.await.map_err(|_| ConsensusError::NoQuorum)?;
+    if let Some(is_irrelevant) = is_irrelevant {
+        skip_irrelevant_proposals(replica, &mut barrier, is_irrelevant);
+    }
     let mut applied = machine.applied.subscribe();
     let caught_up = applied.wait_for(|applied| get_next_index(applied.last) > barrier.log_index);
     match tokio::time::timeout(APPLY_TIMEOUT, caught_up).await {
@@ -86,6 +95,23 @@ pub(crate) async fn wait_for_barrier(replica: &Replica) -> Result<ReadBarrier, C
             Ok(ReadBarrier { time_ms: barrier.time_ms.max(applied.time_ms), ..barrier })
         }
         _ => Err(ConsensusError::NoQuorum),
+    }
+}
+
+/// Moves `barrier` back to the last entry that is not known to be an irrelevant proposal.
+fn skip_irrelevant_proposals(
+    replica: &Replica,
+    barrier: &mut ReadBarrier,
+    is_irrelevant: PayloadFilter,
+) {
+    let applied_index = get_index_or_zero(replica.node.machine.applied.borrow().last);
+    while barrier.log_index > applied_index
+        && let Some(entry) = replica.wal.find_committed_entry(barrier.log_index)
+        && let EntryContent::Proposal(proposal) = entry.content
+        && is_irrelevant(&proposal.payload)
+    {
+        barrier.log_index -= 1;
+        barrier.time_ms = barrier.time_ms.max(proposal.time_ms);
     }
 }
 

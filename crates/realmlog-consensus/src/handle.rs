@@ -17,9 +17,9 @@ use crate::records::{get_index_or_zero, get_node_index};
 use crate::recovery::{Doubt, inspect_disk};
 use crate::replica::RunningReplica;
 use crate::{
-    ConsensusConfig, ConsensusError, Health, Member, Network, NodeIndex, Priority, ReadBarrier,
-    Role, StateMachine, Status, barrier, commands, compaction, dispatch, membership, raft,
-    supervisor,
+    ConsensusConfig, ConsensusError, Health, Member, Network, NodeIndex, PayloadFilter, Priority,
+    ReadBarrier, Role, StateMachine, Status, barrier, commands, compaction, dispatch, membership,
+    raft, supervisor,
 };
 
 /// Resolves once the proposal is applied locally. Dropping it does not cancel the proposal.
@@ -109,7 +109,16 @@ impl Consensus {
     /// Waits until the local state reflects everything applied anywhere before this future was
     /// first polled. Concurrent calls share one round of messages. Fails after 2 s without a quorum.
     pub async fn wait_for_read_barrier(&self) -> Result<ReadBarrier, ConsensusError> {
-        barrier::wait_for_barrier(&self.get_running()?.replica).await
+        barrier::wait_for_barrier(&self.get_running()?.replica, None).await
+    }
+
+    /// Like [`Self::wait_for_read_barrier`], but proposals whose payload satisfies `is_irrelevant`
+    /// may still be unapplied on return.
+    pub async fn wait_for_filtered_barrier(
+        &self,
+        is_irrelevant: PayloadFilter,
+    ) -> Result<ReadBarrier, ConsensusError> {
+        barrier::wait_for_barrier(&self.get_running()?.replica, Some(is_irrelevant)).await
     }
 
     /// Returns the role, leader and term.

@@ -36,7 +36,7 @@ mod supervisor;
 mod transport;
 mod wal;
 
-pub use barrier::ReadBarrier;
+pub use barrier::{PayloadFilter, ReadBarrier};
 pub use clock::Clock;
 pub use config::ConsensusConfig;
 pub use error::ConsensusError;

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::errors::{convert_consensus_error, convert_ledger_error};
-use crate::machine::{Applied, Command, EntryWithBody, Proposal};
+use crate::machine::{Applied, Command, EntryWithBody, GroupedEntries, Proposal, ProposalContext};
 use crate::node::Node;
 
 /// Evidence beyond this size is replicated in proposals of its own.
@@ -85,7 +85,7 @@ pub(crate) struct EncodedProposal {
     /// The evidence that does not fit in `payload`, which commits before it.
     evidence_payloads: Vec<Bytes>,
     payload: Bytes,
-    entries: Vec<EntryWithBody>,
+    entries: GroupedEntries,
 }
 
 impl EncodedProposal {
@@ -106,7 +106,7 @@ impl EncodedProposal {
             large_closure_roots: proposal.large_closure_roots,
             evidence_payloads,
             payload,
-            entries,
+            entries: GroupedEntries::new(entries),
         }
     }
 }
@@ -131,7 +131,7 @@ impl Node {
             Box::pin(self.replicate_large_closure(root)).await?;
         }
         for payload in proposal.evidence_payloads {
-            self.propose(payload, Vec::new(), priority).await?;
+            self.propose(payload, GroupedEntries::default(), priority).await?;
         }
         self.propose(proposal.payload, proposal.entries, priority).await
     }
@@ -151,7 +151,8 @@ impl Node {
             let objects = batch.map_err(convert_ledger_error)?.into_iter();
             let evidence = objects.map(|(_, object)| object).collect();
             let proposal = Proposal { evidence, ..Proposal::default() };
-            self.propose(proposal.encode_with_entries(&[]), Vec::new(), Priority::Normal).await?;
+            let payload = proposal.encode_with_entries(&[]);
+            self.propose(payload, GroupedEntries::default(), Priority::Normal).await?;
         }
         Ok(())
     }
@@ -168,11 +169,19 @@ impl Node {
     async fn propose(
         &self,
         payload: Bytes,
-        entries: Vec<EntryWithBody>,
+        entries: GroupedEntries,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
         self.submit_deferred_proposals();
-        self.proposer.propose(payload, priority, entries).await.map_err(convert_consensus_error)?
+        let (sender, receiver) = oneshot::channel();
+        let early_result = (!entries.is_empty()).then_some(sender);
+        let result =
+            self.proposer.propose(payload, priority, ProposalContext { entries, early_result });
+        // The sender is dropped unused when the proposal fails or Raft is to return its result.
+        match receiver.await {
+            Ok(applied) => Ok(applied),
+            Err(_) => result.await.map_err(convert_consensus_error)?,
+        }
     }
 
     /// Like [`Self::replicate`], but under load a small proposal shares the next cycle's Raft round.
@@ -205,7 +214,8 @@ impl Node {
     pub fn submit_deferred_proposals(&self) {
         for (payload, sender) in self.deferred_proposals.lock().drain(..) {
             // The proposal goes on if its caller has gone.
-            let _ = sender.send(self.proposer.propose(payload, Priority::Normal, Vec::new()));
+            let _ =
+                sender.send(self.proposer.propose(payload, Priority::Normal, Default::default()));
         }
     }
 }

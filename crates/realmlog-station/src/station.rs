@@ -71,7 +71,7 @@ impl Station {
         let organization = keys.identity.genesis.compute_id();
         let (shared_state, counters) =
             (Arc::new(SharedState::new(organization)), Arc::<Counters>::default());
-        let workers = Workers::new(config.get_worker_count());
+        let workers = Workers::new("station-worker", config.get_worker_count());
         let machine = Machine::open(
             ledgers.governed.clone(),
             shared_state.clone(),
@@ -93,7 +93,7 @@ impl Station {
             peers: OnceLock::new(),
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
             workers,
-            auxiliary_workers: Workers::new(2),
+            auxiliary_workers: Workers::new("station-aux", 2),
             pacing: Pacing::new(config.max_cycle_interval),
             deferred_proposals: Default::default(),
             response_pool: Default::default(),

@@ -1,17 +1,23 @@
 //! Runs the station's computation beside the async threads, in order of arrival.
 
 use std::collections::VecDeque;
-use std::iter::repeat_n;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-/// A queue of jobs that occupies at most `max_thread_count` of the runtime's blocking threads. A
-/// busy thread takes the next job without a wake-up. The callers' budgets bound the queue.
+/// A thread ends after this long without a job.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A queue of jobs with at most `max_thread_count` threads of its own. A job goes to the thread that
+/// worked last, whose core has the job's code and tables in its cache. The callers' budgets bound
+/// the queue.
 #[derive(Clone)]
 pub(crate) struct Workers {
+    thread_name: &'static str,
     max_thread_count: usize,
     state: Arc<Mutex<State>>,
 }
@@ -20,58 +26,64 @@ pub(crate) struct Workers {
 struct State {
     jobs: VecDeque<Box<dyn FnOnce() + Send>>,
     thread_count: usize,
+    idle_threads: Vec<Arc<Condvar>>,
 }
 
 impl Workers {
-    pub fn new(max_thread_count: usize) -> Self {
-        Self { max_thread_count, state: Arc::default() }
+    pub fn new(thread_name: &'static str, max_thread_count: usize) -> Self {
+        Self { thread_name, max_thread_count, state: Arc::default() }
     }
 
     /// Queues `job`, which runs in the context of the current runtime.
     pub fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
         state.jobs.push_back(Box::new(job));
-        if state.thread_count < self.max_thread_count {
-            state.thread_count += 1;
+        if let Some(wakeup) = state.idle_threads.pop() {
             drop(state);
-            let workers = self.clone();
-            tokio::task::spawn_blocking(move || workers.run_queued_jobs());
-        }
-    }
-
-    fn run_queued_jobs(&self) {
-        loop {
-            let mut state = self.state.lock();
-            let Some(job) = state.jobs.pop_front() else { return state.thread_count -= 1 };
-            drop(state);
-            // The panic hook has reported a panic, and the other jobs must still run.
-            let _ = catch_unwind(AssertUnwindSafe(job));
-        }
-    }
-
-    /// Maps `inputs` on the calling thread, helped by the workers that are free. Blocks.
-    pub fn map_in_parallel<Input: Send + 'static, Output: Send + 'static>(
-        &self,
-        inputs: Vec<Input>,
-        convert: impl Fn(Input) -> Output + Clone + Send + 'static,
-    ) -> Vec<Output> {
-        let helper_count = self.max_thread_count.min(inputs.len()).saturating_sub(1);
-        // Only inputs hold senders, so a helper that starts too late is not waited for.
-        let (sender, receiver) = std::sync::mpsc::channel();
-        let input_count = inputs.len();
-        let tasks =
-            Arc::new(Mutex::new(inputs.into_iter().enumerate().zip(repeat_n(sender, input_count))));
-        let run_tasks = move || {
-            for ((index, input), sender) in std::iter::from_fn(|| tasks.lock().next()) {
-                let _ = sender.send((index, convert(input)));
+            wakeup.notify_one();
+        } else if state.thread_count < self.max_thread_count {
+            let (workers, runtime) = (self.clone(), Handle::current());
+            let builder = std::thread::Builder::new().name(self.thread_name.to_owned());
+            match builder.spawn(move || workers.run_thread(&runtime)) {
+                Ok(_) => state.thread_count += 1,
+                Err(error) => assert!(state.thread_count > 0, "cannot start a thread: {error}"),
             }
-        };
-        (0..helper_count).for_each(|_| self.spawn_job(run_tasks.clone()));
-        run_tasks();
-        let mut outputs = Vec::from_iter(receiver);
-        assert_eq!(outputs.len(), input_count, "a worker panicked");
-        outputs.sort_unstable_by_key(|(index, _)| *index);
-        outputs.into_iter().map(|(_, output)| output).collect()
+        }
+    }
+
+    fn run_thread(&self, runtime: &Handle) {
+        let (_context, wakeup) = (runtime.enter(), Arc::new(Condvar::new()));
+        let mut state = self.state.lock();
+        loop {
+            while let Some(job) = state.jobs.pop_front() {
+                // The panic hook has reported a panic, and the other jobs must still run.
+                MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
+            }
+            state.idle_threads.push(wakeup.clone());
+            if wakeup.wait_for(&mut state, IDLE_TIMEOUT).timed_out() {
+                state.idle_threads.retain(|other| !Arc::ptr_eq(other, &wakeup));
+                if state.jobs.is_empty() {
+                    return state.thread_count -= 1;
+                }
+            }
+        }
+    }
+
+    /// Queues `job` and returns a function that blocks for its result. That function runs the job
+    /// itself if no worker has started it.
+    pub fn start_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Box<dyn FnOnce() -> T> {
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        let unstarted_job = Arc::new(Mutex::new(Some(job)));
+        let take_job = move || unstarted_job.lock().take();
+        let take_job_on_worker = take_job.clone();
+        self.spawn_job(move || drop(take_job_on_worker().map(|job| sender.send(job()))));
+        Box::new(move || match take_job() {
+            Some(job) => job(),
+            None => receiver.recv().expect("a worker panicked"),
+        })
     }
 
     /// Runs `job` on a worker if `is_long`, and otherwise inline, which saves two wake-ups.
@@ -98,20 +110,19 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_parallel_map_keeps_the_order_and_needs_no_free_worker() {
-        let (workers, barrier) = (Workers::new(2), Arc::new(std::sync::Barrier::new(3)));
-        let map_inputs = || workers.map_in_parallel(Vec::from_iter(0..999), |input| input + 1);
-        assert_eq!(map_inputs(), Vec::from_iter(1..1000));
+    async fn a_started_job_needs_no_free_worker() {
+        let (workers, barrier) = (Workers::new("test", 2), Arc::new(std::sync::Barrier::new(3)));
+        assert_eq!(workers.start_job(|| 1)(), 1);
         for barrier in [barrier.clone(), barrier.clone()] {
             workers.spawn_job(move || _ = barrier.wait());
         }
-        assert_eq!(map_inputs(), Vec::from_iter(1..1000));
+        assert_eq!(workers.start_job(|| 2)(), 2);
         barrier.wait();
     }
 
     #[tokio::test]
     async fn one_thread_runs_jobs_in_order_and_survives_a_panic() {
-        let (workers, indexes) = (Workers::new(1), Arc::new(Mutex::new(Vec::new())));
+        let (workers, indexes) = (Workers::new("test", 1), Arc::new(Mutex::new(Vec::new())));
         workers.spawn_job(|| resume_unwind(Box::new(())));
         for index in 0..100 {
             let indexes = indexes.clone();

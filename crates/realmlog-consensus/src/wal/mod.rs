@@ -281,6 +281,13 @@ impl Wal {
         index >= queue.get_live_range().end || queue.get_cached_entry(index).is_some()
     }
 
+    /// Returns the entry at `index` if it is in memory and this replica knows it to be committed.
+    pub fn find_committed_entry(&self, index: u64) -> Option<Entry> {
+        let queue = self.shared.queue.lock();
+        let is_committed = index < get_next_index(queue.state.committed);
+        queue.get_cached_entry(index).filter(|_| is_committed).cloned()
+    }
+
     /// Reads the entries of `range` that the log holds, and stops once it has `max_bytes`.
     pub fn read_entries(&self, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<Entry>> {
         let (mut locations, mut cached, mut byte_count) = (Vec::new(), Vec::new(), 0);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use realmlog_consensus::{Clock, ConsensusError, MAX_PROPOSAL_BYTES, Priority};
 
+use crate::machine::{APPLY_GATE, GATED_PAYLOAD};
 use crate::station::Station;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -77,6 +78,34 @@ async fn busy_followers_apply_deferred_entries_for_a_barrier_and_without_one() {
 
     assert_eq!(reader.history.lock().len(), entry_count);
     station.wait_until("every entry", || other_follower.history.lock().len() == entry_count).await;
+}
+
+#[tokio::test]
+async fn filtered_barrier_waits_only_for_relevant_proposals() {
+    let station = Station::start(1).await;
+    let node = station.get_node(station.wait_for_leader().await);
+    let gate = APPLY_GATE.lock().await;
+    let wait_for_barrier =
+        || node.consensus.wait_for_filtered_barrier(|payload| payload == GATED_PAYLOAD.as_bytes());
+    let commit_payload = async |payload: &'static str| {
+        let log_index = station.get_status(0).last_log_index + 1;
+        drop(node.proposer.propose(payload.into(), Priority::High, Bytes::new()));
+        let is_durable = || station.get_status(0).members[0].matched_index >= Some(log_index);
+        station.wait_until("a commit", is_durable).await;
+    };
+
+    commit_payload(GATED_PAYLOAD).await;
+    wait_for_barrier().await.unwrap();
+    assert!(node.history.lock().is_empty());
+
+    commit_payload("relevant").await;
+    commit_payload(GATED_PAYLOAD).await;
+    let expect_timeout =
+        async || tokio::time::timeout(Duration::from_millis(200), wait_for_barrier()).await.err();
+    station.wait_for("a barrier that waits for the relevant proposal", expect_timeout).await;
+    drop(gate);
+    wait_for_barrier().await.unwrap();
+    assert!(node.history.lock().len() >= 2);
 }
 
 #[tokio::test]

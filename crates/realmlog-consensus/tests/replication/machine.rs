@@ -16,6 +16,10 @@ type Result<T> = std::result::Result<T, StateMachineError>;
 
 const SNAPSHOT_PATH: &str = "nested/checkpoint";
 
+/// This payload is not applied while [`APPLY_GATE`] is locked.
+pub const GATED_PAYLOAD: &str = "gated";
+pub static APPLY_GATE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
 /// Compares what each replica applies with what was first applied at that position.
 #[derive(Default)]
 pub struct Oracle {
@@ -59,6 +63,9 @@ impl StateMachine for RecordingMachine {
         &mut self,
         proposals: Vec<CommittedProposal<Bytes>>,
     ) -> Result<Vec<Self::Output>> {
+        if proposals.iter().any(|proposal| proposal.payload == GATED_PAYLOAD) {
+            drop(APPLY_GATE.lock().await);
+        }
         let (mut history, mut oracle) = (self.history.lock(), self.oracle.lock());
         let apply = |proposal: CommittedProposal<Bytes>| {
             let (position, record) = (history.len(), (proposal.time_ms, proposal.payload));

@@ -2,17 +2,31 @@
 
 use std::sync::Arc;
 
+use realmlog_consensus::{ConsensusError, ReadBarrier};
 use realmlog_core::VerifiedBundle;
 use realmlog_protocol::{Rejection, Timestamp, reject, require};
 
 use crate::leader_requests::LEADER_TIMEOUT;
-use crate::machine::SharedState;
+use crate::machine::{Proposal, SharedState};
 use crate::node::Node;
 
 impl Node {
-    /// Waits until this node has applied every control commit that was answered before the call,
-    /// and returns a time that a majority of the replicas' clocks have reached.
+    /// Waits until this node has applied every commit that was answered before the call, and
+    /// returns a time that a majority of the replicas' clocks have reached.
     pub async fn wait_for_authority(&self) -> Result<Timestamp, Rejection> {
+        self.wait_until_operational(self.consensus.wait_for_read_barrier()).await
+    }
+
+    /// Like [`Self::wait_for_authority`], but only the control realm is certain to be current.
+    pub async fn wait_for_control_realm(&self) -> Result<Timestamp, Rejection> {
+        let barrier = self.consensus.wait_for_filtered_barrier(Proposal::has_only_entries);
+        self.wait_until_operational(barrier).await
+    }
+
+    async fn wait_until_operational(
+        &self,
+        barrier: impl Future<Output = Result<ReadBarrier, ConsensusError>>,
+    ) -> Result<Timestamp, Rejection> {
         if self.shared_state.mode.borrow().key_epoch.is_none() {
             // The first leader of a new station is about to commit its key.
             let mut mode = self.shared_state.mode.subscribe();
@@ -22,16 +36,19 @@ impl Node {
             )
             .await;
         }
-        let time = self.wait_for_barrier().await?;
+        let time = get_barrier_time(barrier.await)?;
         self.read_state().check_operational()?;
         Ok(time)
     }
 
     /// Like [`Self::wait_for_authority`], also in a station that is halted or recovering.
     pub async fn wait_for_barrier(&self) -> Result<Timestamp, Rejection> {
-        let barrier = self.consensus.wait_for_read_barrier().await;
-        Ok(barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?.time_ms)
+        get_barrier_time(self.consensus.wait_for_read_barrier().await)
     }
+}
+
+fn get_barrier_time(barrier: Result<ReadBarrier, ConsensusError>) -> Result<Timestamp, Rejection> {
+    Ok(barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?.time_ms)
 }
 
 /// The control realm as of a read barrier or later.

@@ -1,24 +1,21 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
-use foldhash::{HashMap, HashMapExt};
-use realmlog_ledger::{AppliedCommit, CommitInput, LedgerBatch, LedgerError};
-use realmlog_protocol::RealmId;
+use realmlog_ledger::{AppliedCommit, LedgerBatch, LedgerError};
 
-use super::{Applied, EntryPosition, EntryWithBody, Machine};
-
-/// An entry's index in its proposal, and the index of its group.
-type GroupedEntry = (usize, usize);
+use super::{Applied, EntryPosition, GroupedEntries, Machine};
 
 impl Machine {
     /// Commits those of `entries` whose verdict in `applied` is not yet a refusal.
     pub(super) fn build_commits(
         &self,
         batch: &mut LedgerBatch<'_>,
-        entries: Vec<EntryWithBody>,
+        mut entries: GroupedEntries,
         applied: &mut Applied,
     ) -> Result<(), LedgerError> {
-        let (mut groups, grouped_entries) =
-            group_entries(entries, |index| applied.entry_verdicts[index].is_ok());
+        if applied.entry_verdicts.iter().any(Result::is_err) {
+            entries = entries.select_entries(|index| applied.entry_verdicts[index].is_ok());
+        }
+        let GroupedEntries { mut groups, members, .. } = entries;
         let state = self.shared.state.read();
         for group in &mut groups {
             group.handoff = state.handoffs.get(&group.realm).cloned().map(Box::new);
@@ -33,11 +30,11 @@ impl Machine {
                 applied.commits.push(commit);
             }
         }
-        for (index, group_index) in grouped_entries {
-            let (commit_index, ref mut verdicts) = verdicts_by_group[group_index];
+        let open_verdicts = applied.entry_verdicts.iter_mut().filter(|verdict| verdict.is_ok());
+        for (final_verdict, member) in open_verdicts.zip(members) {
+            let (commit_index, ref mut verdicts) = verdicts_by_group[member.group_index];
             let verdict = verdicts.next().expect("each entry of a group has a verdict");
-            applied.entry_verdicts[index] =
-                verdict.map(|entry_index| EntryPosition { commit_index, entry_index });
+            *final_verdict = verdict.map(|entry_index| EntryPosition { commit_index, entry_index });
         }
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
@@ -53,32 +50,4 @@ impl Machine {
             *self.shared.state.write().created_realm_counts.entry(creator).or_default() += 1;
         }
     }
-}
-
-/// Groups the entries whose index satisfies `is_included`. A realm's groups are in order.
-fn group_entries(
-    entries: Vec<EntryWithBody>,
-    is_included: impl Fn(usize) -> bool,
-) -> (Vec<CommitInput>, Vec<GroupedEntry>) {
-    let mut groups = Vec::<CommitInput>::with_capacity(entries.len());
-    let mut open_groups = HashMap::<RealmId, usize>::with_capacity(entries.len());
-    let mut grouped_entries = Vec::with_capacity(entries.len());
-    for (index, (entry, body)) in entries.into_iter().enumerate() {
-        if !is_included(index) {
-            continue;
-        }
-        let realm = entry.get_event().get_target_realm(entry.get_event_id());
-        let group_index = *open_groups.entry(realm).or_insert_with(|| {
-            let (entries, bodies) = (Vec::with_capacity(1), Vec::with_capacity(1));
-            groups.push(CommitInput { realm, handoff: None, entries, bodies });
-            groups.len() - 1
-        });
-        if entry.get_event().action.is_final() {
-            open_groups.remove(&realm);
-        }
-        groups[group_index].entries.push(entry);
-        groups[group_index].bodies.push(body);
-        grouped_entries.push((index, group_index));
-    }
-    (groups, grouped_entries)
 }

@@ -3,12 +3,12 @@
 use realmlog_core::{
     CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, VerifiedEntry, Verifier,
 };
-use realmlog_protocol::{Action, AuthorityCheckpoint, Entry, Rejection, reject, require};
+use realmlog_protocol::{AuthorityCheckpoint, Entry, RealmId, Rejection, reject, require};
 
 use super::entry_list::{Part, ProposalFormat, decode_parts};
 use super::{
-    EntryPosition, EntryWithBody, Failure, Machine, SignedCheckpoint, StationState,
-    list_entry_evidence,
+    EntryPosition, EntryWithBody, Failure, GroupedEntries, Machine, Proposal, SignedCheckpoint,
+    StationState, list_entry_evidence,
 };
 
 impl Machine {
@@ -30,31 +30,40 @@ impl Machine {
         Ok(self.ledger.get_evidence_cache().resolve_checkpoint(checkpoint)?)
     }
 
-    /// Returns the proposer's own verified entries, or decodes them without checking signatures.
+    /// Decodes the entries of `payload` if the cache holds their evidence. Like the proposer's own
+    /// entries, the result does not depend on the state, so any thread can compute it in advance.
+    pub(super) fn restore_cached_entries(&self, payload: &[u8]) -> Option<GroupedEntries> {
+        let (_, format, encoded_entries) = Proposal::decode(payload).ok()?;
+        let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
+        let parts = decode_parts(format, encoded_entries).ok()?;
+        let mut restored = Vec::with_capacity(count_entries(&parts));
+        for (entries, bodies) in parts {
+            for (result, body) in verifier.verify_entries(entries).into_iter().zip(bodies) {
+                restored.push((result.ok()?, body));
+            }
+        }
+        Some(GroupedEntries::new(restored))
+    }
+
+    /// Returns the `prepared` entries, or decodes them without checking signatures.
     pub(super) fn restore_entries(
         &self,
-        context: Option<Vec<EntryWithBody>>,
+        prepared: Option<GroupedEntries>,
         format: ProposalFormat,
         encoded_entries: &[u8],
-    ) -> Result<Vec<EntryWithBody>, Failure> {
-        if let Some(entries) = context {
-            let ids = list_entry_evidence(entries.iter().map(|(entry, _)| entry.get_entry()));
-            self.require_evidence(&ids)?;
+    ) -> Result<GroupedEntries, Failure> {
+        if let Some(entries) = prepared {
+            self.require_evidence(&entries.evidence_ids)?;
+            entries.prefetch_entries();
             return Ok(entries);
         }
         let parts =
             decode_parts(format, encoded_entries).map_err(|error| Failure::Fatal(error.into()))?;
-        let (machine, entry_count) = (self.clone(), parts.iter().map(|part| part.0.len()).sum());
-        let restore_part = move |part| machine.restore_part(part);
-        let results = match self.helpers.as_ref().filter(|_| parts.len() > 2) {
-            Some(helpers) => helpers.map_in_parallel(parts, restore_part),
-            None => parts.into_iter().map(restore_part).collect(),
-        };
-        let mut entries = Vec::with_capacity(entry_count);
-        for result in results {
-            entries.extend(result?);
+        let mut entries = Vec::with_capacity(count_entries(&parts));
+        for part in parts {
+            entries.extend(self.restore_part(part)?);
         }
-        Ok(entries)
+        Ok(GroupedEntries::new(entries))
     }
 
     fn restore_part(&self, (entries, bodies): Part) -> Result<Vec<EntryWithBody>, Failure> {
@@ -81,13 +90,14 @@ impl Machine {
     /// result are placeholders.
     pub(super) fn screen_entries(
         &self,
-        entries: &[EntryWithBody],
+        entries: &GroupedEntries,
     ) -> Result<Vec<Result<EntryPosition, Rejection>>, Failure> {
         let mut state = self.shared.state.write();
         state
             .check_operational()
             .map_err(|rejection| reject!(StationUnavailable, "{}", rejection.message))?;
-        let screen_entry = |(entry, _): &EntryWithBody| {
+        let screen_entry = |member| {
+            let (realm, entry) = entries.get_entry(member);
             state
                 .observe_checkpoint(entry.get_checkpoint(), || SignedCheckpoint::from_entry(entry));
             let admitted_at = entry.get_checkpoint().get_checkpoint();
@@ -98,25 +108,21 @@ impl Machine {
                 _ => Ok(()),
             };
             Ok(verdict
-                .and_then(|()| self.check_availability(&state, entry))
+                .and_then(|()| self.check_availability(&state, realm, member.rules_version))
                 .map(|()| EntryPosition::default()))
         };
-        entries.iter().map(screen_entry).collect()
+        entries.members.iter().map(screen_entry).collect()
     }
 
-    /// Checks that this station may order `entry` now.
+    /// Checks that this station may now order an entry of `realm` that asks for `rules_version`.
     fn check_availability(
         &self,
         state: &StationState,
-        entry: &VerifiedEntry,
+        realm: &RealmId,
+        rules_version: Option<u32>,
     ) -> Result<(), Rejection> {
-        let event = entry.get_event();
-        state.check_realm_complete(&self.ledger, &event.get_target_realm(entry.get_event_id()))?;
-        let rules_version = match &event.action {
-            Action::RealmCreate(genesis) => genesis.rules_version,
-            Action::RealmUpgrade { rules_version } => *rules_version,
-            _ => return Ok(()),
-        };
+        state.check_realm_complete(&self.ledger, realm)?;
+        let Some(rules_version) = rules_version else { return Ok(()) };
         require!(
             rules_version <= state.rules_version,
             UpgradeRequired,
@@ -125,6 +131,10 @@ impl Machine {
         );
         Ok(())
     }
+}
+
+fn count_entries(parts: &[Part]) -> usize {
+    parts.iter().map(|(entries, _)| entries.len()).sum()
 }
 
 /// Refuses an entry that was in flight when its organization revoked a grant or rotated its key.

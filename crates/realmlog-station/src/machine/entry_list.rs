@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::MerklePath;
 use realmlog_protocol::{Admission, BatchSignature, Body, Entry};
 
-/// The entries that one thread hashes at a time.
+/// The entries that are hashed together.
 const PART_ENTRIES: usize = 192;
 
 /// The first byte of a proposal.

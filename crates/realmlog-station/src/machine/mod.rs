@@ -5,6 +5,7 @@ mod commits;
 mod control;
 mod entries;
 mod entry_list;
+mod grouping;
 mod import;
 mod proposal;
 mod records;
@@ -18,14 +19,15 @@ use std::time::Instant;
 
 use bytes::Bytes;
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
+pub(crate) use grouping::GroupedEntries;
 pub(crate) use proposal::{
-    Applied, Command, EntryPosition, EntryWithBody, Proposal, list_entry_evidence,
+    Applied, Command, EntryPosition, EntryWithBody, Proposal, ProposalContext, list_entry_evidence,
 };
 use realmlog_consensus::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
 use realmlog_core::CheckError;
-use realmlog_ledger::{ExportedFile, Ledger, LedgerBatch, LedgerError, StoreError};
+use realmlog_ledger::{AppliedBatch, ExportedFile, Ledger, LedgerBatch, LedgerError, StoreError};
 use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, OrganizationId, Rejection, decode, encode, reject,
 };
@@ -40,6 +42,8 @@ use crate::workers::Workers;
 
 /// Larger proposals take over 1 ms to apply, and leave the async threads.
 const MAX_INLINE_BYTES: usize = 80 << 10;
+/// Decoding a smaller proposal takes less time than passing it to another thread.
+const MIN_HELPER_BYTES: usize = 32 << 10;
 
 /// Why a proposal did not take its full effect.
 enum Failure {
@@ -90,7 +94,7 @@ pub(crate) struct Machine {
     shared: Arc<SharedState>,
     counters: Arc<Counters>,
     worker: Workers,
-    /// Those that are free hash the entries of a large proposal on a follower.
+    /// On a follower, they decode the next proposals while one is applied.
     helpers: Option<Workers>,
     /// Set while the ledger is an empty replacement for a corrupt one.
     corruption: Option<String>,
@@ -111,7 +115,7 @@ impl Machine {
             ledger,
             shared,
             counters,
-            worker: Workers::new(1),
+            worker: Workers::new("station-apply", 1),
             helpers,
             corruption,
         };
@@ -174,13 +178,26 @@ impl Machine {
 
     fn apply_proposals(
         &self,
-        proposals: Vec<CommittedProposal<Vec<EntryWithBody>>>,
+        proposals: Vec<CommittedProposal<ProposalContext>>,
+        is_long: bool,
     ) -> Result<Vec<Result<Applied, Rejection>>, StateMachineError> {
+        let helpers = self.helpers.as_ref().filter(|_| is_long && proposals.len() > 1);
+        let start_decoding = |proposal: &CommittedProposal<_>| {
+            let helpers = helpers.filter(|_| proposal.context.is_none())?;
+            let (machine, payload) = (self.clone(), proposal.payload.clone());
+            (payload.len() >= MIN_HELPER_BYTES)
+                .then(|| helpers.start_job(move || machine.restore_cached_entries(&payload)))
+        };
+        let decoding_jobs: Vec<_> = proposals.iter().map(start_decoding).collect();
         let mut batch = self.ledger.begin_batch();
         let mut outputs = Vec::with_capacity(proposals.len());
-        for proposal in proposals {
+        for (mut proposal, decoding_job) in proposals.into_iter().zip(decoding_jobs) {
             let (is_awaited, start_time) = (proposal.context.is_some(), Instant::now());
-            outputs.push(match self.apply_proposal(&mut batch, proposal) {
+            let (entries, early_result) = match proposal.context.take() {
+                Some(context) => (Some(context.entries), context.early_result),
+                None => (decoding_job.and_then(|wait_for_entries| wait_for_entries()), None),
+            };
+            let mut output = match self.apply_proposal(&mut batch, &proposal, entries) {
                 Ok(applied) if is_awaited => {
                     Ok(Applied { duration: start_time.elapsed(), ..applied })
                 }
@@ -188,17 +205,31 @@ impl Machine {
                 Ok(_) => Ok(Applied::default()),
                 Err(Failure::Rejected(rejection)) => Err(rejection),
                 Err(Failure::Fatal(error)) => return Err(error),
-            });
+            };
+            if let (Some(sender), Ok(applied)) = (early_result.filter(|_| is_long), &mut output) {
+                self.finish_batch(std::mem::replace(&mut batch, self.ledger.begin_batch()))?;
+                let _ = sender.send(std::mem::take(applied));
+            }
+            outputs.push(output);
         }
-        batch.finish().map_err(convert_storage_error)?;
-        self.shared.publish_changes();
+        let commits = self.finish_batch(batch)?;
+        if let Some(helpers) = helpers.filter(|_| !commits.runs.is_empty()) {
+            helpers.spawn_job(|| drop(commits));
+        }
         Ok(outputs)
+    }
+
+    fn finish_batch(&self, batch: LedgerBatch<'_>) -> Result<Arc<AppliedBatch>, StateMachineError> {
+        let commits = batch.finish().map_err(convert_storage_error)?;
+        self.shared.publish_changes();
+        Ok(commits)
     }
 
     fn apply_proposal(
         &self,
         batch: &mut LedgerBatch<'_>,
-        committed: CommittedProposal<Vec<EntryWithBody>>,
+        committed: &CommittedProposal<ProposalContext>,
+        prepared_entries: Option<GroupedEntries>,
     ) -> Result<Applied, Failure> {
         let (proposal, format, encoded_entries) =
             Proposal::decode(&committed.payload).map_err(|error| Failure::Fatal(error.into()))?;
@@ -213,7 +244,7 @@ impl Machine {
         match proposal.command {
             Some(command) => self.apply_command(batch, command, &mut applied)?,
             None => {
-                let entries = self.restore_entries(committed.context, format, encoded_entries)?;
+                let entries = self.restore_entries(prepared_entries, format, encoded_entries)?;
                 applied.entry_verdicts = self.screen_entries(&entries)?;
                 self.build_commits(batch, entries, &mut applied)?;
             }
@@ -255,7 +286,7 @@ impl Machine {
 }
 
 impl StateMachine for Machine {
-    type Context = Vec<EntryWithBody>;
+    type Context = ProposalContext;
     type Output = Result<Applied, Rejection>;
 
     fn get_checkpoint_metadata(&mut self) -> Result<Option<Bytes>, StateMachineError> {
@@ -272,10 +303,8 @@ impl StateMachine for Machine {
         proposals: Vec<CommittedProposal<Self::Context>>,
     ) -> Result<Vec<Self::Output>, StateMachineError> {
         let byte_count: usize = proposals.iter().map(|proposal| proposal.payload.len()).sum();
-        let machine = self.clone();
-        self.worker
-            .run_job(byte_count > MAX_INLINE_BYTES, move || machine.apply_proposals(proposals))
-            .await
+        let (machine, is_long) = (self.clone(), byte_count > MAX_INLINE_BYTES);
+        self.worker.run_job(is_long, move || machine.apply_proposals(proposals, is_long)).await
     }
 
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError> {

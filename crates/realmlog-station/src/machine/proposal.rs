@@ -1,7 +1,7 @@
 //! What the station writes to its Raft log, and what applying it returns.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,18 +10,28 @@ use realmlog_core::VerifiedEntry;
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
     Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey,
-    RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
+    RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp, encode,
 };
+use tokio::sync::oneshot;
 
 use super::entry_list::{ProposalFormat, encode_entries};
 use super::state::RecoveryProgress;
-use super::{RecordKey, SignedCheckpoint};
+use super::{GroupedEntries, RecordKey, SignedCheckpoint};
 use crate::pipeline::wire::encode_with_capacity;
 
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;
 
 pub(crate) type EntryWithBody = (VerifiedEntry, Option<Body>);
+
+/// What the proposer keeps in memory beside a proposal.
+#[derive(Default)]
+pub(crate) struct ProposalContext {
+    pub entries: GroupedEntries,
+    /// May receive the result instead of the Raft layer, which returns it only after all the
+    /// proposals that are applied in the same call.
+    pub early_result: Option<oneshot::Sender<Applied>>,
+}
 
 /// One Raft entry. The list of realm entries follows it in the payload, so that the leader, which
 /// still has them in verified form, does not decode them.
@@ -88,6 +98,13 @@ impl Proposal {
         payload.into()
     }
 
+    /// Returns whether `payload` holds nothing but realm entries.
+    pub fn has_only_entries(payload: &[u8]) -> bool {
+        static PREFIX: LazyLock<Vec<u8>> =
+            LazyLock::new(|| encode(&(ProposalFormat::Compact, Proposal::default())));
+        payload.starts_with(&PREFIX)
+    }
+
     /// Returns the proposal, its format and the encoded list of entries after it.
     pub(super) fn decode(mut payload: &[u8]) -> io::Result<(Self, ProposalFormat, &[u8])> {
         let version = u8::deserialize(&mut payload)?;
@@ -132,4 +149,16 @@ pub(crate) struct Applied {
 pub(crate) struct EntryPosition {
     pub commit_index: usize,
     pub entry_index: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_never_counts_as_only_entries() {
+        assert!(Proposal::has_only_entries(&Proposal::default().encode_with_entries(&[])));
+        let control = Proposal::from(Command::Control(Vec::new()));
+        assert!(!Proposal::has_only_entries(&control.encode_with_entries(&[])));
+    }
 }

@@ -108,7 +108,7 @@ async fn prepare_cycle(node: &Arc<Node>, batch: Batch, is_isolated: bool) -> Opt
     let (needs_admission, (sender, mut receiver)) = (batch.needs_admission(), oneshot::channel());
     // Promise P5 rests on this barrier: it begins after every event of the batch has arrived.
     let barrier = async {
-        let time = if needs_admission { Some(node.wait_for_authority().await) } else { None };
+        let time = if needs_admission { Some(node.wait_for_control_realm().await) } else { None };
         let _ = sender.send(time.clone());
         time
     };
