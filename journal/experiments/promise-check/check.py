@@ -20,6 +20,8 @@ from topology import (
 
 Records = defaultdict[str, list[Record]]
 Violations = Iterator[object]
+# Rule V6 allows 600 s, and a basis is up to a few seconds old when its event is signed.
+BASIS_WINDOW_SECONDS = 590
 READS = ("page", "final_page", "record")
 RANGES = ("page", "final_page", "delivery")
 REPLICAS = list(product(range(len(ORGANIZATION_BY_NODE)), ORGANIZATIONS))
@@ -233,6 +235,8 @@ def check_exactly_once(history: History) -> Violations:
     for error in history.select("write_error"):
         if error["status"] == "unknown":
             possible.add(error["event"])
+        if error["status"] == "expired" and error["event"] in counts:
+            yield error
         if error["is_permanent"] and error["start"] > confirmed_at.get(error["event"], inf):
             yield error
     yield from (("refused but committed", event) for event in counts.keys() - possible)
@@ -241,9 +245,11 @@ def check_exactly_once(history: History) -> Violations:
 def check_refusals(history: History) -> Violations:
     for error in history.select("write_error", "read_error"):
         request = history.events[error["event"]] if "event" in error else error
+        age = error["time"] - request["time"]
         if (
             error["is_permanent"]
             and error["code"] != "version_conflict"
+            and not (error["code"] == "stale_basis" and age > BASIS_WINDOW_SECONDS)
             and request.get("circle", "root") in request["circles"]
             and error["time"] < history.valid_until.get(request["grant"], inf)
         ):
@@ -254,7 +260,7 @@ def check_replaced_disks(history: History) -> Violations:
     served: dict[tuple[int, str], int] = defaultdict(int)
     required: dict[tuple[int, str], int] = defaultdict(int)
     records = history.select("disk_replacement", *READS)
-    for record in sorted(records, key=lambda item: item.get("start", item["time"])):
+    for record in sorted(records, key=lambda item: item["start" if "start" in item else "time"]):
         node, station = record["node"], ORGANIZATION_BY_NODE[record["node"]]
         if record["type"] == "disk_replacement":
             # A mirror may lag, so it is compared only with what this node had already served.

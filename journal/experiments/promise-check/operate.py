@@ -201,7 +201,6 @@ class Operator:
         run_command("rm", "-rf", snapshot)
         self.stop_node()
         self.copy_disk(self.image if self.image.exists() else self.node / "data", snapshot)
-        os.sync()
         self.start_node()
 
     def copy_disk(self, source: Path, destination: Path) -> None:
@@ -210,6 +209,7 @@ class Operator:
             run_command("umount", self.disk)
         run_command("rm", "-rf", destination)
         run_command("cp", "-a", source, destination)
+        os.sync()
         if has_image:
             run_command("mount", "-o", "loop", self.image, self.disk)
 
