@@ -44,6 +44,7 @@ Ten targets ran for 25 s each without a sanitizer, with 14,000 to 2.2 million ex
 nine that did not crash. `ledger_files` found a panic and an unbounded allocation for a manifest
 whose snapshot catalog points outside its files. Both need a matching CRC, so they are unlikely on
 a real disk. The catalog is now validated when it is opened, and 23,000 further executions passed.
+`ledger_copies`, which was added later, ran 37,767 executions in 90 s without a failure.
 
 ## The check ran out of file descriptors
 

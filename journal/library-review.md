@@ -52,7 +52,7 @@ split verdicts, lose a confirmed commit or leak a body. The defects below were f
 |---|---|---|
 | `011b03e`, `39d4a7e`, `3dcf255`, `52a4617` | A real quarantine, a lost revocation, unexplained corruption and unsynced file names are detected. | Stricter. |
 | `381d0fa`, `4935196`, `35da99a`, `cac45f7`, `5b0dc17`, `2e19c46` | New cases. | Stricter. |
-| `9cef1ed` | The long revocation log has 400,000 entries instead of 160,000. Mocks serve no segments. | Stricter, but no mock sends a false segment. |
+| `9cef1ed` | The long revocation log has 400,000 entries instead of 160,000. Mocks serve no segments. | Stricter. `false_segments_change_no_verdict` was added later, and fails if a node skips the hash of a segment. |
 | `67cb8fa` | A mock repeats unconfirmed messages on a new session. | As strict: a message that a node has received is not repeated. |
 | `a654e43` | Port ranges. The generator accepts `unknown_grant` for an agent whose person it has also revoked. | As strict. |
 | `5ab225d`, `722ea42` | A delayed fsync fails by the fault at its end instead of its start. A mock serves and announces a run under one lock. | As strict. |

@@ -3,14 +3,15 @@
 use std::io::Read;
 use std::thread;
 
-use realmlog_core::{EvidenceCache, RealmState, SignaturePolicy, VerifiedRun, Verifier};
+use realmlog_core::{
+    EvidenceCache, RealmState, SignaturePolicy, VerifiedRun, Verifier, WindowHistory,
+};
 use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, Timestamp};
 use serde::Serialize;
 
 use crate::container::{FileKind, FrameReader};
 use crate::error::AuditError;
 use crate::export::AuditPage;
-use crate::window_history::WindowHistory;
 
 /// Pages whose signatures are verified at once, one thread each.
 const PARALLEL_PAGE_COUNT: usize = 8;

@@ -10,7 +10,6 @@ mod export;
 mod export_verifier;
 mod proof;
 mod source;
-mod window_history;
 
 pub use container::FileKind;
 pub use encoded::Encoded;

@@ -31,7 +31,7 @@ pub use evidence::{
 };
 pub use realm::{
     BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RunJob,
-    RunOutcome, StateDelta,
+    RunOutcome, StateDelta, WindowHistory,
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{

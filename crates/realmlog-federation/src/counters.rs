@@ -36,13 +36,6 @@ macro_rules! define_counters {
                 FederationCounters { $($name: self.$name.0.load(Ordering::Relaxed),)* }
             }
         }
-
-        impl FederationCounters {
-            /// Returns the name, description and value of every counter.
-            pub fn list_values(&self) -> Vec<(&'static str, &'static str, u64)> {
-                vec![$((stringify!($name), $help, self.$name),)*]
-            }
-        }
     };
 }
 

@@ -161,11 +161,6 @@ impl Ledger {
         )
     }
 
-    /// Returns the caller's value `name` for `realm`.
-    pub fn get_realm_metadata(&self, realm: &RealmId, name: &str) -> Option<Bytes> {
-        self.shared.lock_content().state.lock().metadata.get(name)?.get(realm).cloned()
-    }
-
     /// Lists the realms that have the caller's value `name`.
     pub fn list_realm_metadata(&self, name: &str) -> Vec<(RealmId, Bytes)> {
         let values = self.shared.lock_content().state.lock().metadata.get(name).cloned();

@@ -37,5 +37,5 @@ pub use keys::StationKeys;
 pub use peers::PeerServices;
 pub use scheduling::{ClientId, encode_outcomes};
 pub use station::{Station, StationParts};
-pub use status::{Leadership, RecoveryStatus, StationStatus};
+pub use status::{RecoveryStatus, StationStatus};
 pub use submission::Submitter;

@@ -23,7 +23,7 @@ use crate::counters::Counters;
 use crate::errors::{convert_check_error, convert_ledger_error};
 use crate::keys::KeyRing;
 use crate::leader_requests::{LeaderRequest, register_leader_handler};
-use crate::machine::{Machine, RecordKey, SharedState, publish_if_changed};
+use crate::machine::{Machine, RecordKey, SharedState};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
@@ -33,8 +33,8 @@ use crate::scheduling::{
 use crate::submission::register_submission_handler;
 use crate::workers::Workers;
 use crate::{
-    AuthorityView, ControlReceipt, Leadership, PeerServices, RevocationReport, StationConfig,
-    StationCounters, StationKeys, StationStatus,
+    AuthorityView, ControlReceipt, PeerServices, RevocationReport, StationConfig, StationCounters,
+    StationKeys, StationStatus,
 };
 use crate::{ClientId, Submitter};
 
@@ -58,7 +58,6 @@ pub struct StationParts {
 #[derive(Clone)]
 pub struct Station {
     node: Arc<Node>,
-    leadership: watch::Receiver<Leadership>,
     tasks: Arc<Mutex<JoinSet<()>>>,
 }
 
@@ -106,13 +105,11 @@ impl Station {
             config,
         });
         register_handlers(&node);
-        let (leadership_sender, leadership) = watch::channel(node.get_leadership());
         let mut tasks = JoinSet::new();
-        tasks.spawn(publish_leadership(node.clone(), leadership_sender));
         tasks.spawn(run_dispatcher(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         start_maintenance(&node, &mut tasks);
-        Ok(Self { node, leadership, tasks: Arc::new(Mutex::new(tasks)) })
+        Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })
     }
 
     /// Connects the station to the federation layer. Only the first call has an effect.
@@ -153,11 +150,6 @@ impl Station {
     /// Returns whether this node leads.
     pub fn is_leader(&self) -> bool {
         self.node.is_leader()
-    }
-
-    /// Subscribes to changes of the leader.
-    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
-        self.leadership.clone()
     }
 }
 
@@ -322,12 +314,4 @@ fn register_handlers(node: &Arc<Node>) {
             node.consensus.report_corruption(description);
         }
     }));
-}
-
-async fn publish_leadership(node: Arc<Node>, sender: watch::Sender<Leadership>) {
-    let mut health = node.consensus.watch_health();
-    health.mark_changed();
-    while health.changed().await.is_ok() {
-        publish_if_changed(&sender, node.get_leadership());
-    }
 }

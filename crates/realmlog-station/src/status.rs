@@ -6,17 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 
-/// Which node is the organization's leader and gateway.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Leadership {
-    /// Whether this node leads.
-    pub is_leader: bool,
-    /// The leader, while this node is in contact with one.
-    pub leader_node: Option<NodeIndex>,
-    /// The Raft term.
-    pub term: u64,
-}
-
 /// One node's applied state, read without a barrier.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StationStatus {
@@ -56,21 +45,16 @@ pub struct RecoveryStatus {
 }
 
 impl Node {
-    pub fn get_leadership(&self) -> Leadership {
-        let health = self.consensus.get_health();
-        Leadership { is_leader: health.is_leader(), leader_node: health.leader, term: health.term }
-    }
-
     pub fn get_status(&self) -> StationStatus {
-        let Leadership { is_leader, leader_node, .. } = self.get_leadership();
+        let health = self.consensus.get_health();
         let recovery = self
             .list_unreported_organizations()
             .map(|unreported_organizations| RecoveryStatus { unreported_organizations });
         let station_time = self.consensus.get_status().time_ms;
         let state = self.read_state();
         StationStatus {
-            is_leader,
-            leader_node,
+            is_leader: health.is_leader(),
+            leader_node: health.leader,
             signing_blocked_reason: self
                 .get_signer(&state)
                 .err()

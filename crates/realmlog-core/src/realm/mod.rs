@@ -13,6 +13,7 @@ mod preconditions;
 mod prefetch;
 mod reducer;
 mod state_map;
+mod window_history;
 mod write_log;
 
 pub use apply::{RunJob, RunOutcome};
@@ -28,6 +29,7 @@ use realmlog_protocol::{
 };
 pub use state_map::Circle;
 use state_map::StateMap;
+pub use window_history::WindowHistory;
 
 use crate::{Head, commit_log::CommitLog, verify::EventFacts};
 

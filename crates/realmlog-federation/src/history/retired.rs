@@ -5,13 +5,10 @@
 //! memory until it reaches a valid commit under a current key, which hashes all earlier ones. Only
 //! then are the same pages fetched again and applied.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use foldhash::HashSet;
-use realmlog_core::{CommitSummary, History, Pending, RealmState, VerifiedCommit};
-use realmlog_protocol::limits::{BASIS_WINDOW_EVENTS, BASIS_WINDOW_MILLISECONDS};
-use realmlog_protocol::{EventId, Hash, RealmId};
+use realmlog_core::{RealmState, VerifiedCommit, WindowHistory};
+use realmlog_protocol::{Hash, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::Context;
@@ -19,49 +16,9 @@ use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 
-/// The part of a log that rules V6 and V7 can still refer to.
-#[derive(Default)]
-struct BasisWindow {
-    first_number: u64,
-    commits: VecDeque<(CommitSummary, Vec<EventId>)>,
-    event_ids: HashSet<EventId>,
-}
-
-impl BasisWindow {
-    fn append_commit(&mut self, head: CommitSummary, commit: &VerifiedCommit) {
-        let ids: Vec<_> = commit.get_entries().iter().map(|entry| entry.get_event_id()).collect();
-        self.event_ids.extend(&ids);
-        self.commits.push_back((head, ids));
-        while let Some((successor, _)) = self.commits.get(1)
-            && (head.timestamp - successor.timestamp > BASIS_WINDOW_MILLISECONDS
-                || head.event_count - successor.event_count > BASIS_WINDOW_EVENTS)
-            && let Some((_, ids)) = self.commits.pop_front()
-        {
-            ids.iter().for_each(|id| _ = self.event_ids.remove(id));
-            self.first_number += 1;
-        }
-    }
-}
-
-impl History for BasisWindow {
-    fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
-        let index = commit_number.checked_sub(self.first_number);
-        let commit = index.and_then(|index| self.commits.get(index as usize));
-        commit.map(|(summary, _)| *summary).ok_or_else(|| {
-            Pending::HistoryUnavailable(format!(
-                "commit {commit_number} is outside the basis window"
-            ))
-        })
-    }
-
-    fn contains_event(&self, event_id: &EventId, _basis_number: u64) -> Result<bool, Pending> {
-        Ok(self.event_ids.contains(event_id))
-    }
-}
-
 struct DryRun {
     state: RealmState,
-    window: BasisWindow,
+    window: WindowHistory,
 }
 
 impl DryRun {
@@ -70,7 +27,7 @@ impl DryRun {
             let verdict = self.state.apply_commit(commit, &self.window);
             verdict.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
             if let Some(head) = self.state.get_head() {
-                self.window.append_commit(head.into(), commit);
+                self.window.append_commit(commit, head);
             }
         }
         Ok(self)
@@ -107,7 +64,8 @@ impl Context {
         source: Link,
         last_number: u64,
     ) -> Result<Vec<(PageRequest, Hash)>> {
-        let mut dry_run = DryRun { state: RealmState::new(realm), window: BasisWindow::default() };
+        let mut dry_run =
+            DryRun { state: RealmState::new(realm), window: WindowHistory::default() };
         let mut request =
             PageRequest { realm, first_number: 0, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
         let mut pages = Vec::new();

@@ -41,7 +41,7 @@ fn governed_ledger_reopens_at_the_state_in_which_its_checkpoint_began() {
         (ledger.get_control_record_count(), ledger.read_control_record(1).unwrap()),
         (1, None)
     );
-    assert_eq!(ledger.get_realm_metadata(&realm, "note"), None);
+    assert_eq!(ledger.list_realm_metadata("note"), []);
     fixture.assert_entries(ledger, saved_count);
 
     fixture.realm = saved_model;

@@ -33,9 +33,7 @@ use realmlog_protocol::{
 };
 pub(crate) use records::RecordKey;
 pub(crate) use signed_checkpoint::SignedCheckpoint;
-pub(crate) use state::{
-    Recovery, RecoveryProgress, SharedState, StationState, compute_rank, publish_if_changed,
-};
+pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
 
 use crate::counters::Counters;
 use crate::workers::Workers;

@@ -242,6 +242,6 @@ impl SharedState {
     }
 }
 
-pub(crate) fn publish_if_changed<T: Copy + PartialEq>(sender: &watch::Sender<T>, value: T) {
+fn publish_if_changed<T: Copy + PartialEq>(sender: &watch::Sender<T>, value: T) {
     sender.send_if_modified(|current| std::mem::replace(current, value) != value);
 }

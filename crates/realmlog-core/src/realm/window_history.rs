@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
-use realmlog_core::{CommitSummary, Head, History, Pending, VerifiedCommit};
 use realmlog_protocol::EventId;
 use realmlog_protocol::limits::{BASIS_WINDOW_EVENTS, BASIS_WINDOW_MILLISECONDS};
 
+use super::{CommitSummary, History};
+use crate::{Head, Pending, VerifiedCommit};
+
+/// The part of a log that rules V6 and V7 can still refer to. An older basis gets no verdict.
 #[derive(Default)]
-pub(crate) struct WindowHistory {
+pub struct WindowHistory {
     first_number: u64,
     /// From commit `first_number` on, each with its entry count.
     commits: VecDeque<(CommitSummary, usize)>,
