@@ -1,6 +1,6 @@
-# Independent checks: reference verifier, mock peers, fuzzing
+# Independent checks: reference verifier, mock peers, fuzzing, promise check
 
-The crates' own tests share their authors' reading of the rules. These three checks take their
+The crates' own tests share their authors' reading of the rules. These checks take their
 expectations from `docs/` instead. [docs/testing.md](../docs/testing.md) has the commands.
 
 ## Reference verifier
@@ -51,3 +51,49 @@ a real disk. The catalog is now validated when it is opened, and 23,000 further 
 A run on two cores failed with "Too many open files". The 113 mocks gossiped the directory with each other, and their
 process reached its limit of 20,000 descriptors after 16 s. From then on a mock's dial or accept could fail, which may
 explain the intermittent failures above, although that is not shown. Mocks no longer dial to gossip. No case, timeout or seed changed.
+
+## Promise check
+
+An earlier independent check of `de3c45e` found 0 violations in 87,000 events and 330,000 revocations, and detected 14 of 14 altered histories. Its tools were lost.
+An independent operator run of `de3c45e` from the docs passed 39 of 39 operator steps and 7 of 7 new-user steps with 0 violations.
+
+[`experiments/promise-check`](experiments/promise-check/README.md) was then written from the docs and the Python SDK, without reading the Rust source. It lists the promises
+and what it leaves out. Eleven nodes ran on separate 1-core virtual machines, and two recorders with seeds of their own on a twelfth, which reached every node during partitions.
+Partitions dropped real packets, and a power loss dropped unsynced writes. The third organization ran on loop devices for block-level snapshots, so for it a power loss was only a kill.
+
+| Run | Build | Faults | Events | Revocations | Violations |
+|---|---|---|---|---|---|
+| 311 | `79ce6bb` | 24 leader kills and pauses, two-way and one-way partitions, a power loss of all nodes. Twice in each station, a node with an empty or stale disk and nodes that had missed commits were the only majority | 196,448 | 2,064 | 0 |
+| 312 | `79ce6bb` | 91 random, overlapping steps with partial partitions, pauses, power loss and 5 disk replacements | 171,349 | 1,976 | **15 stale reads** |
+| 313 | `79ce6bb` | Three partitions of 10 s and one of 300 s | 695,279 | 9,022 | 0, after a correction of the checker |
+| 314 | `a810bcd` | 24 leader kills and pauses, 19 disk replacements, power loss under 5% packet loss and on slow disks | 187,939 | 1,817 | **159 stale reads, 52 false denials** |
+| 315 | `56f6712` | 25 disk replacements, three of them on slow links with a kill or pause 7 s later. No delay between organizations | 331,192 | 3,115 | 0 |
+
+The checker detected 29 of 29 alterations of run 311. `realmlog check clients` ran on a second federation on the same machines during that run's partitions and power loss, with 0 violations
+in 32,773 events. On `a810bcd`, `check faults` passed seeds 290000 to 290015, and `check byzantine` seed 290000. [guarantees.md](../docs/guarantees.md#recovery-times) has the recovery times.
+
+**The finding.** A node with an empty or stale disk answered reads of other organizations' realms as soon as its station had recovered, while its mirror was still replaying.
+It served commit 31 of a realm of which it had served commit 3,661, and called an existing record absent. Once the workload added members later in the log, it also refused them with
+`not_realm_member` and `unknown_realm`, which clients do not retry. Only reads without `min_commit` were affected, and no run lost, forked or duplicated an event.
+Run 311 missed it, probably because its mirrors caught up while the stations had no majority. Reads now [wait for the siblings' heads](../docs/federation.md#pulling), which run 315 checked
+with about a quarter of run 314's data on each node.
+
+Two alarms were the check's own mistakes:
+
+- Run 313 first reported 106 valid events as refused. All were `expired` with `stale_basis` at an age of 607 s or more, as rule V6 requires. The corrected rule passed on the same record.
+- In run 314 a node discarded a corrupt mirror after a power loss. The short file came from the check's own unsynced copy of a stale disk. The node fetched the mirror again.
+
+## One-hour soak
+
+`experiments/soak/soak.toml` ran on `79ce6bb` with `--rate-multiplier 2.5 --seed 310001` on an 8-core virtual machine, and `sample_nodes.py` sampled its 12 nodes. The disk set the rate of 1,000 events/s:
+an event takes about 5 KB over all nodes, and 24 GB were free. The run passed with 3.6 million events, 0 violations, and a commit and delivery p99 of 108 ms.
+
+| Five minutes ending at minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Commit p99 of the median half second, ms | 98 | 102 | 99 | 99 | 99 | 98 |
+| Anonymous memory, mean of the nodes, MiB | 46 | 55 | 64 | 70 | 75 | 80 |
+| Anonymous memory, largest node, MiB | 58 | 73 | 81 | 90 | 96 | 104 |
+| File descriptors, largest node | 144 | 157 | 160 | 176 | 178 | 182 |
+
+Latency is flat. Memory and descriptors are not, although their growth slows. The workload added 333 realms and 7,330 grants, so this run cannot separate state from a leak;
+[storage-engine.md](storage-engine.md#memory-over-a-long-run) has a control with constant state.
