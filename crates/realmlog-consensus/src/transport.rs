@@ -21,7 +21,9 @@ impl Network for SiblingLinks {
             MessageClass::Log => Priority::Normal,
             MessageClass::Snapshot => Priority::Low,
         };
-        self.0.send(Link::Sibling(target), CHANNEL.with_priority(priority), &message).is_ok()
+        let (session, channel) =
+            (self.0.get_session(Link::Sibling(target)), CHANNEL.with_priority(priority));
+        session.is_some_and(|session| session.send_owned(channel, message.into()).is_ok())
     }
 
     fn is_connected(&self, target: NodeIndex) -> bool {

@@ -5,6 +5,7 @@
 //! The streams are interleaved as chunks with a big-endian `u16` header (priority in the top 2
 //! bits, length in the low 14), so a large frame never delays one of higher priority.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
 
@@ -22,8 +23,11 @@ const MAX_CHUNK_BYTES: usize = (1 << 14) - 1;
 /// Chunk headers without content: a sign of life, and a request for one.
 const KEEPALIVE_HEADER: u16 = 0xC000;
 const PING_HEADER: u16 = 0xC001;
-/// An empty buffer that once held more than this releases its memory.
-const MAX_RETAINED_BYTES: usize = 256 << 10;
+/// One byte and two varints.
+const MAX_HEADER_BYTES: usize = 21;
+/// A shorter payload is copied behind the previous one.
+const MIN_SEGMENT_BYTES: usize = 32 << 10;
+const MAX_TAIL_BYTES: usize = 96 << 10;
 
 /// The order in which queued frames are written. Frames keep their order only within a priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,19 +80,23 @@ pub(crate) struct Encoder {
 }
 
 impl Encoder {
-    pub fn push_frame(&mut self, channel: Channel, kind: FrameKind, payload: &[u8]) {
+    pub fn push_frame(&mut self, channel: Channel, kind: FrameKind, payload: Cow<'_, [u8]>) {
         let (kind_bits, request_id) = match kind {
             FrameKind::OneWay => (0, None),
             FrameKind::Request(id) => (1, Some(id)),
             FrameKind::Response(id) => (2, Some(id)),
             FrameKind::NoResponse(id) => (3, Some(id)),
         };
-        let queue = &mut self.queues[channel.priority as usize];
-        queue.bytes.put_u8(kind_bits << 6 | channel.number & 0x3F);
+        let mut header = [0; MAX_HEADER_BYTES];
+        let mut unused = &mut header[..];
+        unused.put_u8(kind_bits << 6 | channel.number & 0x3F);
         if let Some(request_id) = request_id {
-            put_varint(&mut queue.bytes, request_id);
+            put_varint(&mut unused, request_id);
         }
-        put_varint(&mut queue.bytes, payload.len() as u64);
+        put_varint(&mut unused, payload.len() as u64);
+        let header_length = MAX_HEADER_BYTES - unused.len();
+        let queue = &mut self.queues[channel.priority as usize];
+        queue.append(header[..header_length].into());
         queue.append(payload);
     }
 
@@ -97,11 +105,11 @@ impl Encoder {
     }
 
     pub fn queued_bytes_at(&self, priority: Priority) -> usize {
-        self.queues[priority as usize].bytes.len()
+        self.queues[priority as usize].length
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.queues.iter().map(|queue| queue.bytes.len()).sum()
+        self.queues.iter().map(|queue| queue.length).sum()
     }
 
     /// Writes chunks until they total at least `byte_limit` bytes or the queues are empty, in one
@@ -114,7 +122,7 @@ impl Encoder {
         let mut chunks = Vec::from_iter(signal.map(|header| (header.to_be_bytes(), &[][..])));
         let mut drained_lengths = [0; PRIORITY_COUNT];
         for (priority_index, queue) in self.queues.iter().enumerate() {
-            for chunk in queue.bytes.chunks(MAX_CHUNK_BYTES) {
+            for chunk in queue.list_chunks() {
                 chunks.push((((priority_index << 14 | chunk.len()) as u16).to_be_bytes(), chunk));
                 drained_lengths[priority_index] += chunk.len();
                 if drained_lengths.iter().sum::<usize>() >= byte_limit {
@@ -131,8 +139,7 @@ impl Encoder {
             return Err(io::ErrorKind::WriteZero.into());
         }
         for (queue, length) in self.queues.iter_mut().zip(drained_lengths) {
-            queue.bytes.advance(length);
-            queue.release_excess_memory();
+            queue.consume_bytes(length);
         }
         Ok(())
     }
@@ -260,27 +267,48 @@ fn parse_header(header: &[u8], priority: Priority) -> io::Result<Option<PartialF
     Ok(Some(PartialFrame { channel, kind, length, payload }))
 }
 
-/// A byte queue that does not keep the memory of a past burst.
+/// A byte queue that does not keep the memory of a past burst. A large input stays in an allocation
+/// of its own, so that it is never copied to make room for another.
 #[derive(Default)]
 struct Buffer {
-    bytes: BytesMut,
-    peak_length: usize,
+    segments: VecDeque<Bytes>,
+    /// The bytes after `segments`.
+    tail: BytesMut,
+    length: usize,
 }
 
 impl Buffer {
-    fn append(&mut self, input: &[u8]) {
-        self.bytes.extend_from_slice(input);
-        self.peak_length = self.peak_length.max(self.bytes.len());
+    fn append(&mut self, input: Cow<'_, [u8]>) {
+        self.length += input.len();
+        let is_large = input.len() >= MIN_SEGMENT_BYTES;
+        if !self.tail.is_empty() && (is_large || self.tail.len() >= MAX_TAIL_BYTES) {
+            self.segments.push_back(self.tail.split().freeze());
+        }
+        match is_large {
+            true => self.segments.push_back(input.into_owned().into()),
+            false => self.tail.extend_from_slice(&input),
+        }
     }
 
-    fn release_excess_memory(&mut self) {
-        if self.peak_length > MAX_RETAINED_BYTES && self.bytes.is_empty() {
-            *self = Self::default();
+    fn list_chunks(&self) -> impl Iterator<Item = &[u8]> {
+        let slices = self.segments.iter().map(|segment| &segment[..]).chain([&self.tail[..]]);
+        slices.flat_map(|slice| slice.chunks(MAX_CHUNK_BYTES))
+    }
+
+    fn consume_bytes(&mut self, mut byte_count: usize) {
+        self.length -= byte_count;
+        while let Some(segment) = self.segments.pop_front_if(|segment| segment.len() <= byte_count)
+        {
+            byte_count -= segment.len();
+        }
+        match self.segments.front_mut() {
+            Some(segment) => segment.advance(byte_count),
+            None => self.tail.advance(byte_count),
         }
     }
 }
 
-fn put_varint(output: &mut BytesMut, mut value: u64) {
+fn put_varint(output: &mut impl BufMut, mut value: u64) {
     while value >= 0x80 {
         output.put_u8(value as u8 | 0x80);
         value >>= 7;
@@ -324,7 +352,7 @@ mod tests {
             let kinds = [FrameKind::OneWay, FrameKind::Request(id << 40), FrameKind::Response(id)];
             let kind = kinds[rng.random_range(0..3)];
             let payload = Bytes::from(vec![id as u8; (1 << rng.random_range(0..17)) - 1]);
-            encoder.push_frame(channel, kind, &payload);
+            encoder.push_frame(channel, kind, payload[..].into());
             expected.push(DecodedFrame { channel, kind, payload });
             encoder.push_signal(Signal::Ping);
             encoder.drain_chunks(&mut wire, 0).unwrap();
@@ -345,9 +373,17 @@ mod tests {
     #[test]
     fn high_priority_frame_overtakes_partly_sent_low_priority_frame() {
         let (mut encoder, mut wire) = (Encoder::default(), Vec::new());
-        encoder.push_frame(Channel::new(1, Priority::Low), FrameKind::OneWay, &vec![0; 1 << 20]);
+        encoder.push_frame(
+            Channel::new(1, Priority::Low),
+            FrameKind::OneWay,
+            vec![0; 1 << 20].into(),
+        );
         encoder.drain_chunks(&mut wire, 0).unwrap();
-        encoder.push_frame(Channel::new(2, Priority::High), FrameKind::OneWay, b"revocation");
+        encoder.push_frame(
+            Channel::new(2, Priority::High),
+            FrameKind::OneWay,
+            b"revocation".into(),
+        );
         encoder.drain_chunks(&mut wire, 0).unwrap();
         let frames = decode_frames(&mut Decoder::default(), &wire).unwrap();
         assert_eq!(frames.len(), 1);

@@ -1,5 +1,6 @@
 //! The sending side of one connection: bounded queues and outstanding requests.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
@@ -93,7 +94,12 @@ impl Session {
 
     /// Queues a one-way frame. On an error nothing is queued.
     pub fn send(&self, channel: Channel, payload: &[u8]) -> Result<(), TransportError> {
-        self.queue_frame(channel, FrameKind::OneWay, payload, None)
+        self.queue_frame(channel, FrameKind::OneWay, payload.into(), None)
+    }
+
+    /// Like [`Self::send`], but a large `payload` is not copied.
+    pub fn send_owned(&self, channel: Channel, payload: Vec<u8>) -> Result<(), TransportError> {
+        self.queue_frame(channel, FrameKind::OneWay, payload.into(), None)
     }
 
     /// Queues a request now, so that calls pipeline in order, and returns its future response.
@@ -106,7 +112,7 @@ impl Session {
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, receiver) = oneshot::channel();
         let request = self
-            .queue_frame(channel, FrameKind::Request(request_id), payload, Some(sender))
+            .queue_frame(channel, FrameKind::Request(request_id), payload.into(), Some(sender))
             .map(|()| PendingRequest { session: self.clone(), request_id });
         async move {
             let _request = request?;
@@ -147,7 +153,7 @@ impl Session {
         &self,
         channel: Channel,
         kind: FrameKind,
-        payload: &[u8],
+        payload: Cow<'_, [u8]>,
         response_sender: Option<ResponseSender>,
     ) -> Result<(), TransportError> {
         let byte_count = payload.len();
@@ -187,7 +193,7 @@ impl Session {
 impl Session {
     /// Queues a one-way frame without checking any bound, and without scheduling a flush.
     pub(crate) fn push_unchecked_frame(&self, channel: Channel, payload: &[u8]) {
-        self.0.state.lock().encoder.push_frame(channel, FrameKind::OneWay, payload);
+        self.0.state.lock().encoder.push_frame(channel, FrameKind::OneWay, payload.into());
     }
 
     pub(crate) fn new(info: SessionInfo, flush_tick: Arc<FlushTick>) -> Self {
@@ -329,7 +335,8 @@ impl Responder {
     /// Queues the response. If it does not fit, the caller gets [`TransportError::NoResponse`].
     pub fn respond(mut self, payload: &[u8]) {
         let kind = FrameKind::Response(self.request_id);
-        self.is_answered = self.session.queue_frame(self.channel, kind, payload, None).is_ok();
+        self.is_answered =
+            self.session.queue_frame(self.channel, kind, payload.into(), None).is_ok();
     }
 }
 
@@ -338,7 +345,7 @@ impl Drop for Responder {
         if !self.is_answered {
             // If even this frame does not fit, the caller's timeout ends the request.
             let kind = FrameKind::NoResponse(self.request_id);
-            let _ = self.session.queue_frame(self.channel, kind, &[], None);
+            let _ = self.session.queue_frame(self.channel, kind, Cow::default(), None);
         }
     }
 }
