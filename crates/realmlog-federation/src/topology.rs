@@ -65,6 +65,16 @@ impl Topology {
         self.audiences.lock().get(realm).cloned()
     }
 
+    /// Returns the audience of each of `realms`, or `None` if it has no other organization.
+    pub fn find_shared_audiences<'a>(
+        &self,
+        realms: impl Iterator<Item = &'a RealmId>,
+    ) -> Vec<Option<Arc<Audience>>> {
+        let audiences = self.audiences.lock();
+        let is_shared = |audience: &&Arc<Audience>| !audience.organizations.is_empty();
+        realms.map(|realm| audiences.get(realm).filter(is_shared).cloned()).collect()
+    }
+
     pub fn find_peer_index(&self, organization: &OrganizationId) -> Option<usize> {
         self.peer_indexes.lock().get(organization).copied()
     }

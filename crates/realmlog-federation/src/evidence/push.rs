@@ -26,8 +26,9 @@ impl Context {
     /// Pushes the evidence of each use to every organization of its realm.
     pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
         let mut ids_by_peer = BTreeMap::<(Urgency, OrganizationId), Vec<EvidenceId>>::new();
-        for (realm, ids) in uses {
-            let Some(audience) = self.topology.get_audience(realm) else { continue };
+        let audiences = self.topology.find_shared_audiences(uses.iter().map(|(realm, _)| realm));
+        for ((_, ids), audience) in uses.iter().zip(audiences) {
+            let Some(audience) = audience else { continue };
             let mut offers = self.evidence_source.offers.lock();
             for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
                 if !offers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes)) {
