@@ -35,5 +35,6 @@ pub use realm::{
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{
-    RunError, Unverified, VerifiedCommit, VerifiedEntry, VerifiedEvent, VerifiedRun, Verifier,
+    BoxedEntry, RunError, Unverified, VerifiedCommit, VerifiedEntry, VerifiedEvent, VerifiedRun,
+    Verifier,
 };

@@ -47,16 +47,24 @@ impl Verifier<'_> {
         &self,
         entries: Vec<Entry>,
     ) -> Vec<Result<VerifiedEntry, Box<Unverified<Entry>>>> {
+        self.verify_boxed_entries(entries.into_iter().map(|entry| Box::new([entry])).collect())
+    }
+
+    /// Like [`Self::verify_entries`], but a valid entry is not copied.
+    pub fn verify_boxed_entries(
+        &self,
+        entries: Vec<BoxedEntry>,
+    ) -> Vec<Result<VerifiedEntry, Box<Unverified<Entry>>>> {
         let resolved =
-            self.resolve_entries(&Vec::from_iter(entries.iter().map(|entry| (entry, None))));
+            self.resolve_entries(&Vec::from_iter(entries.iter().map(|entry| (&entry[0], None))));
         let mut batch = SignatureBatch::with_capacity(self.policy, entries.len());
         let slots: Vec<_> = entries
             .iter()
             .zip(&resolved)
-            .map(|(entry, resolved)| resolved.queue_signatures(entry, &mut batch))
+            .map(|(entry, resolved)| resolved.queue_signatures(&entry[0], &mut batch))
             .collect();
         let results = batch.verify();
-        let inputs = entries.into_iter().map(|entry| Box::new([entry])).zip(resolved).zip(slots);
+        let inputs = entries.into_iter().zip(resolved).zip(slots);
         inputs.map(|((entry, resolved), slots)| resolved.conclude(entry, slots, &results)).collect()
     }
 

@@ -29,6 +29,14 @@ impl Verifier<'_> {
         &self,
         events: Vec<SignedEvent>,
     ) -> Vec<Result<VerifiedEvent, Box<Unverified<SignedEvent>>>> {
+        self.verify_boxed_events(events.into_iter().map(Box::new).collect())
+    }
+
+    /// Like [`Self::verify_events`], but a valid event is not copied.
+    pub fn verify_boxed_events(
+        &self,
+        events: Vec<Box<SignedEvent>>,
+    ) -> Vec<Result<VerifiedEvent, Box<Unverified<SignedEvent>>>> {
         let resolved = self.resolve_events(events.iter().map(|event| (&event.content, None)));
         let mut batch = SignatureBatch::with_capacity(self.policy, events.len());
         let slots: Vec<_> = events
@@ -40,8 +48,8 @@ impl Verifier<'_> {
         let inputs = events.into_iter().zip(resolved).zip(slots);
         let verdicts =
             inputs.map(|((event, resolved), slot)| match resolved.conclude(slot, &results) {
-                Ok(facts) => Ok(VerifiedEvent { event: Box::new(event), facts }),
-                Err(error) => Err(Box::new(Unverified { input: event, error: *error })),
+                Ok(facts) => Ok(VerifiedEvent { event, facts }),
+                Err(error) => Err(Box::new(Unverified { input: *event, error: *error })),
             });
         verdicts.collect()
     }

@@ -12,7 +12,7 @@ pub(crate) use events::check_target_realm;
 use realmlog_protocol::{ErrorCode, Hash, Rejection, Resume, Signed, StationSignature, require};
 pub use runs::{RunError, VerifiedRun};
 pub(crate) use verified::EventFacts;
-pub use verified::{VerifiedCommit, VerifiedEntry, VerifiedEvent};
+pub use verified::{BoxedEntry, VerifiedCommit, VerifiedEntry, VerifiedEvent};
 
 use crate::{CheckError, EvidenceCache, SignaturePolicy, VerifiedStation};
 

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::{VerifiedBundle, VerifiedCheckpoint, VerifiedStation};
 
 /// An array, so that the vector of a commit with one entry converts to it without a copy.
-pub(super) type BoxedEntry = Box<[Entry; 1]>;
+pub type BoxedEntry = Box<[Entry; 1]>;
 
 /// What stage 1 derives from an event.
 #[derive(Clone, Debug)]

@@ -38,7 +38,7 @@ impl Machine {
         let parts = decode_parts(format, encoded_entries).ok()?;
         let mut restored = Vec::with_capacity(count_entries(&parts));
         for (entries, bodies) in parts {
-            for (result, body) in verifier.verify_entries(entries).into_iter().zip(bodies) {
+            for (result, body) in verifier.verify_boxed_entries(entries).into_iter().zip(bodies) {
                 restored.push((result.ok()?, body));
             }
         }
@@ -67,7 +67,7 @@ impl Machine {
     }
 
     fn restore_part(&self, (entries, bodies): Part) -> Result<Vec<EntryWithBody>, Failure> {
-        self.load_required_evidence(&list_entry_evidence(entries.iter()))?;
+        self.load_required_evidence(&list_entry_evidence(entries.iter().map(|entry| &entry[0])))?;
         let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
         let conclude_entry = |(mut result, body): (Result<_, Box<Unverified<Entry>>>, _)| loop {
             match result.map_err(|unverified| *unverified) {
@@ -83,7 +83,7 @@ impl Machine {
                 Err(Unverified { error, .. }) => return Err(error.into()),
             }
         };
-        verifier.verify_entries(entries).into_iter().zip(bodies).map(conclude_entry).collect()
+        verifier.verify_boxed_entries(entries).into_iter().zip(bodies).map(conclude_entry).collect()
     }
 
     /// Applies the station's own rules, which are stricter than the realm's. The positions in the

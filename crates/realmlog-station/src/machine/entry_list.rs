@@ -6,6 +6,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_core::BoxedEntry;
 use realmlog_crypto::MerklePath;
 use realmlog_protocol::{Admission, BatchSignature, Body, Entry};
 
@@ -22,7 +23,7 @@ pub(crate) enum ProposalFormat {
 }
 
 /// Consecutive entries of a proposal, and their bodies.
-pub(super) type Part = (Vec<Entry>, Vec<Option<Body>>);
+pub(super) type Part = (Vec<BoxedEntry>, Vec<Option<Body>>);
 
 /// Appends `entries` in format 2.
 pub(super) fn encode_entries<'a>(
@@ -52,10 +53,10 @@ pub(crate) fn decode_parts(format: ProposalFormat, mut input: &[u8]) -> io::Resu
             let event = read_value(&mut input)?;
             let previous = entries.last().or_else(|| parts.last()?.0.last());
             let admission = match previous.filter(|_| format == ProposalFormat::Compact) {
-                Some(previous) => decode_difference(&previous.admission, &mut input)?,
+                Some(previous) => decode_difference(&previous[0].admission, &mut input)?,
                 None => read_value(&mut input)?,
             };
-            entries.push(Entry { event, admission });
+            entries.push(Box::new([Entry { event, admission }]));
             bodies.push(read_value(&mut input)?);
         }
         parts.push((entries, bodies));
@@ -140,7 +141,10 @@ mod tests {
             let parts = decode_parts(format, &bytes).unwrap().into_iter();
             assert!(
                 parts
-                    .flat_map(|(entries, bodies)| entries.into_iter().zip(bodies))
+                    .flat_map(|(entries, bodies)| entries
+                        .into_iter()
+                        .flat_map(|entry| *entry)
+                        .zip(bodies))
                     .eq(entries.clone())
             );
             assert!((0..2000).all(|length| decode_parts(format, &bytes[..length]).is_err()));

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{
-    Action, Event, EvidenceId, OrganizationId, Signed, Transfer, decode, reject,
-};
+use realmlog_protocol::{Action, EvidenceId, OrganizationId, Transfer, decode, reject};
 use realmlog_transport::{Frame, Session};
 use tokio::time::Instant;
 
@@ -85,11 +83,9 @@ fn find_evidence_source(node: &Node, request: &Request) -> Option<OrganizationId
 }
 
 fn get_bare_transfer(work: &Work) -> Option<&Transfer> {
-    match work {
-        Work::Bare(Signed {
-            content: Event { action: Action::RealmTransfer(transfer), .. },
-            ..
-        }) => Some(transfer),
+    let Work::Bare(event) = work else { return None };
+    match &event.action {
+        Action::RealmTransfer(transfer) => Some(transfer),
         _ => None,
     }
 }
@@ -97,7 +93,7 @@ fn get_bare_transfer(work: &Work) -> Option<&Transfer> {
 fn list_evidence_ids(requests: &[Request]) -> Vec<EvidenceId> {
     let items = requests.iter().flat_map(|request| &request.jobs).map(|job| &job.item);
     let mut ids = list_entry_evidence(items.clone().filter_map(|item| match item {
-        Work::Admitted(entry) => Some(entry),
+        Work::Admitted(entry) => Some(&entry[0]),
         _ => None,
     }));
     let transfers = items.filter_map(get_bare_transfer);

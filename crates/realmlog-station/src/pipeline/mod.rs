@@ -16,8 +16,8 @@ use std::time::Duration;
 
 pub(crate) use intake::register_intake;
 use realmlog_consensus::Priority;
-use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{Entry, Rejection, SignedEvent, Timestamp};
+use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};
+use realmlog_protocol::{Rejection, SignedEvent, Timestamp};
 pub(crate) use receipts::Lookup;
 pub(crate) use responses::ResponsePool;
 use tokio::sync::oneshot;
@@ -36,9 +36,9 @@ const MAX_FLUSH_DELAY: Duration = Duration::from_millis(8);
 /// The events of one cycle by stage. Each list keeps the order of every request.
 #[derive(Default)]
 struct Cycle {
-    bare_events: Vec<Job<SignedEvent>>,
+    bare_events: Vec<Job<Box<SignedEvent>>>,
     verified_events: Vec<Job<VerifiedEvent>>,
-    peer_entries: Vec<Job<Entry>>,
+    peer_entries: Vec<Job<BoxedEntry>>,
     /// Ready to be ordered by this station.
     verified_entries: Vec<Job<VerifiedEntry>>,
     lookups: Vec<Job<Lookup>>,
@@ -47,7 +47,6 @@ struct Cycle {
 impl Cycle {
     fn new(Batch { events, requests, .. }: Batch) -> Self {
         let mut cycle = Self { bare_events: events, ..Self::default() };
-        // Jobs are large, so the lists must not grow by copying.
         let count_jobs = |is_counted: fn(&Work) -> bool| {
             let jobs = requests.iter().flat_map(|request| &request.jobs);
             jobs.filter(|job| is_counted(&job.item)).count()
@@ -63,7 +62,7 @@ impl Cycle {
             Work::Bare(item) => self.bare_events.push(Job { item, body, slot }),
             Work::Verified(item) => self.verified_events.push(Job { item, body, slot }),
             Work::Admitted(item) => self.peer_entries.push(Job { item, body, slot }),
-            Work::Lookup(item) => self.lookups.push(Job { item, body, slot }),
+            Work::Lookup(item) => self.lookups.push(Job { item: *item, body, slot }),
         }
     }
 }

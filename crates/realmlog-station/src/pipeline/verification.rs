@@ -1,6 +1,7 @@
 //! The checks that need no realm state: signatures in pooled batches, then bodies.
 
 use realmlog_core::{SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent, Verifier};
+use realmlog_crypto::prefetch_value;
 use realmlog_protocol::{Body, ErrorCode, Rejection, SignedEvent};
 
 use super::Cycle;
@@ -10,6 +11,7 @@ use crate::scheduling::Job;
 
 /// Brings the evidence of the cycle's bare events into the cache. Returns whether all of it exists.
 pub(super) fn load_event_evidence(node: &Node, cycle: &Cycle) -> Result<bool, Rejection> {
+    cycle.bare_events.iter().for_each(|job| prefetch_value(&*job.item));
     let mut ids = Vec::with_capacity(cycle.bare_events.len());
     ids.extend(cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()));
     let missing_ids = node.evidence.list_missing(&ids);
@@ -21,7 +23,7 @@ pub(super) fn verify_bare_events(node: &Node, cycle: &mut Cycle) {
     verify_jobs(
         node,
         std::mem::take(&mut cycle.bare_events),
-        |events| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_events(events),
+        |events| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_events(events),
         VerifiedEvent::get_event,
         &mut cycle.verified_events,
     );
@@ -32,16 +34,18 @@ pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
     verify_jobs(
         node,
         std::mem::take(&mut cycle.peer_entries),
-        |entries| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_entries(entries),
+        |entries| {
+            Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_entries(entries)
+        },
         VerifiedEntry::get_event,
         &mut cycle.verified_entries,
     );
 }
 
-fn verify_jobs<Input, Output>(
+fn verify_jobs<Input, Output, Refused>(
     node: &Node,
     jobs: Vec<Job<Input>>,
-    verify_batch: impl FnOnce(Vec<Input>) -> Vec<Result<Output, Box<Unverified<Input>>>>,
+    verify_batch: impl FnOnce(Vec<Input>) -> Vec<Result<Output, Box<Unverified<Refused>>>>,
     get_event: impl Fn(&Output) -> &SignedEvent,
     verified_jobs: &mut Vec<Job<Output>>,
 ) {

@@ -26,9 +26,13 @@ pub(crate) enum WireItem<'a> {
 impl WireItem<'_> {
     pub fn into_work(self) -> (Work, Option<Body>) {
         match self {
-            Self::Admitted(entry, body) => (Work::Admitted(entry.into_owned()), body.into_owned()),
-            Self::Lookup(lookup) => (Work::Lookup(lookup.into_owned()), None),
-            Self::Bare(event, body) => (Work::Bare(event.into_owned()), body.into_owned()),
+            Self::Admitted(entry, body) => {
+                (Work::Admitted(Box::new([entry.into_owned()])), body.into_owned())
+            }
+            Self::Lookup(lookup) => (Work::Lookup(Box::new(lookup.into_owned())), None),
+            Self::Bare(event, body) => {
+                (Work::Bare(Box::new(event.into_owned())), body.into_owned())
+            }
         }
     }
 }

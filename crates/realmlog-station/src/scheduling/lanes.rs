@@ -18,7 +18,7 @@ const RESUMED_LANE: usize = 2;
 #[derive(Default)]
 pub(crate) struct Batch {
     /// Content from clients, in order of arrival.
-    pub events: Vec<Job<SignedEvent>>,
+    pub events: Vec<Job<Box<SignedEvent>>>,
     pub requests: Vec<Request>,
     pub byte_count: usize,
 }
@@ -42,7 +42,7 @@ pub(super) struct Lanes {
     /// Changes of membership and settings.
     urgent: Lane,
     /// The head of the clients' lane. One cycle takes all of it, so it needs no fair order.
-    direct_events: Vec<Job<SignedEvent>>,
+    direct_events: Vec<Job<Box<SignedEvent>>>,
     /// The size of `direct_events` and `direct_requests` together.
     direct_bytes: usize,
     previous_direct_count: usize,
@@ -64,9 +64,12 @@ impl Lanes {
             && self.direct_bytes + byte_count <= cycle_bytes
     }
 
-    pub fn push_direct(&mut self, jobs: impl Iterator<Item = Job<SignedEvent>>, byte_count: usize) {
+    pub fn push_direct(
+        &mut self,
+        jobs: impl Iterator<Item = Job<Box<SignedEvent>>>,
+        byte_count: usize,
+    ) {
         if self.direct_events.is_empty() {
-            // Jobs are large, so the list should not grow by copying.
             self.direct_events.reserve(self.previous_direct_count * 3 / 2);
         }
         self.direct_events.extend(jobs);

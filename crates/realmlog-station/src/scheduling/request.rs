@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use realmlog_core::VerifiedEvent;
+use realmlog_core::{BoxedEntry, VerifiedEvent};
 use realmlog_crypto::prefetch_value;
-use realmlog_protocol::{Body, Entry, Outcome, Rejection, SignedEvent, reject};
+use realmlog_protocol::{Body, Outcome, Rejection, SignedEvent, reject};
 use realmlog_transport::Responder;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -40,16 +40,15 @@ pub fn encode_outcomes(outcomes: &[Outcome]) -> Vec<u8> {
 }
 
 /// One event, at the stage in which it enters a cycle.
-#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation for each event")]
 pub(crate) enum Work {
     /// From a client, or relayed by another organization.
-    Bare(SignedEvent),
+    Bare(Box<SignedEvent>),
     /// Verified in an earlier cycle, in which it did not reach its station.
     Verified(VerifiedEvent),
     /// Admitted by another organization.
-    Admitted(Entry),
+    Admitted(BoxedEntry),
     /// Refused by its own organization, which asks whether an earlier copy has committed.
-    Lookup(Lookup),
+    Lookup(Box<Lookup>),
 }
 
 /// An event at any stage, with what travels beside it.

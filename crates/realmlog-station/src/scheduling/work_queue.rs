@@ -75,7 +75,7 @@ impl WorkQueue {
     /// Queues a client's request, or answers it `overloaded` if `sender` has used up its share.
     pub fn accept_submissions(&self, sender: Sender, submissions: Vec<Submission>, reply: Reply) {
         if !submissions.iter().all(|submission| submission.event.action.is_content()) {
-            let convert = |Submission { event, body }| (Work::Bare(event), body);
+            let convert = |Submission { event, body }| (Work::Bare(Box::new(event)), body);
             let items = submissions.into_iter().map(convert).collect();
             return self.accept_request(sender, items, reply);
         }
@@ -83,7 +83,8 @@ impl WorkQueue {
         let Some((byte_count, slots)) = self.reserve_slots(sender, bodies, false, reply) else {
             return;
         };
-        let build_job = |(Submission { event, body }, slot)| Job { item: event, body, slot };
+        let build_job =
+            |(Submission { event, body }, slot)| Job { item: Box::new(event), body, slot };
         let jobs = submissions.into_iter().zip(slots).map(build_job);
         let mut state = self.state.lock();
         if !state.is_closed
@@ -103,7 +104,7 @@ impl WorkQueue {
     pub fn accept_request(&self, sender: Sender, items: Vec<(Work, Option<Body>)>, reply: Reply) {
         let is_urgent = items.iter().all(|(work, _)| match work {
             Work::Bare(event) => !event.action.is_content(),
-            Work::Admitted(entry) => !entry.event.action.is_content(),
+            Work::Admitted(entry) => !entry[0].event.action.is_content(),
             Work::Verified(_) | Work::Lookup(_) => false,
         });
         let bodies = items.iter().map(|(_, body)| body);
