@@ -71,15 +71,18 @@ impl InitialHeads {
 }
 
 impl Context {
-    /// Starts to wait for the heads of a new session, unless `source` has listed them before.
+    /// Starts to wait for the heads of a new session, unless `source` has listed them and all are reached.
+    /// The end of its last session may have stopped a pull, which the new listing resumes.
     pub fn await_initial_heads(&self, source: Link) {
         let heads = &self.initial_heads;
         if is_sibling(source)
             || (heads.get_uptime() < STATION_CONNECT_TIMEOUT
                 && self.list_sibling_links().is_empty())
         {
+            let mut numbers = heads.numbers.lock();
+            numbers.retain(|realm, heads| !self.has_reached_heads(realm, heads));
             let mut listings = heads.listings.lock();
-            if !matches!(listings.get(&source), Some(Listing::Complete)) {
+            if !numbers.is_empty() || !matches!(listings.get(&source), Some(Listing::Complete)) {
                 listings.insert(source, Listing::AwaitedSince(Instant::now()));
             }
         }
@@ -119,13 +122,17 @@ impl Context {
         self.check_listings(None)?;
         let (mut numbers, mut reached_realms) = (self.initial_heads.numbers.lock(), Vec::new());
         let result = numbers.iter().try_for_each(|(realm, heads)| {
-            if heads.iter().all(|(_, number)| *number < self.get_next_number(realm)) {
+            if self.has_reached_heads(realm, heads) {
                 reached_realms.push(*realm);
             }
             self.check_heads(realm, heads, MAX_REALM_LIST_DELAY)
         });
         reached_realms.iter().for_each(|realm| drop(numbers.remove(realm)));
         result
+    }
+
+    fn has_reached_heads(&self, realm: &RealmId, heads: &[(Link, u64)]) -> bool {
+        heads.iter().all(|(_, number)| *number < self.get_next_number(realm))
     }
 
     /// Without siblings, the source is `station`, or any organization if that is unknown.
