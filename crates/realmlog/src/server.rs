@@ -132,6 +132,9 @@ fn build_runtime(config: &NodeConfig) -> Result<Runtime> {
     // a fifth more CPU: see `journal/main-job-speed.md`.
     let mut builder =
         if thread_count <= 2 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    if thread_count <= 2 {
+        realmlog_server::coalesce_wake_ups(&mut builder);
+    }
     Ok(builder.worker_threads(thread_count).enable_all().build()?)
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 
+use super::wake_ups::set_next_cycle_time;
 use super::work_queue::{MIN_CYCLE_BYTES, QueueState};
 use super::{Batch, Pacing};
 use crate::node::Node;
@@ -51,8 +52,10 @@ impl Drop for CyclePermit {
             true => state.has_isolated_cycle = false,
             false => state.shared_cycle_count -= 1,
         }
+        let is_between_cycles =
+            state.shared_cycle_count == 0 && state.lanes.get_content_bytes() > 0;
         drop(state);
-        if may_unblock_cycle {
+        if may_unblock_cycle || is_between_cycles {
             self.node.queue.changed.notify_one();
         }
     }
@@ -86,6 +89,7 @@ struct Dispatcher {
 impl Dispatcher {
     fn decide_next_step(&mut self, state: &mut QueueState, pacing: &Pacing) -> Decision {
         state.awaited_bytes = None;
+        set_next_cycle_time(None);
         if !state.has_isolated_cycle
             && let Some(batch) = state.lanes.take_isolated_batch(MIN_CYCLE_BYTES)
         {
@@ -115,6 +119,7 @@ impl Dispatcher {
             (pacing.compute_delay(now), has_content && content_bytes >= state.cycle_bytes);
         if !delay.is_zero() && !is_full {
             self.has_delayed = true;
+            set_next_cycle_time((state.shared_cycle_count == 0).then(|| now + delay));
             return Decision::WaitUntil(now + delay);
         }
         if is_local && !has_urgent && !is_full {

@@ -9,6 +9,7 @@ mod request;
 mod send_window;
 mod sender;
 mod suspects;
+mod wake_ups;
 mod work_queue;
 
 pub(crate) use budget::Budget;
@@ -23,4 +24,5 @@ pub(crate) use request::{
 pub(crate) use send_window::{SendWindows, apply_send_window};
 pub use sender::ClientId;
 pub(crate) use sender::{Party, Sender};
+pub use wake_ups::coalesce_wake_ups;
 pub(crate) use work_queue::{MAX_REQUEST_BYTES, WorkQueue};
