@@ -19,6 +19,13 @@ const MAX_DURATION: Duration = Duration::from_secs(30);
 /// What the permitted backlog initially exceeds the actual one by.
 const INITIAL_SLACK_BYTES: u64 = 384 << 20;
 
+/// Returns the size of a step and the pause after it. Beyond `MAX_PAUSE`, the step shrinks instead.
+fn plan_step(sync_latency: Duration) -> (u64, Duration) {
+    let interval = (sync_latency * PAUSE_FACTOR).max(MIN_PAUSE);
+    let pause = interval.min(MAX_PAUSE);
+    ((STEP_BYTES as f64 * pause.div_duration_f64(interval)) as u64, pause)
+}
+
 impl Store {
     /// Starts the write-back of every written byte of `logs` in steps, and blocks between them.
     pub(crate) fn write_back_gradually(
@@ -30,26 +37,22 @@ impl Store {
         loop {
             let remaining_fraction = 1.0 - started_at.elapsed().div_duration_f64(MAX_DURATION);
             let limit = (initial_limit as f64 * remaining_fraction) as u64;
-            let kept_bytes = self.compute_kept_bytes(logs.clone()).min(limit);
+            let (step_bytes, pause) =
+                plan_step(self.directory.disk.pacing.get_recent_sync_latency());
+            let kept_bytes = self.compute_kept_bytes(logs.clone(), step_bytes).min(limit);
             self.reduce_backlog(logs.clone(), kept_bytes)?;
             if kept_bytes == 0 {
                 return Ok(());
             }
-            std::thread::sleep(self.compute_pause());
+            std::thread::sleep(pause);
         }
     }
 
-    /// Returns the backlog that the next step leaves.
-    fn compute_kept_bytes(&self, logs: impl Iterator<Item = usize>) -> u64 {
-        if self.directory.disk.pacing.is_suspended() {
-            return 0;
-        }
-        self.measure_backlog(logs).saturating_sub(STEP_BYTES)
-    }
-
-    fn compute_pause(&self) -> Duration {
-        let latency = self.directory.disk.pacing.get_recent_sync_latency();
-        (latency * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)
+    /// Returns the backlog that a step of `step_bytes` leaves.
+    fn compute_kept_bytes(&self, logs: impl Iterator<Item = usize>, step_bytes: u64) -> u64 {
+        let backlog = self.measure_backlog(logs);
+        let is_last_step = backlog <= STEP_BYTES || self.directory.disk.pacing.is_suspended();
+        if is_last_step { 0 } else { backlog - step_bytes }
     }
 
     fn measure_backlog(&self, logs: impl Iterator<Item = usize>) -> u64 {
@@ -102,6 +105,14 @@ mod tests {
     use crate::store::{BodyLog, DEFAULT_SEGMENT_BYTES, LOG_COUNT};
 
     #[test]
+    fn the_rate_keeps_falling_with_fsync_latency_beyond_the_longest_pause() {
+        let plan_for = |latency_ms| plan_step(Duration::from_millis(latency_ms));
+        assert_eq!(plan_for(0), (STEP_BYTES, MIN_PAUSE));
+        assert_eq!(plan_for(1), (STEP_BYTES, Duration::from_millis(80)));
+        assert_eq!(plan_for(10), (STEP_BYTES / 4, MAX_PAUSE));
+    }
+
+    #[test]
     fn one_step_takes_the_whole_backlog_only_while_pacing_is_suspended() {
         let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::new());
         let store = Store::open(directory.path(), disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
@@ -111,8 +122,8 @@ mod tests {
         store.flush().unwrap();
 
         let suspension = disk.suspend_pacing();
-        assert_eq!(store.compute_kept_bytes(0..LOG_COUNT), 0);
+        assert_eq!(store.compute_kept_bytes(0..LOG_COUNT, STEP_BYTES), 0);
         drop(suspension);
-        assert!(store.compute_kept_bytes(0..LOG_COUNT) >= 2 * STEP_BYTES);
+        assert!(store.compute_kept_bytes(0..LOG_COUNT, STEP_BYTES) >= 2 * STEP_BYTES);
     }
 }
