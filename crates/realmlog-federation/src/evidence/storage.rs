@@ -9,6 +9,9 @@ use super::{SharedObject, hash_objects};
 use crate::context::Context;
 use crate::error::Result;
 
+/// Keeps the store's write buffer within the capacity that it retains.
+const OBJECTS_PER_WRITE: usize = 128;
+
 impl Context {
     /// Like [`Self::store_evidence`], where nobody waits for the result.
     pub fn store_pushed_evidence(
@@ -66,7 +69,10 @@ impl Context {
         objects: impl Iterator<Item = (EvidenceId, &'a EvidenceObject)>,
     ) -> Result<()> {
         let mut batch = self.ledgers.mirror.begin_batch();
-        batch.put_identified_evidence(objects)?;
+        let mut objects = objects.peekable();
+        while objects.peek().is_some() {
+            batch.put_identified_evidence(objects.by_ref().take(OBJECTS_PER_WRITE))?;
+        }
         Ok(batch.finish().map(drop)?)
     }
 

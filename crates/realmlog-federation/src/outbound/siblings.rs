@@ -33,7 +33,9 @@ pub(crate) struct SiblingOutbox {
 impl Context {
     /// Queues `objects` for the next copy of runs, or the next maintenance interval.
     pub fn copy_evidence_to_siblings(&self, objects: impl Iterator<Item = SharedObject>) {
-        self.siblings.pending.lock().evidence.extend(objects);
+        if !self.list_sibling_links().is_empty() {
+            self.siblings.pending.lock().evidence.extend(objects);
+        }
     }
 
     pub fn send_copy_frame_if_full(self: &Arc<Self>, batch: &LedgerBatch<'_>) {
