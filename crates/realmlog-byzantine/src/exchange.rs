@@ -180,5 +180,6 @@ pub fn find_head(runs: &[CertifiedRun]) -> Option<AnnouncedHead> {
         realm: run.realm,
         number: run.first_number + run.commits.len().saturating_sub(1) as u64,
         state_digest: run.commits.last().map(|commit| commit.state_digest),
+        event_count: 0,
     })
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{CommitCertificate, Hash, OrganizationId, RealmId, decode, encode};
@@ -29,6 +30,8 @@ pub(crate) struct Context {
     pub runtime: tokio::runtime::Handle,
     pub shutdown: CancellationToken,
     pub workers: workers::WorkerPool,
+    /// See [`Self::select_workers`].
+    pub relay_workers: workers::WorkerPool,
     pub counters: counters::Counters,
     pub topology: topology::Topology,
     pub key_epochs: key_epochs::KeyEpochs,
@@ -153,6 +156,16 @@ impl Context {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response> {
+        decode_response(&self.request_payload(link, request, timeout).await?)
+    }
+
+    /// Like [`Self::call_peer`], but leaves [`decode_response`] to the caller.
+    pub async fn request_payload(
+        &self,
+        link: Link,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Bytes> {
         let channel = match request {
             Request::History(_) | Request::Bodies { .. } => {
                 REQUEST_CHANNEL.with_priority(realmlog_transport::Priority::Low)
@@ -160,11 +173,16 @@ impl Context {
             _ => REQUEST_CHANNEL,
         };
         let session = self.get_call_session(link, timeout).await?;
-        match decode(&session.call(channel, &encode(request), timeout).await?)? {
-            Response::NotFound => Err(FederationError::NotFound),
-            Response::Unavailable => Err(FederationError::Unavailable),
-            response => Ok(response),
-        }
+        Ok(session.call(channel, &encode(request), timeout).await?)
+    }
+}
+
+/// Decodes `payload`, and turns a refusal into an error.
+pub(crate) fn decode_response(payload: &[u8]) -> Result<Response> {
+    match decode(payload)? {
+        Response::NotFound => Err(FederationError::NotFound),
+        Response::Unavailable => Err(FederationError::Unavailable),
+        response => Ok(response),
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use realmlog_core::EvidenceCache;
-use realmlog_ledger::{AppliedBatch, Ledgers};
+use realmlog_ledger::{AppliedBatch, Ledgers, ThreadPriority};
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Resume, Signed,
@@ -49,7 +49,8 @@ impl Federation {
         let publish_interval = Duration::from_millis(config.max_publish_interval_ms.into());
         let context = Arc::new(Context {
             organization: transport.local_node().organization,
-            workers: WorkerPool::new(config.replay_thread_count),
+            workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Background),
+            relay_workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Delivery),
             config,
             ledgers,
             evidence_cache,

@@ -30,7 +30,7 @@ impl Context {
         }
         let is_urgent = matches!(kind, HeadsKind::Complete | HeadsKind::Changed);
         for head in heads.iter().filter(|_| is_urgent) {
-            if self.record_claim(head.realm, link, head.number) {
+            if self.record_announced_head(link, head) {
                 self.initial_heads.record_head(head.realm, link, head.number);
             }
         }
@@ -97,6 +97,10 @@ impl Context {
 
     /// The relay has also failed if `head` was pulled meanwhile because of another announcement.
     fn report_stalled_relay(&self, station: Link, head: AnnouncedHead) {
+        if self.evidence_fetcher.large_resolutions.has_started_recently(&head.realm) {
+            // The relay must fetch the same evidence, and its successor would start again.
+            return;
+        }
         let is_missing = self.get_next_number(&head.realm) <= head.number
             && !self.live_runs.is_waiting_for_evidence(&head.realm);
         let was_pulled =
@@ -114,7 +118,7 @@ impl Context {
         is_equal: Option<bool>,
     ) {
         match is_equal {
-            None => _ = self.record_claim(head.realm, link, head.number),
+            None => _ = self.record_announced_head(link, &head),
             // The announcement is unsigned. Only the certified commit behind it can prove a fork.
             Some(false) if self.get_stop_condition(&head.realm).is_none() => {
                 if let Err(error) = self.compare_commit(head.realm, link, head.number).await {

@@ -252,10 +252,11 @@ impl Context {
             if let Request::Evidence(requests) = &request {
                 context.wait_for_naming_commit(&caller, requests).await;
             }
+            let workers = context.select_workers(request.get_first_commit());
             let worker_context = context.clone();
             let serve = move || worker_context.serve_request(&caller, request);
             // Even short pages leave this thread: a restarted node asks for hundreds at once.
-            responder.respond(&context.workers.run_job(byte_count > 0, serve).await);
+            responder.respond(&workers.run_job(byte_count > 0, serve).await);
             drop(reservation);
         });
     }

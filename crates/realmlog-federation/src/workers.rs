@@ -1,28 +1,50 @@
-//! The thread pool for history, which runs at a lower CPU priority than live work.
+//! Thread pools for history and evidence, which run at a lower CPU priority than the runtime.
 
 use std::sync::{Arc, OnceLock, mpsc};
 
 use parking_lot::Mutex;
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
+use realmlog_transport::Link;
 use tokio::sync::oneshot;
 
 use crate::FederationConfig;
+use crate::context::Context;
+use crate::wire::CommitReference;
+
+/// A commit further from the mirror's head than this is history, even in a relayed realm.
+const MAX_LIVE_COMMIT_DISTANCE: u64 = 64;
+
+impl Context {
+    /// Returns the pool that verifies or serves `commit` and its evidence. A relay's whole group
+    /// waits for its live commits, so those have the priority of deliveries.
+    pub fn select_workers(&self, commit: Option<CommitReference>) -> &WorkerPool {
+        let is_relayed = |CommitReference { realm, number }| {
+            self.intake_queue.has_relayed_station()
+                && self.ledgers.mirror.get_head(&realm).is_some_and(|head| {
+                    head.number.abs_diff(number) <= MAX_LIVE_COMMIT_DISTANCE
+                        && self.intake_queue.is_relayed_station(Link::Organization(head.station))
+                })
+        };
+        if commit.is_some_and(is_relayed) { &self.relay_workers } else { &self.workers }
+    }
+}
 
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Starts its threads on first use, so a node that never replays has none.
 pub(crate) struct WorkerPool {
     thread_count: usize,
+    priority: ThreadPriority,
     queue: OnceLock<mpsc::Sender<Job>>,
 }
 
 impl WorkerPool {
     /// A `thread_count` of 0 means the default for the available cores.
-    pub fn new(thread_count: usize) -> Self {
+    pub fn new(thread_count: usize, priority: ThreadPriority) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let default_count = FederationConfig::select_replay_thread_count(core_count);
         let thread_count = if thread_count == 0 { default_count } else { thread_count };
-        Self { thread_count, queue: OnceLock::new() }
+        Self { thread_count, priority, queue: OnceLock::new() }
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -53,20 +75,20 @@ impl WorkerPool {
     }
 
     fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
-        let queue = self.queue.get_or_init(|| start_threads(self.thread_count));
+        let queue = self.queue.get_or_init(|| start_threads(self.thread_count, self.priority));
         // Sending fails only if no thread could be started.
         queue.send(Box::new(job)).unwrap_or_else(|mpsc::SendError(job)| job());
     }
 }
 
 /// The threads end when the returned sender is dropped.
-fn start_threads(thread_count: usize) -> mpsc::Sender<Job> {
+fn start_threads(thread_count: usize, priority: ThreadPriority) -> mpsc::Sender<Job> {
     let (sender, receiver) = mpsc::channel::<Job>();
     let receiver = Arc::new(Mutex::new(receiver));
     for index in 0..thread_count {
         let receiver = receiver.clone();
         let run_jobs = move || {
-            lower_thread_priority(ThreadPriority::Background);
+            lower_thread_priority(priority);
             std::iter::from_fn(|| receiver.lock().recv().ok()).for_each(|job| job());
         };
         if let Err(error) =

@@ -277,7 +277,8 @@ pub async fn check_unanswered_pulls_delay_nobody(harness: &Harness, seed: u64) -
         }
         harness.wait_for_intake(&source, target).await?;
         source.lock_exchange(target.id()).unanswered_calls = Some(Vec::new());
-        let claim_head = |realm| AnnouncedHead { realm, number: 1_000, state_digest: None };
+        let claim_head =
+            |realm| AnnouncedHead { realm, number: 1_000, state_digest: None, event_count: 0 };
         let heads = own_realms.into_iter().map(claim_head).collect();
         source
             .send_message(target.id(), &Message::Heads { kind: HeadsKind::Changed, heads })

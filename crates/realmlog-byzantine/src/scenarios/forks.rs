@@ -183,8 +183,12 @@ pub async fn check_false_heads_do_not_stop_station(harness: &Harness, seed: u64)
     }
     for kind in [HeadsKind::Complete, HeadsKind::Changed, HeadsKind::Relayed, HeadsKind::Comparison]
     {
-        let heads =
-            vec![AnnouncedHead { realm, number: number + 5, state_digest: Some(Hash::ZERO) }];
+        let heads = vec![AnnouncedHead {
+            realm,
+            number: number + 5,
+            state_digest: Some(Hash::ZERO),
+            event_count: 0,
+        }];
         member.send_message(station.id(), &Message::Heads { kind, heads }).await?;
     }
     harness.wait_for_intake(&member, station).await?;

@@ -159,7 +159,7 @@ fn list_extreme_payloads(
     {
         messages.push(Message::Heads {
             kind,
-            heads: vec![AnnouncedHead { realm, number, state_digest: None }],
+            heads: vec![AnnouncedHead { realm, number, state_digest: None, event_count: 0 }],
         });
     }
     let (id, named_by) = (fixture.writer.evidence_id, Some(CommitReference { realm, number }));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use realmlog_core::HashedEvidence;
@@ -11,10 +11,11 @@ use realmlog_protocol::{EvidenceId, EvidenceObject};
 use realmlog_transport::Link;
 use tokio::sync::{Semaphore, SetOnce};
 
+use super::large_resolutions::LargeResolutions;
 use super::revocation_log::LogLocks;
 use super::{SharedObject, hash_objects, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
-use crate::context::{Context, build_variant_error};
+use crate::context::{Context, build_variant_error, decode_response};
 use crate::error::{FederationError, Result};
 use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
 
@@ -58,6 +59,7 @@ struct FetchState {
 pub(crate) struct EvidenceFetcher {
     state: Mutex<FetchState>,
     request_counts: UseCounts,
+    pub large_resolutions: LargeResolutions,
     pub(super) log_locks: LogLocks,
     /// Ids that the mirror of the given epoch is known to hold.
     pub(super) stored_ids: FingerprintCache,
@@ -77,12 +79,6 @@ impl EvidenceFetcher {
     pub(super) fn unstage_objects(&self, ids: impl Iterator<Item = EvidenceId>) {
         let mut state = self.state.lock();
         ids.for_each(|id| drop(state.staged.remove(&id)));
-    }
-
-    pub fn has_large_request(&self) -> bool {
-        let is_in_use =
-            |window: &Arc<Semaphore>| window.available_permits() < LARGE_REQUESTS_PER_SOURCE;
-        self.state.lock().request_windows.values().any(is_in_use)
     }
 
     fn get_request_window(&self, source: Link) -> Arc<Semaphore> {
@@ -233,13 +229,16 @@ impl Context {
         self.counters.evidence_max_requests_per_object.raise_to(counts.max().unwrap_or(0));
 
         let call = Request::Evidence(requests.to_vec());
-        let response = self.call_peer(source, &call, select_timeout(requests)).await?;
-        let Response::Evidence(received) = response else { return Err(build_variant_error()) };
-        self.counters.evidence_objects_received.add(received.len());
+        let payload = self.request_payload(source, &call, select_timeout(requests)).await?;
         let (context, ids) =
             (self.clone(), Vec::from_iter(requests.iter().map(|request| request.id)));
-        let stage = move || context.stage_requested_objects(source, &ids, &received);
-        Ok(self.workers.run_job(is_large_request(requests), stage).await)
+        let stage = move || match decode_response(&payload)? {
+            Response::Evidence(received) => {
+                Ok(context.stage_requested_objects(source, &ids, &received))
+            }
+            _ => Err(build_variant_error()),
+        };
+        self.select_workers(requests[0].named_by).run_job(is_large_request(requests), stage).await
     }
 
     /// Returns those of `received` that `ids` lead to. If there are others, every link to the
@@ -250,9 +249,10 @@ impl Context {
         ids: &[EvidenceId],
         received: &[SharedObject],
     ) -> ObjectMap {
+        self.counters.evidence_objects_received.add(received.len());
         let received = hash_objects(received).into_iter().map(|object| (object.get_id(), object));
         let (fetcher, received) = (&self.evidence_fetcher, received.collect());
-        let mut objects = ObjectMap::default();
+        let mut objects = ObjectMap::with_capacity(ids.len());
         ids.iter().for_each(|id| copy_with_ancestors(*id, &received, &mut objects));
         objects.values().for_each(|object| fetcher.stage_object(object));
         if objects.len() < received.len() {

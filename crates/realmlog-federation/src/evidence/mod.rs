@@ -1,6 +1,7 @@
 //! Evidence exchange: push ahead of use, single-flight fetch, and serving entitled peers.
 
 mod fetch;
+mod large_resolutions;
 mod pools;
 mod push;
 mod resolve;

@@ -47,8 +47,15 @@ impl Context {
         supplied: &[SharedObject],
         sources: &[Link],
     ) -> Result<Vec<SharedObject>> {
+        let _permit = match sources.first().filter(|_| is_large_request(&requests)) {
+            Some(sender) => {
+                self.evidence_fetcher.large_resolutions.reserve_window(*sender, &requests).await
+            }
+            None => None,
+        };
         self.store_urgent_evidence();
         self.store_pooled_evidence();
+        let workers = self.select_workers(requests.first().and_then(|request| request.named_by));
         let roots: Vec<_> = requests.iter().map(|request| request.id).collect();
         let supplied = hash_objects(supplied).into_iter().map(|object| (object.get_id(), object));
         let gathering =
@@ -60,7 +67,7 @@ impl Context {
             let (context, slice) = (self.clone(), slice.to_vec());
             let is_large = slice.len() > MAX_SMALL_REQUEST_OBJECTS;
             let store = move || context.store_evidence(&slice, SignaturePolicy::Verify);
-            invalid_objects.extend(self.workers.run_job(is_large, store).await?);
+            invalid_objects.extend(workers.run_job(is_large, store).await?);
         }
         Ok(invalid_objects)
     }

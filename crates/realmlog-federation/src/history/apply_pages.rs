@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use realmlog_protocol::RealmId;
 use tokio::sync::mpsc::Receiver;
 
 use super::budgets::Reservation;
@@ -27,10 +28,9 @@ impl Context {
     /// Fails unless the mirror then holds `page`.
     pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
         self.check_page_keys(&page)?;
-        self.reorder_buffer.acquire_writer(page.get_realm()).await;
         let context = self.clone();
-        let result = run_by_size(page.is_large(), move || context.write_page(page)).await;
-        result.ok_or(FederationError::ShuttingDown)?
+        self.run_as_writer(page.get_realm(), page.is_large(), move || context.write_page(page))
+            .await
     }
 
     /// Applies consecutive `pages` until the channel closes or one is not accepted.
@@ -39,13 +39,29 @@ impl Context {
         mut pages: Receiver<ReadyPage>,
     ) -> Result<()> {
         while let Some(page) = pages.recv().await {
-            self.reorder_buffer.acquire_writer(page.delivery.get_realm()).await;
-            let (context, is_large) = (self.clone(), page.delivery.is_large());
+            let (context, realm, is_large) =
+                (self.clone(), page.delivery.get_realm(), page.delivery.is_large());
             let write_pages = move || context.write_ready_pages(page, &mut pages).map(|()| pages);
-            pages =
-                run_by_size(is_large, write_pages).await.ok_or(FederationError::ShuttingDown)??;
+            pages = self.run_as_writer(realm, is_large, write_pages).await?;
         }
         Ok(())
+    }
+
+    /// Makes `write` the writer of `realm`, which it must release, and runs it on a suitable thread.
+    async fn run_as_writer<T: Send + 'static>(
+        &self,
+        realm: RealmId,
+        is_large: bool,
+        write: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = match !is_large && self.catch_up.is_busy() {
+            true => self.page_budgets.small_page_writers.acquire().await.ok(),
+            false => None,
+        };
+        self.reorder_buffer.acquire_writer(realm).await;
+        run_by_size(is_large || permit.is_some(), write)
+            .await
+            .ok_or(FederationError::ShuttingDown)?
     }
 
     /// Applies `page` and, if it is large, those that are ready by then. The caller is the writer.

@@ -18,6 +18,8 @@ const MAX_BYTES_PER_SOURCE: usize = 80 << 20;
 const MAX_REQUESTED_BYTES_PER_SOURCE: usize = 32 << 20;
 /// What each source can use even while others hold all of `SHARED_BYTES`.
 const GUARANTEED_BYTES_PER_SOURCE: usize = MAX_PAGE_BYTES as usize;
+/// Threads that apply small pages. More would only contend for the store's lock.
+const MAX_SMALL_PAGE_WRITERS: usize = 2;
 
 pub(super) type Reservation = [OwnedSemaphorePermit; 2];
 
@@ -40,12 +42,17 @@ impl Default for SourceBudget {
 
 pub(crate) struct PageBudgets {
     shared: Arc<Semaphore>,
+    pub(super) small_page_writers: Semaphore,
     by_source: Mutex<HashMap<OrganizationId, SourceBudget>>,
 }
 
 impl Default for PageBudgets {
     fn default() -> Self {
-        Self { shared: Arc::new(Semaphore::new(SHARED_BYTES)), by_source: Mutex::default() }
+        Self {
+            shared: Arc::new(Semaphore::new(SHARED_BYTES)),
+            small_page_writers: Semaphore::new(MAX_SMALL_PAGE_WRITERS),
+            by_source: Mutex::default(),
+        }
     }
 }
 

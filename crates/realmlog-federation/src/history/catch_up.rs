@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
+use crate::wire::AnnouncedHead;
 
 /// An organization with more lagging realms is asked for its heads again.
 const MAX_CLAIMS_PER_ORGANIZATION: usize = 1 << 14;
@@ -25,8 +26,11 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often a claim about an unknown realm is retried after the peer has refused it.
 const MAX_UNKNOWN_REALM_FAILURES: u32 = 6;
-/// A gap of more commits than this is pulled on a bulk connection, from a follower if possible.
-const MIN_BULK_COMMITS: u64 = 2_048;
+/// A gap of more events than this is pulled on a bulk connection, from a follower if possible.
+const MIN_BULK_EVENTS: u64 = 1_024;
+/// The most lagging realms whose small pages are verified and applied on the runtime's threads.
+const MAX_INLINE_REALMS: usize = 8;
+const MAX_EVIDENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long pushed runs may wait for evidence before their commits are pulled as well.
 const MAX_EVIDENCE_WAIT: Duration = Duration::from_secs(2);
 /// The same during a large fetch, whose source a second copy of the commits would slow down.
@@ -37,6 +41,8 @@ struct Claim {
     source: Link,
     last_number: u64,
     failure_count: u32,
+    /// Whether the source has been more than `MIN_BULK_EVENTS` ahead.
+    is_large: bool,
 }
 
 struct LaggingRealm {
@@ -56,6 +62,10 @@ struct CatchUpState {
 }
 
 impl CatchUpState {
+    fn find_claim(&mut self, realm: &RealmId, source: Link) -> Option<&mut Claim> {
+        self.realms.get_mut(realm)?.claims.iter_mut().find(|claim| claim.source == source)
+    }
+
     fn remove_claims(&mut self, realm: &RealmId, is_removed: impl FnMut(&mut Claim) -> bool) {
         let Some(lagging) = self.realms.get_mut(realm) else { return };
         for claim in lagging.claims.extract_if(.., is_removed) {
@@ -68,6 +78,12 @@ impl CatchUpState {
 pub(crate) struct CatchUp(Mutex<CatchUpState>);
 
 impl CatchUp {
+    /// Returns whether so many realms are pulled that even small pages must leave the runtime's
+    /// threads. Each step of a Raft round would otherwise wait for a page of every realm.
+    pub fn is_busy(&self) -> bool {
+        self.0.lock().realms.len() > MAX_INLINE_REALMS
+    }
+
     pub fn list_realms(&self) -> Vec<RealmId> {
         self.0.lock().realms.keys().copied().collect()
     }
@@ -84,9 +100,7 @@ impl Context {
             return false;
         }
         let state = &mut *self.catch_up.0.lock();
-        let mut claims =
-            state.realms.get_mut(&realm).into_iter().flat_map(|lagging| &mut lagging.claims);
-        if let Some(claim) = claims.find(|claim| claim.source == source) {
+        if let Some(claim) = state.find_claim(&realm, source) {
             claim.last_number = claim.last_number.max(last_number);
             return true;
         }
@@ -108,9 +122,22 @@ impl Context {
                 last_error: None,
             }
         });
-        lagging.claims.push(Claim { source, last_number, failure_count: 0 });
+        lagging.claims.push(Claim { source, last_number, failure_count: 0, is_large: false });
         lagging.new_source.notify_waiters();
         true
+    }
+
+    /// Like [`Self::record_claim`], and also notes whether the missing commits hold many events.
+    pub fn record_announced_head(self: &Arc<Self>, source: Link, head: &AnnouncedHead) -> bool {
+        let own_count = self.ledgers.mirror.get_head(&head.realm).map_or(0, |own| own.event_count);
+        let is_recorded = self.record_claim(head.realm, source, head.number);
+        if is_recorded
+            && head.event_count > own_count + MIN_BULK_EVENTS
+            && let Some(claim) = self.catch_up.0.lock().find_claim(&head.realm, source)
+        {
+            claim.is_large = true;
+        }
+        is_recorded
     }
 
     pub fn has_unmet_claim(&self, realm: &RealmId, source: Link) -> bool {
@@ -170,12 +197,12 @@ impl Context {
         let started_at = Instant::now();
         while self.live_runs.is_waiting_for_evidence(&realm)
             && started_at.elapsed()
-                < match self.evidence_fetcher.has_large_request() {
+                < match self.evidence_fetcher.large_resolutions.is_any_running() {
                     true => MAX_LARGE_EVIDENCE_WAIT,
                     false => MAX_EVIDENCE_WAIT,
                 }
         {
-            sleep(MIN_RETRY_DELAY + started_at.elapsed() / 2).await;
+            sleep(MAX_EVIDENCE_POLL_INTERVAL.min(MIN_RETRY_DELAY + started_at.elapsed() / 2)).await;
         }
         while let Some(claim) = self.select_claim(&realm) {
             // Dropping a pull is safe: a run is applied whole or not at all.
@@ -243,10 +270,11 @@ impl Context {
     /// Pulls up to the claim or the first buffered run. Returns the error of the claim's source if
     /// no source succeeds.
     async fn pull_claim(self: &Arc<Self>, realm: RealmId, claim: Claim) -> Result<()> {
-        let next_number = self.get_next_number(&realm);
+        // Read in this order, a verified run is seen in the buffer, at its writer or in the mirror.
         let buffered_number = self.reorder_buffer.get_first_buffered_number(&realm);
-        if buffered_number.is_some_and(|number| number <= next_number) {
-            // The realm's writer is about to apply that run.
+        let has_writer = self.reorder_buffer.has_writer(&realm);
+        let next_number = self.get_next_number(&realm);
+        if has_writer || buffered_number.is_some_and(|number| number <= next_number) {
             sleep(MIN_RETRY_DELAY).await;
             return Ok(());
         }
@@ -256,7 +284,7 @@ impl Context {
         if self.ledgers.governed.get_head(&realm).is_some_and(|head| head.number >= next_number) {
             sources.push(Link::Bulk(self.transport.local_node()));
         }
-        if last_number.saturating_sub(next_number) > MIN_BULK_COMMITS {
+        if claim.is_large || last_number.saturating_sub(next_number) > MIN_BULK_EVENTS {
             let links = self.list_bulk_links(self.get_link_organization(claim.source));
             sources.extend(links.into_iter().filter(|link| match (claim.source, link) {
                 (Link::Sibling(index), Link::Bulk(node)) => node.index == index,

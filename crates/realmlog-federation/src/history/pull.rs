@@ -131,8 +131,8 @@ impl Context {
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
         self.counters.history_pages_fetched.add(1);
         let byte_count = bytes.len();
-        let page =
-            self.workers.run_job(byte_count > MAX_INLINE_PAGE_BYTES, move || decode_page(&bytes));
+        let is_large = byte_count > MAX_INLINE_PAGE_BYTES || self.catch_up.is_busy();
+        let page = self.workers.run_job(is_large, move || decode_page(&bytes));
         let page =
             page.await.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
         let run = &page.certified.run;
@@ -217,7 +217,11 @@ impl Pull {
         self.window =
             (2 * self.window).min(MAX_PAGES_PER_THREAD * self.context.workers.get_thread_count());
         self.unsent_number = self.unsent_number.max(last_number.saturating_add(1));
-        if self.unsent_number > request.last_number {
+        if self.pages.is_empty() {
+            // No later page is requested, so the rest is planned anew with the measured size.
+            self.next_number = self.unsent_number;
+        }
+        if self.pages.is_empty() || self.unsent_number > request.last_number {
             return Ok(ReadyPage { delivery, reservation: Some(reservation) });
         }
         let rest = PageRequest { first_number: self.unsent_number, ..request };

@@ -74,6 +74,7 @@ impl Context {
             realm,
             number,
             state_digest: Some(state_digest),
+            event_count: 0,
         };
         self.receive_heads(link, HeadsKind::Changed, unapplied.into_iter().map(to_head).collect());
     }

@@ -178,6 +178,14 @@ impl IntakeQueue {
         };
     }
 
+    pub fn has_relayed_station(&self) -> bool {
+        !self.state.lock().relayed_stations.is_empty()
+    }
+
+    pub fn is_relayed_station(&self, station: Link) -> bool {
+        self.state.lock().relayed_stations.contains(&station)
+    }
+
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.state_changed.notify_one();

@@ -109,6 +109,10 @@ impl ReorderBuffer {
         self.last_pulled_numbers.lock().get(realm).copied()
     }
 
+    pub fn has_writer(&self, realm: &RealmId) -> bool {
+        self.state.lock().realms_with_writer.contains(realm)
+    }
+
     pub fn get_first_buffered_number(&self, realm: &RealmId) -> Option<u64> {
         self.state.lock().runs.get(realm)?.by_first_number.keys().next().copied()
     }

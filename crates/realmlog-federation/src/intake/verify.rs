@@ -88,12 +88,16 @@ impl Context {
         supplied: &[SharedObject],
     ) -> Result<VerifiedDelivery> {
         let policy = self.select_signature_policy(delivery.origin);
+        let (realm, number) = (delivery.get_realm(), delivery.run.certified.run.first_number);
+        let workers = self.select_workers(Some(CommitReference { realm, number }));
         let mut round_count = 0;
         loop {
-            let (context, is_large) =
-                (self.clone(), delivery.run.count_entries() > MAX_INLINE_ENTRIES / 4);
+            let (context, is_large) = (
+                self.clone(),
+                delivery.run.count_entries() > MAX_INLINE_ENTRIES / 4 || self.catch_up.is_busy(),
+            );
             let verify = move || context.verify_deliveries(vec![delivery], policy).remove(0);
-            let (unverified, requests) = match self.workers.run_job(is_large, verify).await {
+            let (unverified, requests) = match workers.run_job(is_large, verify).await {
                 Ok(verified) => return Ok(verified),
                 Err(VerifyFailure::Uncertified(rejection)) => return Err(rejection.into()),
                 Err(VerifyFailure::MissingEvidence(delivery, requests)) => (delivery, requests),

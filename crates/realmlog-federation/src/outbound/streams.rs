@@ -192,7 +192,8 @@ impl Context {
         let number =
             self.ledgers.governed.get_last_visible_commit(&head.realm, peer)?.min(head.number);
         let state_digest = (number == head.number).then_some(head.state_digest);
-        Some(AnnouncedHead { realm: head.realm, number, state_digest })
+        let event_count = if number == head.number { head.event_count } else { 0 };
+        Some(AnnouncedHead { realm: head.realm, number, state_digest, event_count })
     }
 
     fn select_unpublished_heads(

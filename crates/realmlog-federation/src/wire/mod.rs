@@ -98,11 +98,14 @@ pub struct AnnouncedHead {
     pub number: u64,
     /// Absent if the commit is not the sender's head, as for a removed organization.
     pub state_digest: Option<Hash>,
+    /// Entries in the log through that commit, or 0 if unknown. It only selects the link of a pull.
+    pub event_count: u64,
 }
 
 impl From<&RealmHead> for AnnouncedHead {
     fn from(head: &RealmHead) -> Self {
-        Self { realm: head.realm, number: head.number, state_digest: Some(head.state_digest) }
+        let RealmHead { realm, number, state_digest, event_count, .. } = *head;
+        Self { realm, number, state_digest: Some(state_digest), event_count }
     }
 }
 
@@ -154,6 +157,19 @@ pub enum Request {
     MirroredHeads,
     /// Asks for a revocation entry and its ancestors, [`MAX_SEGMENT_LENGTH`] at most.
     Revocations(EvidenceRequest),
+}
+
+impl Request {
+    /// Returns the first commit whose content or evidence is requested.
+    pub(crate) fn get_first_commit(&self) -> Option<CommitReference> {
+        match self {
+            Self::History(page) => {
+                Some(CommitReference { realm: page.realm, number: page.first_number })
+            }
+            Self::Evidence(requests) => requests.first()?.named_by,
+            _ => None,
+        }
+    }
 }
 
 /// Asks for commits from `first_number`. The page may end before or after `last_number`.

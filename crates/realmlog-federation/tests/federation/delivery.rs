@@ -158,7 +158,12 @@ async fn a_false_claim_does_not_stall_the_realm() {
     let mut consortium = Consortium::start(&[1, 1, 1]);
     let mut realm = consortium.create_realm(0, &[1, 2]);
     consortium.connect_all(&[1, 2]).await;
-    let heads = vec![AnnouncedHead { realm: realm.id, number: u64::MAX, state_digest: None }];
+    let heads = vec![AnnouncedHead {
+        realm: realm.id,
+        number: u64::MAX,
+        state_digest: None,
+        event_count: 0,
+    }];
     consortium.send_message(2, 1, &Message::Heads { kind: HeadsKind::Changed, heads }).await;
     consortium.connect_all(&[1, 2]).await;
     consortium.commit_posts(&mut realm, 0, 5);
@@ -256,5 +261,37 @@ async fn copies_replace_pulls_again_after_either_sibling_restarts() {
             page_counts
                 .push(consortium.organizations[1].nodes[1].get_counters().history_pages_fetched);
         }
+    }
+}
+
+#[tokio::test]
+async fn few_commits_of_many_events_are_pulled_from_a_follower() {
+    let mut consortium = Consortium::start(&[2, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.connect_all(&[0, 1]).await;
+    // Only the follower gets the commit, so it is neither pushed nor served by the gateway.
+    let gateway = consortium.organizations[0].nodes.remove(0);
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.organizations[0].nodes.insert(0, gateway);
+
+    let number = realm.get_head().header.number;
+    let heads =
+        vec![AnnouncedHead { realm: realm.id, number, state_digest: None, event_count: 10_000 }];
+    consortium.send_message(0, 1, &Message::Heads { kind: HeadsKind::Changed, heads }).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn many_lagging_realms_are_pulled_at_once() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    consortium.block_links(1, &[0]);
+    let mut realms: Vec<_> = (0..40).map(|_| consortium.create_realm(0, &[1])).collect();
+    for realm in &mut realms {
+        consortium.commit_posts(realm, 0, 40);
+    }
+    consortium.block_links(1, &[]);
+    for realm in &realms {
+        consortium.wait_for_head(realm, &[1]).await;
     }
 }

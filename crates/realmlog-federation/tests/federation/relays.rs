@@ -85,7 +85,8 @@ async fn a_pull_during_the_grace_period_does_not_hide_a_withholding_relay() {
     consortium.wait_for_head(&realm, &[1, 2]).await;
     consortium.connect_all(&[0, 1, 2]).await;
     consortium.append_posts(&mut realm, 0, 1);
-    let heads = vec![AnnouncedHead { realm: realm.id, number: 3, state_digest: None }];
+    let heads =
+        vec![AnnouncedHead { realm: realm.id, number: 3, state_digest: None, event_count: 0 }];
     consortium
         .send_message(0, 1, &Message::Heads { kind: HeadsKind::Relayed, heads: heads.clone() })
         .await;

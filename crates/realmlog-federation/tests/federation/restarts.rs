@@ -44,7 +44,12 @@ async fn neither_an_unreachable_source_nor_a_false_head_blocks_reads() {
         consortium.organizations[0].nodes.clear();
         consortium.organizations[1].nodes.truncate(1);
         consortium.restart_node(1, 0, true).await;
-        let heads = vec![AnnouncedHead { realm: realm.id, number: 1_000, state_digest: None }];
+        let heads = vec![AnnouncedHead {
+            realm: realm.id,
+            number: 1_000,
+            state_digest: None,
+            event_count: 0,
+        }];
         consortium.connect_all(&[1, 2]).await;
         consortium.send_message(2, 1, &Message::Heads { kind: HeadsKind::Changed, heads }).await;
 

@@ -1,0 +1,81 @@
+//! Orders and bounds the resolutions of many objects, so that the first runs of a burst are applied
+//! and relayed while the later ones still wait.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_protocol::RealmId;
+use realmlog_transport::Link;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::fetch::LARGE_REQUEST_TIMEOUT;
+use crate::cache::GenerationalCache;
+use crate::wire::EvidenceRequest;
+
+/// Objects of one sender that are requested but not yet stored, at about 1.5 KB each.
+const MAX_OBJECTS_PER_SENDER: usize = 2_048;
+const RECENT_REALM_CAPACITY: usize = 256;
+const RECENT_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct LargeResolutions {
+    windows: Mutex<HashMap<Link, Arc<Semaphore>>>,
+    start_times: Mutex<GenerationalCache<RealmId, Instant, RECENT_REALM_CAPACITY>>,
+}
+
+impl LargeResolutions {
+    /// Waits, in order of arrival, until `requests` fit the window of `sender`. The wait is limited,
+    /// because a resolution that includes a long revocation log can take minutes.
+    pub(super) async fn reserve_window(
+        &self,
+        sender: Link,
+        requests: &[EvidenceRequest],
+    ) -> Option<OwnedSemaphorePermit> {
+        let create_window = || Arc::new(Semaphore::new(MAX_OBJECTS_PER_SENDER));
+        let window = self.windows.lock().entry(sender).or_insert_with(create_window).clone();
+        let permit = window.acquire_many_owned(requests.len().min(MAX_OBJECTS_PER_SENDER) as u32);
+        let permit = tokio::time::timeout(LARGE_REQUEST_TIMEOUT, permit).await;
+        if let Some(commit) = requests.first().and_then(|request| request.named_by) {
+            self.start_times.lock().insert(commit.realm, Instant::now());
+        }
+        permit.ok()?.ok()
+    }
+
+    pub fn is_any_running(&self) -> bool {
+        self.windows
+            .lock()
+            .values()
+            .any(|window| window.available_permits() < MAX_OBJECTS_PER_SENDER)
+    }
+
+    /// Returns whether one has started for commits of `realm` within `RECENT_DURATION`.
+    pub fn has_started_recently(&self, realm: &RealmId) -> bool {
+        self.start_times.lock().get(realm).is_some_and(|time| time.elapsed() < RECENT_DURATION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use realmlog_protocol::EvidenceId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_window_delays_only_its_own_sender() {
+        let resolutions = LargeResolutions::default();
+        let requests =
+            vec![EvidenceRequest::new(EvidenceId::ZERO, None); 2 * MAX_OBJECTS_PER_SENDER];
+        let try_reserve = |index| {
+            resolutions.reserve_window(Link::Sibling(index), &requests).now_or_never().flatten()
+        };
+        let permit = try_reserve(0).unwrap();
+        assert!(
+            resolutions.is_any_running() && try_reserve(0).is_none() && try_reserve(1).is_some()
+        );
+        drop(permit);
+        assert!(!resolutions.is_any_running() && try_reserve(0).is_some());
+    }
+}
