@@ -90,3 +90,5 @@ of these changes it was 1.2 to 2.4 s. Why it is often near the 1 s shedding limi
 
 Each has a share of under 1% in the main job: a read barrier carried by the append, Raft payloads without copies,
 suppressed heartbeats under load, and one signature batch for clients' and peers' events together.
+
+[station-throughput.md](station-throughput.md) has the later measurements on a quiet machine.
