@@ -22,6 +22,13 @@ impl EvidenceObject {
         EvidenceId(Domain::Evidence.hash(self))
     }
 
+    /// Returns [`Self::compute_id`] of each of `objects`, computed in parallel lanes.
+    pub fn compute_ids<'a>(
+        objects: impl ExactSizeIterator<Item = &'a Self>,
+    ) -> impl Iterator<Item = EvidenceId> {
+        Domain::Evidence.hash_batch(objects).into_iter().map(EvidenceId)
+    }
+
     /// Returns the ids of the objects that are needed to verify this one: at most two.
     pub fn list_dependencies(&self) -> impl Iterator<Item = EvidenceId> + use<> {
         let ids = match self {

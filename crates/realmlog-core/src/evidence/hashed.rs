@@ -12,9 +12,10 @@ pub struct HashedEvidence {
 }
 
 impl HashedEvidence {
-    /// Computes the id of `object`.
-    pub fn new(object: Arc<EvidenceObject>) -> Self {
-        Self { id: object.compute_id(), object }
+    /// Computes the ids of `objects` in parallel lanes.
+    pub fn hash_objects(objects: &[Arc<EvidenceObject>]) -> Vec<Self> {
+        let ids = EvidenceObject::compute_ids(objects.iter().map(Arc::as_ref));
+        ids.zip(objects).map(|(id, object)| Self { id, object: object.clone() }).collect()
     }
 
     pub fn get_id(&self) -> EvidenceId {

@@ -34,7 +34,9 @@ pub(super) fn prepare_parts(parts: &[&GrantEvidence]) -> Vec<PreparedPart> {
 fn check_proofs(parts: &[&GrantEvidence], grant_ids: &[Hash]) -> Vec<bool> {
     let keys =
         Domain::StateKey.hash_batch(grant_ids.iter().map(|id| StateKey::LiveGrant(GrantId(*id))));
-    let (value, mut plan) = (StateValue::LiveGrant.compute_hash(), HashPlan::default());
+    let node_count = parts.iter().map(|part| part.proof.map_proof.steps.len() + 1).sum();
+    let (value, mut plan) =
+        (StateValue::LiveGrant.compute_hash(), HashPlan::with_capacity(node_count));
     let roots: Vec<_> = parts
         .iter()
         .zip(&keys)

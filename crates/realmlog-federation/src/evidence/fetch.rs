@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, SetOnce};
 
 use super::large_resolutions::LargeResolutions;
 use super::revocation_log::LogLocks;
-use super::{SharedObject, hash_objects, is_large_request};
+use super::{SharedObject, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
 use crate::context::{Context, build_variant_error, decode_response};
 use crate::error::{FederationError, Result};
@@ -250,7 +250,9 @@ impl Context {
         received: &[SharedObject],
     ) -> ObjectMap {
         self.counters.evidence_objects_received.add(received.len());
-        let received = hash_objects(received).into_iter().map(|object| (object.get_id(), object));
+        let received = HashedEvidence::hash_objects(received)
+            .into_iter()
+            .map(|object| (object.get_id(), object));
         let (fetcher, received) = (&self.evidence_fetcher, received.collect());
         let mut objects = ObjectMap::with_capacity(ids.len());
         ids.iter().for_each(|id| copy_with_ancestors(*id, &received, &mut objects));

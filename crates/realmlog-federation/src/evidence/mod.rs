@@ -15,7 +15,6 @@ use std::sync::Arc;
 pub(crate) use fetch::EvidenceFetcher;
 pub(crate) use pools::EvidencePools;
 pub(crate) use push::Urgency;
-use realmlog_core::HashedEvidence;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 pub(crate) use serve::EvidenceSource;
 
@@ -56,10 +55,6 @@ pub(crate) fn walk_dependencies<Object: Deref<Target = EvidenceObject>>(
         }
     }
     objects
-}
-
-fn hash_objects(objects: &[SharedObject]) -> Vec<HashedEvidence> {
-    objects.iter().cloned().map(HashedEvidence::new).collect()
 }
 
 pub(crate) fn is_revocation(object: &EvidenceObject) -> bool {

@@ -9,9 +9,7 @@ use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
 use realmlog_transport::Link;
 
 use super::fetch::ObjectMap;
-use super::{
-    MAX_SMALL_REQUEST_OBJECTS, SharedObject, hash_objects, is_large_request, walk_dependencies,
-};
+use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, is_large_request, walk_dependencies};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{CommitReference, EvidenceRequest};
@@ -20,8 +18,8 @@ use crate::wire::{CommitReference, EvidenceRequest};
 const MAX_GATHERED_OBJECTS: usize = 1 << 17;
 /// A revocation log of which more entries are missing is fetched in segments.
 const MAX_GATHERED_ANCESTORS: u32 = 255;
-/// Objects per signature batch.
-const OBJECTS_PER_SLICE: usize = 512;
+/// Objects per signature batch. From 700 signatures on, a batch uses wider windows.
+const OBJECTS_PER_SLICE: usize = 1_024;
 
 /// The progress of a walk through the dependencies that the mirror lacks.
 #[derive(Default)]
@@ -57,7 +55,9 @@ impl Context {
         self.store_pooled_evidence();
         let workers = self.select_workers(requests.first().and_then(|request| request.named_by));
         let roots: Vec<_> = requests.iter().map(|request| request.id).collect();
-        let supplied = hash_objects(supplied).into_iter().map(|object| (object.get_id(), object));
+        let supplied = HashedEvidence::hash_objects(supplied)
+            .into_iter()
+            .map(|object| (object.get_id(), object));
         let gathering =
             Gathering { objects: supplied.collect(), pending: requests, ..Gathering::default() };
         let mut objects = self.gather_closure(gathering, sources).await?;

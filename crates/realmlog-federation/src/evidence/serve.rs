@@ -161,15 +161,14 @@ impl Context {
                     || request.named_by.as_ref().and_then(find_last_visible).is_some()
             }
             EvidenceObject::Grant(_) => {
-                let is_offered = peer_index.is_some_and(|index| {
+                let is_offered = |index| {
                     let mut offers = self.evidence_source.offers.lock();
                     offers.get(&request.id).is_some_and(|peers| peers.contains(index))
-                });
-                is_offered
-                    || request.named_by.is_some_and(|commit| {
-                        find_last_visible(&commit) >= Some(commit.number)
-                            && self.is_grant_named_by(commit, request.id)
-                    })
+                };
+                request.named_by.is_some_and(|commit| {
+                    find_last_visible(&commit) >= Some(commit.number)
+                        && self.is_grant_named_by(commit, request.id)
+                }) || peer_index.is_some_and(is_offered)
             }
         }
     }

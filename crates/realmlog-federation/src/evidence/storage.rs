@@ -5,7 +5,7 @@ use realmlog_core::{HashedEvidence, SignaturePolicy};
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 
-use super::{SharedObject, hash_objects};
+use super::SharedObject;
 use crate::context::Context;
 use crate::error::Result;
 
@@ -22,7 +22,7 @@ impl Context {
         if objects.is_empty() {
             return Vec::new();
         }
-        let result = self.store_evidence(&hash_objects(objects), policy);
+        let result = self.store_evidence(&HashedEvidence::hash_objects(objects), policy);
         result
             .inspect_err(|error| tracing::warn!(%error, "cannot store pushed evidence"))
             .unwrap_or_default()
