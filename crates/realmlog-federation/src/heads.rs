@@ -97,7 +97,7 @@ impl Context {
 
     /// The relay has also failed if `head` was pulled meanwhile because of another announcement.
     fn report_stalled_relay(&self, station: Link, head: AnnouncedHead) {
-        if self.evidence_fetcher.large_resolutions.has_started_recently(&head.realm) {
+        if self.evidence_fetcher.large_resolutions.has_recent_miss(&head.realm) {
             // The relay must fetch the same evidence, and its successor would start again.
             return;
         }

@@ -22,7 +22,7 @@ const RECENT_DURATION: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct LargeResolutions {
     windows: Mutex<HashMap<Link, Arc<Semaphore>>>,
-    start_times: Mutex<GenerationalCache<RealmId, Instant, RECENT_REALM_CAPACITY>>,
+    miss_times: Mutex<GenerationalCache<RealmId, Instant, RECENT_REALM_CAPACITY>>,
 }
 
 impl LargeResolutions {
@@ -36,11 +36,7 @@ impl LargeResolutions {
         let create_window = || Arc::new(Semaphore::new(MAX_OBJECTS_PER_SENDER));
         let window = self.windows.lock().entry(sender).or_insert_with(create_window).clone();
         let permit = window.acquire_many_owned(requests.len().min(MAX_OBJECTS_PER_SENDER) as u32);
-        let permit = tokio::time::timeout(LARGE_REQUEST_TIMEOUT, permit).await;
-        if let Some(commit) = requests.first().and_then(|request| request.named_by) {
-            self.start_times.lock().insert(commit.realm, Instant::now());
-        }
-        permit.ok()?.ok()
+        tokio::time::timeout(LARGE_REQUEST_TIMEOUT, permit).await.ok()?.ok()
     }
 
     pub fn is_any_running(&self) -> bool {
@@ -50,9 +46,14 @@ impl LargeResolutions {
             .any(|window| window.available_permits() < MAX_OBJECTS_PER_SENDER)
     }
 
-    /// Returns whether one has started for commits of `realm` within `RECENT_DURATION`.
-    pub fn has_started_recently(&self, realm: &RealmId) -> bool {
-        self.start_times.lock().get(realm).is_some_and(|time| time.elapsed() < RECENT_DURATION)
+    /// Notes that a run which the station of `realm` has certified needs a large resolution.
+    pub fn record_miss(&self, realm: RealmId) {
+        self.miss_times.lock().insert(realm, Instant::now());
+    }
+
+    /// Returns whether [`Self::record_miss`] was called for `realm` within `RECENT_DURATION`.
+    pub fn has_recent_miss(&self, realm: &RealmId) -> bool {
+        self.miss_times.lock().get(realm).is_some_and(|time| time.elapsed() < RECENT_DURATION)
     }
 }
 

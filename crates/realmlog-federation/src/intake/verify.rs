@@ -10,7 +10,7 @@ use realmlog_transport::Link;
 use super::{Delivery, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::evidence::SharedObject;
+use crate::evidence::{SharedObject, is_large_request};
 use crate::wire::{CommitReference, EvidenceRequest, RunWithBodies};
 
 /// Covers the certificate's evidence, the entries' evidence, and one eviction from the cache.
@@ -73,12 +73,24 @@ impl Context {
                     && self.ensure_mirror_evidence(id, mirror_epoch)
             };
             let requests = list_evidence_requests(&certified, is_certified, is_available);
+            if is_certified && is_large_request(&requests) && self.names_current_station(&certified)
+            {
+                self.evidence_fetcher.large_resolutions.record_miss(certified.run.realm);
+            }
             let delivery =
                 Delivery { origin, run: RunWithBodies { certified, bodies }, invalid_evidence };
             outcomes.push(Err(VerifyFailure::MissingEvidence(Box::new(delivery), requests)));
         }
         self.check_bodies(outcomes.iter_mut().flatten().collect(), policy);
         outcomes
+    }
+
+    /// Any organization can certify a run, so this tells the realm's station from its relays.
+    fn names_current_station(&self, certified: &CertifiedRun) -> bool {
+        let certifier =
+            self.evidence_cache.find_station(&certified.certificate.station_certificate);
+        let station = self.get_mirrored_station(&certified.run.realm);
+        certifier.is_some_and(|certifier| Some(certifier.organization) == station)
     }
 
     /// Verifies one run, taking the evidence that it needs from `supplied` or from other nodes.
