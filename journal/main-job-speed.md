@@ -1,7 +1,7 @@
 # The speed of the main job
 
 **Problem.** The target of 27,000 deliveries per CPU-second allows 130 µs per event. The baseline spent 550 to 780 µs
-and failed at 50,000 events/s. **The target is still missed by a factor of five.**
+and failed at 50,000 events/s. **The target is still missed, by a factor of about two.**
 
 The expectation was that signatures and wake-ups would dominate. The profile was flat instead: no symbol above 7%,
 and signature verification 5%. See [cache-misses.md](cache-misses.md).
@@ -23,9 +23,42 @@ to lack IFMA. Single runs are therefore weak evidence, and the table gives profi
 The last one was a surprise: the workload failed at *every* rate, and worst at the lowest. The timeline showed a second
 spike when the crashed node returned. It asked for hundreds of short pages, and short pages were served inline.
 
-## Not built
+## After the redesigns
 
-The options for siblings are in [sibling-copies.md](sibling-copies.md).
+The [sibling copies](sibling-copies.md), the AVX2 verifier, the [station's pipeline](station-pipeline.md) and the
+[paced write-back](write-back.md) doubled the figure. These smaller trials followed. Figures are deliveries per CPU-second at
+50,000 events/s on the machine without IFMA, in alternating runs, unless stated.
 
-No single remaining stage exceeds 21%. The next limit on the passing rate is the busiest leader's one runtime thread,
-and above that rate its backlog drains only when the load ends.
+| Change | Gain by itself | Kept |
+|---|---|---|
+| A leader reads its sockets every 2.5 ms between two cycles | 10,771, 10,924, 11,147 against 9,090 (cold memory), 10,570, 10,741: 3.5% | Yes |
+| The same every 1 ms, also during cycles | 2 to 6% in a 4 s workload, and 5 ms more at p99 | No |
+| Huge pages for the allocator (`thp:always,narenas:4`) | None in the whole workload (9,344, 9,569, 9,329 against 9,655, 9,499, 9,411); 2 to 5% in the 4 s one | No: an idle node takes 84 MiB instead of 66 |
+| A larger thread cache; shorter time slices (`experiments/time-slice.patch`) | None | No |
+| Fat LTO with one code generation unit | 2.5 to 4% | No: the build takes 552 s instead of 154 |
+| Publishing every 70 ms instead of 66 | None (9,700, 9,357, 9,259) | No |
+| Cycles of 31 ms instead of 20 | 2 to 3%, and 15 ms more at p99 | No |
+| Followers apply unread copies at nice 19 (`experiments/deferred-copies.patch`) | At 58,000 events/s the burst's p99 was 1,999, 1,180, 819 ms against 1,614, 1,589, 684 | No |
+| Cycles of at least 8 ms under load (`experiments/load-interval.patch`) | `agent-swarm.toml` without faults, on a shared machine: a third fewer cycles, but 8,584, 8,608, 8,430 against 8,481, 7,743, 8,371, and 20 ms more at p99. Its 245 revocations/s each take a Raft round | No |
+| Fewer copies in the transport; a direct-mapped stream dictionary | Not measured alone | Yes |
+
+## The first run on a new virtual machine
+
+It was always the worst: 20.6 cores instead of 17.5, and a failed burst. The page cache grows by 500 MB/s, and the first touch of a
+page that the host has not backed costs 9 µs instead of 0.15 µs (2 GiB took 4 to 5 s, and 0.08 s when repeated at once). Page allocation was 12.7% of
+such a profile and 4.4% of a warm one. The host takes free pages back within minutes.
+
+Dropping written pages, or `O_DIRECT`, would recycle them. Neither was built: the one disk cannot carry all 60 nodes' bytes, and lookups in the apply
+path would then read the device. For followers' bodies alone the estimate is 4%. Touching memory in the benchmark would only hide the cost.
+
+## What limits the rate
+
+With IFMA and warm memory, 80,000 events/s take 17 cores and give 17,500, and the burst passes. The run then fails in its last
+3 s, when the host throttles the disk after about 14 GB. At 90,000 the kernel's flusher starts at 10 GB of dirty pages. An event writes 12.7 KB in all.
+Without IFMA, the burst's CPU is the limit, between 50,000 and 58,000.
+
+From 53,000 to 69,000 events/s the cost rose by 140 µs per event, so about half of the CPU time is fixed: some 37,000 socket writes and
+2,400 fsyncs a second, which the latency limits set.
+
+Not built: mirrors on two nodes of three (about 10%, but a second failure would fetch every realm again), profile-guided optimization (a
+profile of several megabytes that each edit outdates), and rustls's unbuffered interface (its receive buffer regrows after each read: 1.4%).

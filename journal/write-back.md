@@ -16,7 +16,8 @@ fsyncs that erase a checkpointed body (they wrote every body appended since), an
 | A pause of 24 fsync latencies per MiB | 800 to 1,100 MB/s. Latency barely rises until the device saturates, so the feedback comes late |
 | Plus write-back between checkpoints, and a new message segment at each checkpoint | Quiet machine, three runs: dirty pages stay below 5.2 GB instead of 7.6. After about 12 GB the host's throughput fell to about 400 MB/s, and two runs ended with a p50 of 300 to 400 ms |
 | A pause of 80 latencies, and a deadline of 30 s | Quiet machine, six runs at 40,000 and 50,000 events/s: still 600 to 900 MB/s, and three runs met the same limit after about 10 GB |
-| The same without write-back between checkpoints, which commit a396377 holds (chosen) | See `docs/performance.md` |
+| The same without write-back between checkpoints, which commit a396377 holds | At 80,000 events/s the longest pause of 200 ms still let the ledgers take half of a throttled disk: commit p50 220 ms |
+| Plus smaller steps beyond that pause (chosen) | One run at 70,000 events/s had a p99 of 143 to 208 ms once the disk was throttled. Not compared at one rate |
 
 `posix_fadvise(DONTNEED)` would start write-back without `unsafe` code, but it evicts clean pages. It was not built.
 

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FederationConfig {
-    /// Threads that read and verify history. 0 means one per available core.
+    /// Threads that read and verify history. 0 means one per core, one fewer from four cores on,
+    /// and at most 16.
     pub replay_thread_count: usize,
     /// Sends evidence ahead of its first use. Turn it off only to measure lost pushes.
     pub push_evidence: bool,

@@ -13,7 +13,7 @@ pub struct StationConfig {
     /// The longest interval between two cycles while events cross organizations.
     pub max_cycle_interval: Duration,
     /// The memory for submissions that are not yet answered. Each event counts as its body plus
-    /// 1 KiB, and one signer or organization can hold at most half.
+    /// 1 KiB, and one signer or organization can hold at most 56%.
     pub max_queued_bytes: usize,
     /// The number of cores that the node may use.
     pub core_count: usize,
