@@ -84,6 +84,10 @@ impl CatchUp {
         self.0.lock().realms.len() > MAX_INLINE_REALMS
     }
 
+    pub fn is_lagging(&self, realm: &RealmId) -> bool {
+        self.0.lock().realms.contains_key(realm)
+    }
+
     pub fn list_realms(&self) -> Vec<RealmId> {
         self.0.lock().realms.keys().copied().collect()
     }
@@ -218,7 +222,7 @@ impl Context {
                 let _ = timeout(delay, new_source.notified()).await;
             }
         }
-        self.reorder_buffer.discard_runs(&realm);
+        self.discard_unclaimed_runs(&realm);
     }
 
     /// Returns the best unmet claim. If there is none, the realm is no longer lagging.

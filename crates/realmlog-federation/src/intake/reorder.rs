@@ -19,6 +19,10 @@ use crate::workers::run_by_size;
 /// Runs beyond these bounds are dropped and fetched later.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const MAX_BUFFERED_BYTES_PER_REALM: usize = 16 << 20;
+/// The room that is kept for runs that are being verified.
+const HEADROOM_BYTES: usize = 4 << 20;
+/// A run that starts further beyond the head is not worth keeping until the gap is filled.
+const MAX_COMMITS_AHEAD: u64 = 8_192;
 const PULLED_REALM_CAPACITY: usize = 4_096;
 
 #[derive(Default)]
@@ -117,13 +121,37 @@ impl ReorderBuffer {
         self.state.lock().runs.get(realm)?.by_first_number.keys().next().copied()
     }
 
-    pub fn discard_runs(&self, realm: &RealmId) {
-        let mut state = self.state.lock();
-        state.byte_count -= state.runs.remove(realm).map_or(0, |runs| runs.byte_count);
+    /// Returns whether a run of `realm` might be dropped by the time that it has been verified.
+    fn is_nearly_full(&self, realm: &RealmId) -> bool {
+        let state = self.state.lock();
+        let realm_bytes = state.runs.get(realm).map_or(0, |runs| runs.byte_count);
+        state.byte_count + HEADROOM_BYTES > MAX_BUFFERED_BYTES
+            || realm_bytes + HEADROOM_BYTES > MAX_BUFFERED_BYTES_PER_REALM
     }
 }
 
 impl Context {
+    /// Returns false for a pushed run from `first_number` that would be verified in vain, because it
+    /// can be neither applied nor kept until its gap is filled.
+    pub(super) fn can_keep_run(&self, realm: &RealmId, first_number: u64) -> bool {
+        match first_number.saturating_sub(self.get_next_number(realm)) {
+            0 => true,
+            // Unless the realm lags, the commits before the run are being verified too.
+            1..=MAX_COMMITS_AHEAD => {
+                !(self.reorder_buffer.is_nearly_full(realm) && self.catch_up.is_lagging(realm))
+            }
+            _ => false,
+        }
+    }
+
+    /// Drops the buffered runs of `realm`, unless one of them has started another catch-up.
+    pub fn discard_unclaimed_runs(&self, realm: &RealmId) {
+        let mut state = self.reorder_buffer.state.lock();
+        if !self.catch_up.is_lagging(realm) {
+            state.byte_count -= state.runs.remove(realm).map_or(0, |runs| runs.byte_count);
+        }
+    }
+
     /// Applies the runs that can be applied now in one ledger batch, and buffers the others.
     pub fn submit_deliveries(self: &Arc<Self>, mut deliveries: Vec<VerifiedDelivery>) {
         let mut realms = HashSet::default();

@@ -18,8 +18,6 @@ use crate::wire::{RunWithBodies, StreamDecoder, decode_compact_run};
 const ENTRIES_PER_CHUNK: usize = 448;
 /// The runs of a peer with a larger backlog are not verified now, but pulled at low priority.
 const MAX_VERIFIED_BYTES_PER_PEER: usize = 16 << 20;
-/// A run that starts further beyond the head is not worth keeping until the gap is filled.
-const MAX_COMMITS_AHEAD: u64 = 8_192;
 
 struct IntakeThread {
     context: Arc<Context>,
@@ -106,8 +104,12 @@ impl IntakeThread {
     fn admit_run(&mut self, link: Link, run: RunWithBodies, is_overloaded: bool) {
         let (context, delivery) = (&self.context, Delivery::new(link.into(), run));
         let (realm, first_number) = (delivery.get_realm(), delivery.run.certified.run.first_number);
-        if is_overloaded || first_number > context.get_next_number(&realm) + MAX_COMMITS_AHEAD {
-            context.record_claim(realm, link, delivery.get_last_number());
+        if is_overloaded || !context.can_keep_run(&realm, first_number) {
+            // The pull must find the realm's earlier runs buffered, or it would fetch them again.
+            if self.chunk.iter().any(|earlier| earlier.get_realm() == realm) {
+                self.finish_chunk();
+            }
+            self.context.record_claim(realm, link, delivery.get_last_number());
         } else if context.get_stop_condition(&realm).is_none()
             && !context.has_applied_run(&delivery.run.certified.run)
         {

@@ -1,7 +1,7 @@
 //! Commits reach every node of every member, by push or by pull.
 
 use realmlog_federation::wire::{
-    AnnouncedHead, HeadsKind, Message, PageRequest, Request, Response, decode_page,
+    AnnouncedHead, HeadsKind, Message, PageRequest, Request, Response, RunWithBodies, decode_page,
 };
 use realmlog_protocol::{Action, RealmId, Signable};
 use realmlog_transport::{LinkFaults, PeerSelector};
@@ -294,4 +294,37 @@ async fn many_lagging_realms_are_pulled_at_once() {
     for realm in &realms {
         consortium.wait_for_head(realm, &[1]).await;
     }
+}
+
+#[tokio::test]
+async fn runs_that_cannot_be_buffered_behind_a_gap_are_not_verified() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let [mut realm, mut other_realm] = [(); 2].map(|()| consortium.create_realm(0, &[1]));
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.wait_for_head(&other_realm, &[1]).await;
+    consortium.connect_all(&[0, 1]).await;
+    let (station, member) = (&consortium.organizations[0], consortium.get_gateway(1));
+    let initial_count = member.get_counters().events_verified;
+    // No node has this commit, so the gap stays open.
+    consortium.append_posts(&mut realm, 0, 1);
+    realm.take_run(&station.keys);
+
+    let run_count = 24;
+    for _ in 0..run_count {
+        let mut event =
+            realm.build_event(&station.person, realm.get_root_circle(), Action::MessagePost);
+        event.body = Some(build_large_body().compute_digest());
+        realm.commit_entry(station.keys.admit_event(event.sign(&station.person.key))).unwrap();
+        let run = RunWithBodies {
+            certified: realm.take_run(&station.keys),
+            bodies: vec![Some(build_large_body())],
+        };
+        consortium.send_message(0, 1, &Message::Runs(vec![run])).await;
+        // This run follows on the same link, so it shows that the one above was processed.
+        consortium.append_posts(&mut other_realm, 0, 1);
+        consortium.send_run(0, 1, &other_realm.take_run(&station.keys)).await;
+        consortium.wait_for_head(&other_realm, &[1]).await;
+    }
+    let verified_count = member.get_counters().events_verified - initial_count - run_count;
+    assert!((1..=16).contains(&verified_count), "{verified_count} runs of 1 MiB were verified");
 }
