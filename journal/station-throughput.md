@@ -65,3 +65,27 @@ counted that wait. It now paces as etcd's does; `--dispatch-interval-ms 1` resto
 
 **The better p99 ratio comes from the measurement, not from the product.** With the tick it is 1.0 to 1.4 times etcd's
 5.7 ms, and may be slightly worse than before, because the last requests of a burst now wait for a running cycle.
+
+## Result
+
+`benches/compare station`, three rounds each: first with only the changes above, and then with the same day's changes to
+the main job and to replay. Rates are in thousands per second.
+
+| Measurement | realmlog | Peer | Median ratio | Target |
+|---|---|---|---|---|
+| One event per request | 204, 190, 202 | etcd 44, 42, 43 | 4.68 | 5, missed |
+| | 197, 226, 231 | 43, 47, 45 | 4.76 | |
+| p99 at 10,000/s, ms | 3.4, 12.9, 2.1 | etcd 6.4, 11.6, 6.4 | 0.54 | 0.5, met once |
+| | 2.2, 2.5, 5.3 | 5.2, 8.7, 5.9 | 0.43 | |
+| Batches | 275, 284, 306 | JetStream 166, 151, 192 | 1.66 | 2, missed |
+| | 309, 296, 291 | 190, 178, 194 | 1.63 | |
+| One hot realm | 355, 378, 359 | The same | 2.14 | |
+| | 386, 401, 424 | | 2.19 | |
+
+A single earlier round of the first build gave 4.96, 0.31, 1.53 and 1.87. The batch rate rose by only about 6% from 277,
+and its ratio did not rise, because JetStream ran at 161 in the round before the changes.
+
+With batches the leader now uses 3.5 of its 4 cores: sockets, HTTP and Raft 29%, apply 23%, admission and encoding 14%,
+verification 14%, receipts 7%, disk writes 6% and signing about 4%. The apply thread runs 74% of the time and waits for a core
+another 19%. Twice JetStream needs about a fifth less work in both. Not built: encoding stored records on the workers,
+prefetching the next group of realms while one is stored, and serializing receipts without building them first.
