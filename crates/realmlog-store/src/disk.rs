@@ -34,6 +34,7 @@ pub struct DiskFaults {
     pub is_full: bool,
     /// Unsynced writes are no longer tracked, which saves a benchmark about 1% of its CPU time, and
     /// [`Disk::simulate_power_loss`] fails.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_power_loss_disabled: bool,
 }
 

@@ -53,6 +53,8 @@ pub struct Deployment {
     pub monitor: Arc<ResourceMonitor>,
     pub cpus: CpuAssignment,
     role: Option<HostRole>,
+    /// Another build may not know the newer fault settings.
+    is_own_build: bool,
 }
 
 impl Deployment {
@@ -84,6 +86,7 @@ impl Deployment {
         {
             node.cpus = cpus.node_cpus.get(index).unwrap_or(&AVAILABLE_CPUS).clone();
         }
+        let is_own_build = binary.is_none();
         let binary = binary
             .map_or_else(std::env::current_exe, Ok)
             .context("cannot locate the realmlog executable")?;
@@ -93,6 +96,7 @@ impl Deployment {
         };
         let federation = LocalFederation::provision(options, specs)?;
         let deployment = Self {
+            is_own_build,
             model,
             monitor: ResourceMonitor::start(federation.list_local_nodes()),
             federation,
