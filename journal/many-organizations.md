@@ -52,6 +52,38 @@ With 300 servers on the 32-CPU machine, healthy runs took 6.9 to 13.8 s while ot
 The wrong guess was that cryptography dominated. With only 3 servers the ratio is already 1.6x, because the station orders 10,000 events and replicates their evidence in about a second.
 Two jemalloc arenas instead of the default changed nothing (129 against 130 CPU-seconds), and neither did keeping the data in memory.
 
+### Third round
+
+300 servers on the 32-CPU VM with data on its disk. No other benchmark or compilation ran meanwhile, but tests on a few cores could.
+
+The profile showed that about a third of the events were pulled instead of relayed. A relay needs about three times the CPU time of its targets and had the same
+priority, so its targets gave up on it and pulled from the station's leader. The rows are cumulative; changes within a row were not measured one by one.
+
+| Change | All applied, s (healthy) | Servers' CPU-seconds |
+|---|---|---|
+| Before, under the profiler | 8.4, 6.5 | 154, 128 |
+| No evidence copy without siblings (2.3% of the profile); smaller writes (1.4%); decoding on workers; 2,048 objects at a time; pulls of over 1,024 events from followers | 7.7, 7.8; 7.7 with a slow source | 128, 137 |
+| Relays verify and serve at the priority of deliveries | 4.6, 5.8 | 97, 101 |
+| No report of a relay for 2 s after a large miss; larger hash and signature batches (about 1% together) | 5.7, 5.3, 5.0 | 121, 112, 106 |
+
+- The second row gained nothing with a healthy source. The guess that fewer objects in flight would save page faults was wrong: there were 3.1 million before and after.
+- Both runs of 5.8 s in this round had exactly one `BypassRelay`. It replaced a working relay, whose group then finished 1.2 s after all others.
+  The first exception for this could be triggered by the relay itself, so only runs that the station has certified count now.
+- One jemalloc arena seemed to save 16% of the CPU time in one run, and nothing when repeated (100 against 97 and 101 s). Four arenas (94 s) and huge pages were within the noise too.
+- The priority matters where a relay competes for CPU time. A relay with idle cores gains nothing from it.
+
+| First source | All applied, s | Other realm's p99 | Most fetches | Station's egress, GB |
+|---|---|---|---|---|
+| Healthy, commit 79ce6bb, alternating with the next row | 8.0, 6.8, 6.7 | 1.45, 1.14, 1.11x | 1, 1, 1 | 1.3, 1.4, 1.0 |
+| Healthy, commit 634a77f | **5.4, 5.6, 6.4** | 1.12, 1.14, 1.10x | 1, 1, **2** | 0.17, 0.18, 0.24 |
+| Slow, commit 634a77f | 4.84, **5.02** | 1.08, 1.08x | 1, 1 | 0.17 |
+| Dead, commit 70cfd27 | **6.8** | **6.0x**, with an election | 1 | 1.4 |
+| Lying, commit 70cfd27 | **7.3** | **1.57x** | 2 | 0.9 |
+
+**The 5 s are still missed.** The servers' 24 CPUs are now the limit: a run without a straggler takes their CPU time over 24, plus 0.6 s. That time varies from 94 to 121 s.
+About 17% is page faults for 40 MB per node, 10% writes to the page cache, and 14% signatures. The cause of the second fetch in one healthy run is unknown.
+Not built: dictionary coding of bundles on the wire and on disk, for an estimated 8%, which changes the stored format.
+
 ## One realm at 2,000 events/s
 
 | `realmlog bench wide` | Station egress over direct fan-out | Delivery p99 | Slowest with a dead, a withholding relay |
@@ -60,9 +92,10 @@ Two jemalloc arenas instead of the default changed nothing (129 against 130 CPU-
 | 300 at 500 events/s, the same VM, saturated | 1.24 | 7.2 s | 2.5 s, 4.0 s |
 | 300, load average up to 800 | 1.07 | 8.4 s | 12.6 s, 19.7 s |
 | 300, load average 28 before the run, with the change below | 0.060 | 173 ms | 0.34 s, 1.45 s |
+| 300, commit 70cfd27, conditions of the third round | 0.060 | 144 ms | 0.17 s, 1.40 s |
 
 Relaying collapsed when the members were short of CPU. A member that is 1 s behind bypasses its relay and pulls, which adds load. It now first processes the frames that
-it has received. The last run also had a quieter machine, so it does not show that this prevents the collapse; a relay that is itself slow is still bypassed.
+it has received. The last two runs also had a quieter machine, so they do not show that this prevents the collapse; a relay that is itself slow is still bypassed.
 
 ## Idle
 
@@ -70,3 +103,5 @@ it has received. The last run also had a quieter machine, so it does not show th
 
 Pings were a third of the leader's time, and Raft heartbeats most of the rest. Pinging after 30 s of silence instead of 10 s gave 0.62 and 0.59% against 0.82% on one idle 8-CPU VM,
 and 0.67 and 0.79% against 1.19% on another, with 69 MiB. Slower heartbeats would delay failover.
+
+Commit 70cfd27 on the 32-CPU VM used 0.53% and 79 MiB in one run.

@@ -69,3 +69,27 @@ The joiner peaked at 1,052 MiB and used 83 CPU-seconds, and the station 172. Wit
 - Every entry stays in the joiner's revocation index, about 200 bytes at the peak. **Memory does grow with revocation history**, and a restart loads the chain again.
 
 Requests by position, as for history pages, would remove the first two costs. The third needs the index on disk.
+
+## The third round
+
+The same 32-CPU VM with data on its disk. No other benchmark or compilation ran meanwhile, but tests on a few cores could. Control periods were 10 s, and no run had a violation.
+
+| 30 million events, 4 cores | Seconds | Joiner, MiB | Live p99 |
+|---|---|---|---|
+| Commit 79ce6bb with frame pointers, profiled for 5 s | 101 | 681 | 0.99x |
+| Commit 70cfd27 at 1 Gbit/s | 107 | 845 | 1.01x |
+| Commit 634a77f | 94 | **1,067** | 1.00x |
+| The same with `experiments/limit-mirror-pacing.patch` | 99 | 577 | 1.02x |
+
+**The 120 s are met without new work on the replay path**: the earlier 164 s came from the overloaded machine. The joiner spends 9.3 to 10.6 µs per event.
+The serial stage is busy 94% of the time at about 2.9 µs per event, 60% of it in the reducer, and a fifth of the four cores is idle.
+
+**The 1 GiB was missed in one run.** A checkpoint's [gradual write-back](write-back.md) can last 30 s, and the index keys that arrive meanwhile, 600,000 per second, stay in memory.
+The patch ends a mirror's pacing at 2 million keys. It is not applied because it came after the code freeze: it has one run, no test and no run with ten joiners,
+whose write-back it would speed up. The length of the checkpoints without it was not sampled.
+
+Ten joiners of 3 million events with `--cores 2` took 31 and 35 s with a live p99 of 1.05x and 1.09x, and 32 s with 1.01x on an earlier build of this round. For the events without link delay it was 1.19 to 1.77x.
+The stalls of 70x and 129x did not recur. The joiners write 14 GB at 520 MB/s to the disk that also holds the station's Raft logs, and such a virtual disk has
+[fallen to 400 MB/s](write-back.md) after 10 to 12 GB. That is the likely cause, but it was not reproduced.
+
+One restart with 30 million events and 5,000 other realms took 0.64 s for the member and 1.04 s for the station's leader, with a warm page cache.

@@ -84,7 +84,7 @@ pulled those, and then received them by push as well. One run with 50,000 queued
 the fix, and five runs, up to 5 million events, counted 0 after it.
 
 The live p99 is 0.3 to 1.4 s with or without a revocation, so its ratio ranged from 0.52 to 3.76 in those five runs. Before all
-of these changes it was 1.2 to 2.4 s. Why it is often near the 1 s shedding limit was not found.
+of these changes it was 1.2 to 2.4 s. Why it is often near the 1 s shedding limit was found later: see [revocation-backlog.md](revocation-backlog.md).
 
 ## Not built
 
