@@ -68,6 +68,13 @@ Partitions dropped real packets, and a power loss dropped unsynced writes. The t
 | 313 | `79ce6bb` | Three partitions of 10 s and one of 300 s | 695,279 | 9,022 | 0, after a correction of the checker |
 | 314 | `a810bcd` | 24 leader kills and pauses, 19 disk replacements, power loss under 5% packet loss and on slow disks | 187,939 | 1,817 | **159 stale reads, 52 false denials** |
 | 315 | `56f6712` | 25 disk replacements, three of them on slow links with a kill or pause 7 s later. No delay between organizations | 331,192 | 3,115 | 0 |
+| 316 | `07a31c7` | 7 disk replacements of a node that was partitioned from one sibling, both, the other organizations or all nodes, before or after it started | 230,556 | 2,132 | 0 |
+| 317 | `07a31c7` | 3 empty disks on a link of 12 or 18 Mbit/s. The node was isolated at its start, during its station's recovery, and with a kill during its mirror's replay | 73,691 | 720 | 0 |
+| 321 | `634a77f` | Those of run 311 | 200,049 | 2,142 | 0 |
+| 322 | `634a77f` | 60 random, overlapping steps as in run 312, then stale and empty disks in turn: 24 replacements in all | 173,596 | 1,719 | 0 |
+| 323 | `634a77f` | In each station, a disk replacement of an isolated node, of one that reached half of its siblings, and during a partition of all organizations | 92,265 | 946 | 0 |
+
+Runs 316 and 317 had one recorder and six machines. Run 316 recorded its first five minutes, before any fault, on `56f6712`.
 
 The checker detected 29 of 29 alterations of run 311. `realmlog check clients` ran on a second federation on the same machines during that run's partitions and power loss, with 0 violations
 in 32,773 events. On `a810bcd`, `check faults` passed seeds 290000 to 290015, and `check byzantine` seed 290000. [guarantees.md](../docs/guarantees.md#recovery-times) has the recovery times.
@@ -78,10 +85,25 @@ It served commit 31 of a realm of which it had served commit 3,661, and called a
 Run 311 missed it, probably because its mirrors caught up while the stations had no majority. Reads now [wait for the siblings' heads](../docs/federation.md#pulling), which run 315 checked
 with about a quarter of run 314's data on each node.
 
-Two alarms were the check's own mistakes:
+Three alarms were the check's own mistakes:
 
 - Run 313 first reported 106 valid events as refused. All were `expired` with `stale_basis` at an age of 607 s or more, as rule V6 requires. The corrected rule passed on the same record.
 - In run 314 a node discarded a corrupt mirror after a power loss. The short file came from the check's own unsynced copy of a stale disk. The node fetched the mirror again.
+- The checker first detected only 28 of 29 alterations of run 321. `alter.py` had put the gap before a stream's first event, where it skipped nothing. It now selects a later event, and all 29 are detected on the same record.
+
+## Built-in checks of `634a77f`
+
+Each seed ran once, and none had run before.
+
+| Check | Seeds | Result |
+|---|---|---|
+| `check clients`, on a second federation during run 321's partitions and power loss | 321 | 0 violations in 35,419 events, catch-up within 2.5 s |
+| `check byzantine` | 300000 to 300005, 300100 to 300105 | 12 of 12 passed |
+| `check faults`, eight at a time on 8 cores | 300000 to 300199 | **198 of 200 passed** |
+
+- **Seed 300073 violated P4.** All three nodes of a member organization lost power, one of them 2.5 s after its disk was wiped, and a follower of the station was wiped 0.4 s later.
+  For the remaining 63 s none of the three applied a commit of one mirrored realm, while their other four realms advanced. No log line named the realm. No commit was lost or forked.
+- **Seed 300075 reported a node's exit.** The node stopped on an injected fsync failure about 2 s after that fault had been removed, so the check counted the exit in the next episode, which had injected no disk error.
 
 ## One-hour soak
 

@@ -59,3 +59,6 @@ Partitions and power loss come from outside. Marks tell the checker what to expe
 | `minority_start INDEX...` | After these nodes have lost their majority |
 | `minority_end` | Before they regain it |
 | `heal LIMIT_SECONDS` | Just before the last fault ends |
+
+`replace_disk empty` and `replace_disk stale` do nothing unless all of the station's nodes are ready. Add `always` to replace a disk during a partition.
+To interrupt a mirror's replay, limit the node's bandwidth, replace its disk, and isolate or kill it as soon as `realmlog node status --wait` returns.

@@ -38,7 +38,7 @@ def list_alterations(history: History) -> Iterator[Alteration]:
     page = find_record("page", lambda page: len(page["events"]) > 2 and page["circles"] == ["root"])
     first, *rest = page["events"]
     private = find_record("event", lambda event: event["circle"] == "private")["event"]
-    delivery = find_record("delivery", lambda item: item["after"] > 100 * 4096)
+    delivery = find_record("delivery", lambda item: history.list_entries(item, 0, item["after"]))
     yield "gap in a page", check.check_ranges, replace(page, events=rest)
     yield "wrong body", check.check_ranges, replace(page, events=[[*first[:2], "00"], *rest])
     yield "gap in a stream", check.check_ranges, replace(delivery, after=0)
