@@ -243,8 +243,15 @@ impl Context {
     fn find_best_claim(&self, realm: &RealmId, lagging: &LaggingRealm) -> Option<Claim> {
         lagging.claims.iter().copied().min_by_key(|claim| {
             let is_sibling = matches!(claim.source, Link::Sibling(_));
-            (!self.is_authoritative(realm, claim.source), claim.failure_count, !is_sibling)
+            (!self.is_preferred(realm, claim), claim.failure_count, !is_sibling)
         })
+    }
+
+    /// An unknown realm has no fallback sources. A sibling that cannot serve it, as after a power loss
+    /// that kept commits but not their certificate, must therefore yield to the other claims.
+    fn is_preferred(&self, realm: &RealmId, claim: &Claim) -> bool {
+        self.is_authoritative(realm, claim.source)
+            && (claim.failure_count == 0 || self.get_next_number(realm) > 0)
     }
 
     fn is_authoritative(&self, realm: &RealmId, source: Link) -> bool {
@@ -262,8 +269,7 @@ impl Context {
             let mut others =
                 state.realms[realm].claims.iter().filter(|claim| claim.source != current.source);
             let is_better = |other: &Claim| {
-                self.is_authoritative(realm, other.source)
-                    || (is_stalled && other.failure_count == 0)
+                self.is_preferred(realm, other) || (is_stalled && other.failure_count == 0)
             };
             if !self.is_authoritative(realm, current.source) && others.any(is_better) {
                 return;
