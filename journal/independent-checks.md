@@ -119,3 +119,25 @@ an event takes about 5 KB over all nodes, and 24 GB were free. The run passed wi
 
 Latency is flat. Memory and descriptors are not, although their growth slows. The workload added 333 realms and 7,330 grants, so this run cannot separate state from a leak;
 [storage-engine.md](storage-engine.md#memory-over-a-long-run) has a control with constant state.
+
+### With constant live state
+
+The same file ran on 4-core virtual machines with `agent_grant = 1.0`, `realm_creation = 0.0` and `state_key_count = 4`.
+
+The one-hour run (`56f6712`, 1,000 events/s, seed 320001) **did not finish**. Its machine was lost near minute 49, for an unknown reason, less than two minutes after it was measured at 22% of its memory.
+Only the first 20 minutes of samples had been copied. In them the nodes' mean anonymous memory was 33, 37, 39 and 40 MiB per five minutes, against 36, 46, 51 and 55 MiB in the run above.
+
+A shorter run with a similar history (`634a77f`, 5,000 events/s for 660 s, seed 320002) passed with 3.3 million events and 0 violations.
+Its state was nearly constant: 3,601 grants against 3,231 revocations, and 5,686 additions against 5,007 removals.
+
+| Minute | 1 | 3 | 5 | 7 | 9 | 11 |
+|---|---|---|---|---|---|---|
+| Anonymous memory, mean of the nodes, MiB | 44 | 61 | 65 | 69 | 69 | 71 |
+| Anonymous memory, peak of the largest node, MiB | 61 | 77 | 82 | 92 | 87 | 90 |
+| File descriptors, peak of the largest node | 61 | 116 | 163 | 170 | 170 | 179 |
+| One node's sockets | 14 | 13 | 13 | 13 | 13 | 13 |
+| Its open Raft log segments | 33 | 58 | 56 | 60 | 66 | 67 |
+| Its open ledger segments | 6 | 11 | 16 | 21 | 26 | 32 |
+
+**Descriptors grow with history.** Ledger segments stay open, about 9 more per million events on that node. Sockets do not grow.
+Memory grew much less with constant state, and the largest node stopped growing after minute 7. The mean still rose by 2 MiB in the last 1.2 million events, so a slow growth with history is not excluded.
