@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message};
-use realmlog_protocol::RealmId;
+use realmlog_federation::RealmCondition;
+use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message, STREAM_CHANNEL};
+use realmlog_protocol::{RealmId, encode};
+use realmlog_transport::Link;
 
 use crate::support::*;
 
@@ -57,4 +59,26 @@ async fn neither_an_unreachable_source_nor_a_false_head_blocks_reads() {
             wait_until_readable(consortium.get_gateway(1), selection).await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_sibling_that_cannot_serve_an_unknown_realm_does_not_block_its_station() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    consortium.block_links(0, &[1]);
+    let realm = consortium.create_realm(0, &[1]);
+    let follower = &consortium.organizations[1].nodes[1].transport;
+    let get_session = || follower.get_session(Link::Sibling(0));
+    wait_until("the siblings are connected", || get_session().is_some()).await;
+    let head = AnnouncedHead { realm: realm.id, number: 0, state_digest: None, event_count: 1 };
+    let message = Message::Heads { kind: HeadsKind::Changed, heads: vec![head] };
+    get_session().unwrap().send(STREAM_CHANNEL, &encode(&message)).unwrap();
+    let is_catching_up = || {
+        let condition = consortium.get_gateway(1).get_condition(&realm);
+        matches!(condition, Some(RealmCondition::CatchingUp { .. }))
+    };
+    wait_until("the gateway pulls from its sibling", is_catching_up).await;
+
+    consortium.block_links(0, &[]);
+
+    consortium.wait_for_head(&realm, &[1]).await;
 }
