@@ -154,3 +154,11 @@ The `dev` system test failed once without a log. Reading found three races, of w
 | Nothing reserves the ports of a stopped `dev` node, so the tutorial test could draw them | Tests with a `dev` federation run one at a time |
 
 A backup copied unread damage as a snapshot had, and reported "wrote and verified", because its hash covers the damaged bytes. The node now scrubs first.
+
+## A sibling's claim blocked an unknown realm
+
+In seed 300073 on `634a77f`, no node of one organization got a realm back after a power loss. The likely state, inferred from the record and the code: a follower kept a few
+commits without their certificate, so it announced a head that it could not serve. Its claim outranked the station's, which counts as authoritative only once the genesis is known,
+and an unknown realm has no fallback sources. A claim on an unknown realm now loses its preference after one failure. A test sends such a claim, and times out without the fix.
+
+In seed 300075, a node exited on an injected fsync failure after that fault was removed, and the check reported the exit. No promise was violated. Whether the injector or the node was late is not established.
