@@ -157,8 +157,8 @@ A backup copied unread damage as a snapshot had, and reported "wrote and verifie
 
 ## A sibling's claim blocked an unknown realm
 
-In seed 300073 on `634a77f`, no node of one organization got a realm back after a power loss. The likely state, inferred from the record and the code: a follower kept a few
-commits without their certificate, so it announced a head that it could not serve. Its claim outranked the station's, which counts as authoritative only once the genesis is known,
+In seed 300073 on `634a77f`, no node of one organization got a realm back after a power loss. Restarting the saved nodes showed that a follower announced nine commits and could not
+serve them, probably because their certificate was lost. Its claim outranked the station's, which counts as authoritative only once the genesis is known,
 and an unknown realm has no fallback sources. A claim on an unknown realm now loses its preference after one failure. A test sends such a claim, and times out without the fix.
 
-In seed 300075, a node exited on an injected fsync failure after that fault was removed, and the check reported the exit. No promise was violated. Whether the injector or the node was late is not established.
+In seed 300075, a node exited on an injected fsync failure after that fault was removed, and the check reported the exit. No promise was violated. By reading, the likely cause is that the failed fsync of a log segment that is prepared in the background is reported only at the next rotation. That segment is never used. This is not changed.
