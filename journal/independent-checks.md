@@ -73,6 +73,7 @@ Partitions dropped real packets, and a power loss dropped unsynced writes. The t
 | 321 | `634a77f` | Those of run 311 | 200,049 | 2,142 | 0 |
 | 322 | `634a77f` | 60 random, overlapping steps as in run 312, then stale and empty disks in turn: 24 replacements in all | 173,596 | 1,719 | 0 |
 | 323 | `634a77f` | In each station, a disk replacement of an isolated node, of one that reached half of its siblings, and during a partition of all organizations | 92,265 | 946 | 0 |
+| 324 | `60ac3a6` | Those of run 311, then two empty disks and, 3 s later, a second power loss of all nodes | 229,406 | 2,451 | **9 stale reads** |
 
 Runs 316 and 317 had one recorder and six machines. Run 316 recorded its first five minutes, before any fault, on `56f6712`.
 
@@ -84,6 +85,11 @@ It served commit 31 of a realm of which it had served commit 3,661, and called a
 `not_realm_member` and `unknown_realm`, which clients do not retry. Only reads without `min_commit` were affected, and no run lost, forked or duplicated an event.
 Run 311 missed it, probably because its mirrors caught up while the stations had no majority. Reads now [wait for the siblings' heads](../docs/federation.md#pulling), which run 315 checked
 with about a quarter of run 314's data on each node.
+
+**Run 324 failed `check_replaced_disks`.** Within 5 s of the restart after the second power loss, two nodes whose disks had been replaced answered 9 reads without `min_commit` from older mirrors than they had served before,
+such as commit 6,115 after 7,210. Their siblings had lost the unsynced ends of their mirrors too. In the realm of eight of these reads, the served commit was exactly the restarted siblings' head; the ninth was not examined.
+That is what [federation.md](../docs/federation.md#pulling) describes, and P2 allows the lag, but the rule was not changed and the run was not repeated. All nodes caught up in 5.2 s, and the other rules passed.
+The checker detected 29 of 29 alterations of this run, and `check clients` found 0 violations in 39,981 events beside it.
 
 Three alarms were the check's own mistakes:
 
@@ -104,6 +110,8 @@ Each seed ran once, and none had run before.
 - **Seed 300073 violated P4.** All three nodes of a member organization lost power, one of them 2.5 s after its disk was wiped, and a follower of the station was wiped 0.4 s later.
   For the remaining 63 s none of the three applied a commit of one mirrored realm, while their other four realms advanced. No log line named the realm. No commit was lost or forked.
 - **Seed 300075 reported a node's exit.** The node stopped on an injected fsync failure about 2 s after that fault had been removed, so the check counted the exit in the next episode, which had injected no disk error.
+
+[fault-check.md](fault-check.md) has the causes. `60ac3a6` is the fix for the first.
 
 ## One-hour soak
 
