@@ -1,7 +1,7 @@
 //! Runs every case and scenario beside honest traffic, and reports the results.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -44,6 +44,8 @@ struct Report {
     data_leak_count: usize,
     honest_commit_count: usize,
     case_counts_by_route: BTreeMap<String, usize>,
+    /// The names of the scenarios that ran, whether or not they failed.
+    scenarios: BTreeSet<&'static str>,
     /// The error of each failed case, whether or not it is one of the violations above.
     failures: BTreeMap<String, String>,
     elapsed_seconds: f64,
@@ -178,7 +180,9 @@ impl Check {
         let scenarios = SCENARIOS.iter().filter(|(name, _)| name.contains(&self.arguments.filter));
         join_all(scenarios.map(async |(name, run_scenario)| {
             let result = run_scenario(&self.harness, derive_seed(self.arguments.seed, name)).await;
-            self.report.borrow_mut().record_case("Scenario", name, result);
+            let report = &mut *self.report.borrow_mut();
+            report.scenarios.insert(name);
+            report.record_case("Scenario", name, result);
         }))
         .await;
     }
