@@ -1,0 +1,50 @@
+//! Every later version must open the frozen files of each storage format. Never replace
+//! `format-1.tar.gz` or `format-2.tar.gz`.
+//!
+//! An archive holds a node's identity and data directories, with a checkpoint and later Raft
+//! entries, a protected root key, credentials, a backup and an audit export. Since format 2 it also
+//! holds a peer, a mirror and the answers that the writing build gave. Its keys protect nothing.
+
+mod archive;
+mod contents;
+
+use std::path::Path;
+
+use self::archive::{Source, StartedArchive, write_archive};
+
+const FROZEN_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system");
+
+#[tokio::test]
+async fn files_of_format_1_still_open() {
+    let path = Path::new(FROZEN_DIRECTORY).join("format-1.tar.gz");
+    for source in [Source::DataDirectory, Source::Backup] {
+        StartedArchive::open(&path, source, 1).await.check_project().await;
+    }
+}
+
+async fn check_archive_with_peer(path: &Path, source: Source) {
+    let archive = StartedArchive::open(path, source, 2).await;
+    archive.check_stored_realms().await;
+    archive.recover_peer().await;
+    archive.check_answers().await;
+    archive.check_project().await;
+}
+
+#[tokio::test]
+async fn files_of_format_2_still_open() {
+    let path = Path::new(FROZEN_DIRECTORY).join("format-2.tar.gz");
+    for source in [Source::DataDirectory, Source::Backup] {
+        check_archive_with_peer(&path, source).await;
+    }
+}
+
+/// `REALMLOG_ARCHIVE_PATH` keeps the archive, to freeze a later format. Run it under a clock set
+/// to the past then, because station time never goes back.
+#[tokio::test]
+async fn files_of_this_build_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = std::env::var_os("REALMLOG_ARCHIVE_PATH")
+        .map_or(directory.path().join("current.tar.gz"), Into::into);
+    write_archive(&path).await;
+    check_archive_with_peer(&path, Source::DataDirectory).await;
+}
