@@ -229,3 +229,28 @@ async fn batch_that_was_only_in_the_page_cache_is_written_again() {
     assert_eq!(reloaded.damage, None);
     assert_eq!(reloaded.read_entry(1).unwrap(), Some(expected));
 }
+
+#[tokio::test]
+async fn failed_allocation_of_the_next_segment_does_not_fail_a_later_rotation() {
+    let directory = tempfile::tempdir().unwrap();
+    // A directory at its path fails the last step in the allocation of segment 2.
+    let next_path = segment::get_path(directory.path(), 2);
+    let wal = open_wal(&directory, LoadedLog::default());
+    fs::create_dir(&next_path).unwrap();
+    append_entry(&wal, 1, vec![1; 100]);
+    wal.rotate_segment().await.unwrap();
+    let temporary_path = directory.path().join("segment.tmp");
+    while !temporary_path.exists() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    fs::remove_dir(&next_path).unwrap();
+
+    wal.rotate_segment().await.unwrap();
+    let expected = append_entry(&wal, 1, vec![2; 100]);
+    wal.close().unwrap();
+
+    let reloaded = load_log(&directory);
+    assert_eq!(reloaded.damage, None);
+    assert_eq!(reloaded.read_entry(1).unwrap(), Some(expected));
+}

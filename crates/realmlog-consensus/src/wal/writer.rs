@@ -238,7 +238,7 @@ impl Writer {
     fn obtain_next_segment(&mut self, min_capacity: usize) -> io::Result<Segment> {
         match self.allocation_thread.take().map(join_thread) {
             Some(Ok(segment)) if segment.capacity >= min_capacity => Ok(segment),
-            Some(Err(error)) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+            // A failed allocation held no entry, and its cause may have ended long ago.
             _ => Segment::create(
                 &self.disk,
                 &self.directory,
@@ -257,12 +257,13 @@ impl Writer {
         Ok(())
     }
 
-    /// Deletes `segments` durably in ascending order, so that a crash leaves no gap.
+    /// Deletes `segments` durably in ascending order, so that a crash leaves no gap. Fails if an
+    /// earlier deletion has failed.
     fn start_deletion(&mut self, segments: Vec<Arc<Segment>>) -> io::Result<()> {
+        self.deletion_thread.take_if(|thread| thread.is_finished()).map_or(Ok(()), join_thread)?;
         if segments.is_empty() {
             return Ok(());
         }
-        self.deletion_thread.take_if(|thread| thread.is_finished()).map_or(Ok(()), join_thread)?;
         let (disk, directory, previous) =
             (self.disk.clone(), self.directory.clone(), self.deletion_thread.take());
         let delete = move || {
