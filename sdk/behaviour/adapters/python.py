@@ -1,0 +1,122 @@
+"""Makes the calls of the behaviour cases with the Python SDK."""
+
+import asyncio
+import json
+import sys
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing
+from typing import Any
+
+from realmlog import Circle, Client, Committed, Connection, RealmlogError, Record
+
+Fields = dict[str, Any]
+OPERATIONS: dict[str, Callable[..., Awaitable[Any]]] = {}
+
+
+def register_operation(function: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
+    OPERATIONS[function.__name__] = function
+    return function
+
+
+def describe_circle(circle: Circle) -> Fields:
+    return {"realm": circle.realm_id, "circle": circle.id}
+
+
+def describe_commit(committed: Committed) -> Fields:
+    return {
+        name: getattr(committed, name)
+        for name in ("event_id", "commit_number", "cursor", "version")
+    }
+
+
+def describe_record(record: Record | None) -> Fields | None:
+    return record and {
+        "key": record.key,
+        "value": record.text,
+        "version": record.version,
+        "hold_until": record.hold_until,
+    }
+
+
+@register_operation
+async def get_identity(client: Client) -> Any:
+    return client.credential.identity
+
+
+@register_operation
+async def create_realm(client: Client, name: str) -> Any:
+    return describe_circle(await client.create_realm(name))
+
+
+@register_operation
+async def open_circle(client: Client, path: str) -> Any:
+    return describe_circle(await client.open_circle(path))
+
+
+@register_operation
+async def create_circle(_: Client, circle: Circle, name: str) -> Any:
+    return describe_circle(await circle.create_circle(name))
+
+
+@register_operation
+async def add_member(_: Client, circle: Circle, member: Any, role: Any) -> Any:
+    return describe_commit(await circle.add_member(member, role))
+
+
+@register_operation
+async def wait_for_commit(_: Client, circle: Circle, commit_number: int) -> Any:
+    await circle.get_head(commit_number)
+
+
+@register_operation
+async def post_message(_: Client, circle: Circle, text: str) -> Any:
+    return describe_commit(await circle.post_message(text))
+
+
+@register_operation
+async def read_events(_: Client, circle: Circle, count: int, after: str | None = None) -> Any:
+    async with aclosing(circle.subscribe(after)) as subscription:
+        events = [await anext(subscription) for _ in range(count)]
+    return [
+        {
+            "cursor": event.cursor,
+            "type": event.action["type"],
+            "body_status": event.body_status,
+            "text": None if event.content is None else event.text,
+        }
+        for event in events
+    ]
+
+
+@register_operation
+async def put_record(_: Client, circle: Circle, key: str, value: str, **options: Any) -> Any:
+    return describe_commit(await circle.put_record(key, value, **options))
+
+
+@register_operation
+async def get_record(_: Client, circle: Circle, key: str) -> Any:
+    return describe_record(await circle.get_record(key))
+
+
+async def answer_request(clients: dict[str, Client], request: Fields) -> Fields:
+    settings, arguments = request["client"], request["arguments"]
+    try:
+        if settings["id"] not in clients:
+            connection = Connection(settings["endpoints"])
+            clients[settings["id"]] = Client(connection, settings["credential_path"])
+        client = clients[settings["id"]]
+        if circle := arguments.get("circle"):
+            arguments["circle"] = client.get_circle(circle["realm"], circle["circle"])
+        return {"result": await OPERATIONS[request["call"]](client, **arguments)}
+    except Exception as error:
+        code = error.code if isinstance(error, RealmlogError) else type(error).__name__
+        return {"error": {"code": code, "message": str(error)}}
+
+
+async def main() -> None:
+    clients: dict[str, Client] = {}
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        print(json.dumps(await answer_request(clients, json.loads(line))), flush=True)
+
+
+asyncio.run(main())

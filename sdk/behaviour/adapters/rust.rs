@@ -1,0 +1,164 @@
+//! Makes the calls of the behaviour cases with the Rust SDK.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
+
+use realmlog_client::{
+    Client, ClientError, Committed, Content, Context, EventQuery, RecordView, Result,
+};
+use realmlog_protocol::{CircleId, ExpectedVersion, RealmId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+#[derive(Deserialize)]
+struct Request {
+    client: ClientSettings,
+    call: String,
+    arguments: Arguments,
+}
+
+#[derive(Deserialize)]
+struct ClientSettings {
+    id: String,
+    #[serde(flatten)]
+    context: Context,
+}
+
+#[derive(Deserialize)]
+struct Arguments(Value);
+
+#[derive(Deserialize)]
+struct CircleReference {
+    realm: RealmId,
+    circle: CircleId,
+}
+
+impl Arguments {
+    /// An absent argument is null.
+    fn parse<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        serde_json::from_value(self.0[name].clone())
+            .map_err(|error| ClientError::InvalidInput(format!("argument {name}: {error}")))
+    }
+
+    fn get_text(&self, name: &str) -> Result<String> {
+        self.parse(name)
+    }
+}
+
+fn describe_circle((realm, circle): (RealmId, CircleId)) -> Value {
+    json!({ "realm": realm, "circle": circle })
+}
+
+fn describe_commit(committed: Committed) -> Value {
+    json!({
+        "event_id": committed.event_id,
+        "commit_number": committed.commit_number,
+        "cursor": committed.get_cursor().to_string(),
+        "version": committed.get_record_version(),
+    })
+}
+
+fn describe_record(view: RecordView) -> Value {
+    json!({
+        "key": view.key,
+        "value": view.value.as_ref().and_then(Content::as_text),
+        "version": view.version,
+        "hold_until": view.hold.map(|hold| hold.until),
+    })
+}
+
+async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Result<Value> {
+    Ok(match call {
+        "get_identity" => json!(client.credential().identity()),
+        "create_realm" => {
+            let station = client.credential().organization_id();
+            let realm = client.create_realm(&arguments.get_text("name")?, station).await?;
+            describe_circle((realm, realm.get_root_circle()))
+        }
+        "open_circle" => {
+            describe_circle(client.resolve_circle(&arguments.get_text("path")?).await?)
+        }
+        _ => call_circle(client, arguments.parse("circle")?, call, arguments).await?,
+    })
+}
+
+async fn call_circle(
+    client: &Client,
+    CircleReference { realm, circle }: CircleReference,
+    call: &str,
+    arguments: &Arguments,
+) -> Result<Value> {
+    Ok(match call {
+        "create_circle" => {
+            let name = arguments.get_text("name")?;
+            describe_circle((realm, client.create_circle(realm, circle, &name).await?))
+        }
+        "add_member" => {
+            let (member, role) = (arguments.parse("member")?, arguments.parse("role")?);
+            describe_commit(client.add_member(realm, circle, member, role).await?)
+        }
+        "wait_for_commit" => {
+            client.wait_for_commit(realm, arguments.parse("commit_number")?).await?;
+            Value::Null
+        }
+        "post_message" => {
+            describe_commit(client.post_message(realm, circle, arguments.get_text("text")?).await?)
+        }
+        "read_events" => {
+            let query = json!({ "circle": circle, "after": arguments.0["after"] });
+            let query: EventQuery = serde_json::from_value(query).expect("`after` is a cursor");
+            let (mut subscription, mut events) = (client.subscribe(realm, query), Vec::new());
+            for _ in 0..arguments.parse::<usize>("count")? {
+                let event = subscription.next_event().await?;
+                events.push(json!({
+                    "cursor": event.cursor.to_string(),
+                    "type": event.action.get_permission().to_string(),
+                    "body_status": event.body_status,
+                    "text": event.content.as_ref().and_then(Content::as_text),
+                }));
+            }
+            events.into()
+        }
+        "put_record" => {
+            let (key, value) = (arguments.get_text("key")?, arguments.get_text("value")?);
+            let expected =
+                arguments.parse::<Option<_>>("expected")?.unwrap_or(ExpectedVersion::Any);
+            describe_commit(client.put_record(realm, circle, &key, value, expected).await?)
+        }
+        "get_record" => {
+            let view = client.get_record(realm, circle, &arguments.get_text("key")?).await?;
+            view.map(describe_record).into()
+        }
+        _ => panic!("the adapter has no operation {call}"),
+    })
+}
+
+async fn answer_request(clients: &mut HashMap<String, Client>, request: Request) -> Result<Value> {
+    let client = match clients.entry(request.client.id) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => entry.insert(request.client.context.create_client()?),
+    };
+    call_client(client, &request.call, &request.arguments).await
+}
+
+/// Reading standard input blocks only this thread, so background tasks continue.
+#[tokio::main(worker_threads = 2)]
+async fn main() -> anyhow::Result<()> {
+    let mut clients = HashMap::new();
+    for line in io::stdin().lines() {
+        let response = match answer_request(&mut clients, serde_json::from_str(&line?)?).await {
+            Ok(result) => json!({ "result": result }),
+            Err(error) => {
+                let code = match error {
+                    ClientError::Unknown { .. } => "unknown_outcome",
+                    _ => error.code().as_str(),
+                };
+                json!({ "error": { "code": code, "message": error.to_string() } })
+            }
+        };
+        println!("{response}");
+    }
+    Ok(())
+}

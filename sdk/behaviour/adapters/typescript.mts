@@ -1,0 +1,84 @@
+/** Makes the calls of the behaviour cases with the TypeScript SDK. */
+
+import { createInterface } from "node:readline";
+import {
+  type Circle,
+  Client,
+  type Committed,
+  Connection,
+  RealmlogError,
+  type RealmRecord,
+} from "../../typescript/dist/index.js";
+
+// biome-ignore lint/suspicious/noExplicitAny: each case supplies the fields that its call needs
+type Fields = Record<string, any>;
+type Operation = (input: Fields & { client: Client; circle: Circle }) => Promise<unknown>;
+
+function describeCircle(circle: Circle): Fields {
+  return { realm: circle.realmId, circle: circle.id };
+}
+
+function describeCommit({ event_id, commit_number, cursor, version }: Committed): Fields {
+  return { event_id, commit_number, cursor, version };
+}
+
+function describeRecord(record: RealmRecord | null): Fields | null {
+  if (!record) return null;
+  const { key, text, version, hold_until } = record;
+  return { key, value: text, version, hold_until };
+}
+
+const OPERATIONS: Record<string, Operation> = {
+  get_identity: async ({ client }) => client.credential.identity,
+
+  create_realm: async ({ client, name }) => describeCircle(await client.createRealm(name)),
+
+  open_circle: async ({ client, path }) => describeCircle(await client.openCircle(path)),
+
+  create_circle: async ({ circle, name }) => describeCircle(await circle.createCircle(name)),
+
+  add_member: async ({ circle, member, role }) =>
+    describeCommit(await circle.addMember(member, role)),
+
+  wait_for_commit: async ({ circle, commit_number }) => void (await circle.getHead(commit_number)),
+
+  post_message: async ({ circle, text }) => describeCommit(await circle.postMessage(text)),
+
+  read_events: async ({ circle, count, after }) => {
+    const events = [];
+    for await (const { cursor, action, body_status, content } of circle.subscribe({ after })) {
+      events.push({ cursor, type: action.type, body_status, text: content?.toString() ?? null });
+      if (events.length === count) break;
+    }
+    return events;
+  },
+
+  put_record: async ({ circle, key, value, expected }) =>
+    describeCommit(await circle.putRecord(key, value, { expected })),
+
+  get_record: async ({ circle, key }) => describeRecord(await circle.getRecord(key)),
+};
+
+const clients = new Map<string, Client>();
+
+async function answerRequest({
+  client: settings,
+  call,
+  arguments: input,
+}: Fields): Promise<Fields> {
+  try {
+    const client =
+      clients.get(settings.id) ??
+      new Client(new Connection(settings.endpoints), settings.credential_path);
+    clients.set(settings.id, client);
+    const circle = input.circle && client.getCircle(input.circle.realm, input.circle.circle);
+    return { result: (await OPERATIONS[call]({ ...input, client, circle })) ?? null };
+  } catch (error) {
+    const code = error instanceof RealmlogError ? error.code : (error as Error).name;
+    return { error: { code, message: String(error) } };
+  }
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  console.log(JSON.stringify(await answerRequest(JSON.parse(line))));
+}

@@ -1,0 +1,156 @@
+"""Interprets the steps of a case. README.md has their format."""
+
+import json
+import os
+import re
+import secrets
+import subprocess
+import sys
+import time
+import tomllib
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+DIRECTORY = Path(__file__).parent
+TSX_LOADER = DIRECTORY.parent / "typescript/node_modules/tsx/dist/loader.mjs"
+ADAPTER_COMMANDS = {
+    "rust": [os.environ["REALMLOG_RUST_ADAPTER"]],
+    "python": [sys.executable, str(DIRECTORY / "adapters/python.py")],
+    "typescript": ["node", "--import", str(TSX_LOADER), str(DIRECTORY / "adapters/typescript.mts")],
+}
+RETRY_TIMEOUT_SECONDS = 30
+CONTROL_FIELDS = {"call", "as", "expect", "error", "save", "retry"}
+
+Fields = dict[str, Any]
+
+
+def run_cli(arguments: list[str]) -> Fields:
+    """Return `{"result": ...}` or `{"error": {"code", "message"}}`, like an adapter."""
+    command = [os.environ["REALMLOG_BINARY"], "--json", *arguments]
+    process = subprocess.run(command, capture_output=True, text=True)
+    if process.returncode == 0:
+        return {"result": json.loads(process.stdout)}
+    failure: Fields = json.loads(process.stderr)
+    return failure
+
+
+@cache
+def load_contexts() -> Fields:
+    path = Path(os.environ["REALMLOG_HOME"]) / "contexts.toml"
+    return dict(tomllib.loads(path.read_text())["contexts"])
+
+
+def list_endpoints(organization: str) -> list[str]:
+    contexts = load_contexts()
+    return list(
+        next(contexts[name] for name in contexts if name.endswith(f"@{organization}"))["endpoints"]
+    )
+
+
+def matches_expectation(actual: Any, expected: Any) -> bool:
+    if isinstance(expected, dict):
+        return isinstance(actual, dict) and all(
+            name in actual and matches_expectation(actual[name], value)
+            for name, value in expected.items()
+        )
+    if isinstance(expected, list):
+        return (
+            isinstance(actual, list)
+            and len(actual) == len(expected)
+            and all(map(matches_expectation, actual, expected))
+        )
+    return bool(actual == expected)
+
+
+class Adapter:
+    """A process that answers each JSON line `{client, call, arguments}` with one JSON line."""
+
+    def __init__(self, command: list[str]) -> None:
+        self._process = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"
+        )
+
+    def send_request(self, request: Fields) -> Fields:
+        assert self._process.stdin and self._process.stdout
+        print(json.dumps(request), file=self._process.stdin, flush=True)
+        response: Fields = json.loads(self._process.stdout.readline())
+        return response
+
+    def stop_process(self) -> None:
+        self._process.kill()
+        self._process.communicate()
+
+
+class CaseRun:
+    """The clients and variables of one run of a case. `endpoints` replaces Alice's."""
+
+    def __init__(
+        self, adapter: Adapter, directory: Path, endpoints: list[str] | None = None
+    ) -> None:
+        self._adapter, self._directory, self._endpoints = adapter, directory, endpoints
+        name = f"case-{secrets.token_hex(6)}"
+        self.variables: Fields = {"name": name, "directory": str(directory), "null": None}
+        self.run_step({"call": "create_realm", "name": "$name", "save": "root"})
+        self.run_step({"call": "get_identity", "save": "alice"})
+        self.run_step({"call": "get_identity", "as": "bob@beta", "save": "bob"})
+
+    def run_step(self, step: Fields) -> None:
+        step = self.substitute_variables(step)
+        deadline = time.monotonic() + (RETRY_TIMEOUT_SECONDS if step.get("retry") else 0)
+        while not self._is_expected(step, response := self._make_call(step)):
+            if time.monotonic() >= deadline:
+                raise AssertionError(f"step {step!s:.600} returned {response!s:.600}")
+            time.sleep(0.05)
+        if "save" in step:
+            self.variables[step["save"]] = response["result"]
+
+    def substitute_variables(self, value: Any) -> Any:
+        if isinstance(value, list):
+            return [self.substitute_variables(item) for item in value]
+        if isinstance(value, dict):
+            fields = {name: self.substitute_variables(item) for name, item in value.items()}
+            return (
+                fields["repeat"] * fields["count"] if set(fields) == {"repeat", "count"} else fields
+            )
+        if not isinstance(value, str):
+            return value
+        if re.fullmatch(r"\$[\w.]+", value):
+            return self._get_variable(value[1:])
+        return re.sub(r"\$\{([\w.]+)\}", lambda match: str(self._get_variable(match[1])), value)
+
+    def _get_variable(self, path: str) -> Any:
+        value: Any = self.variables
+        for name in path.split("."):
+            value = value[int(name) if isinstance(value, list) else name]
+        return value
+
+    @staticmethod
+    def _is_expected(step: Fields, response: Fields) -> bool:
+        if "error" in step or "error" in response:
+            return bool(response.get("error", {}).get("code") == step.get("error", ""))
+        return "expect" not in step or matches_expectation(response["result"], step["expect"])
+
+    def _make_call(self, step: Fields) -> Fields:
+        if step["call"] == "sleep":
+            time.sleep(step["seconds"])
+            return {"result": None}
+        client = self._describe_client(step.get("as", "alice@alpha"))
+        if step["call"] == "cli":
+            endpoints = ",".join(client["endpoints"])
+            options = ["--endpoint", endpoints, "--credential", client["credential_path"]]
+            return run_cli([*map(str, step["arguments"]), *options])
+        arguments = {name: value for name, value in step.items() if name not in CONTROL_FIELDS}
+        request = {"client": client, "call": step["call"], "arguments": arguments}
+        return self._adapter.send_request(request)
+
+    def _describe_client(self, reference: str) -> Fields:
+        context_name = reference.partition("#")[0]
+        name, organization = context_name.split("@")
+        default = {"credential_path": str(self._directory / f"{name}.json")}
+        replacement = self._endpoints if organization == "alpha" else None
+        return {
+            "id": f"{self.variables['name']}/{reference}",
+            "endpoints": replacement or list_endpoints(organization),
+            "credential_path": load_contexts().get(context_name, default)["credential_path"],
+        }
