@@ -1,18 +1,20 @@
 //! The transport handlers: decodes messages and requests, and dispatches them.
 
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{OrganizationId, decode, encode};
-use realmlog_transport::{Frame, Handler, Link, Responder, Session};
+use realmlog_protocol::{OrganizationId, decode, encode, reject};
+use realmlog_transport::{Frame, Handler, Link, NodeId, Responder, Session};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::evidence::is_large_request;
+use crate::evidence::{Urgency, is_large_request};
 use crate::intake::PushedData;
+use crate::token_bucket::TokenBucket;
 use crate::wire::{
     ByteMessage, ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request,
     Response, STREAM_CHANNEL,
@@ -20,6 +22,8 @@ use crate::wire::{
 
 /// The memory that the tasks started by one link's messages and requests may hold.
 const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
+/// The same for all bulk links of one organization, which chooses their number.
+const TASK_BUDGET_BYTES_PER_BULK_PEER: usize = 4 * TASK_BUDGET_BYTES_PER_LINK;
 const QUEUED_FRAME_OVERHEAD_BYTES: usize = 128;
 const MIN_TASK_BYTES: usize = 4 << 10;
 const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
@@ -29,6 +33,8 @@ pub(crate) struct InboundStreams {
     /// Per peer, every head up to this cursor is applied here or has a claim.
     cursors: Mutex<HashMap<Link, ChangeCursor>>,
     task_budgets: Mutex<HashMap<Link, Arc<Semaphore>>>,
+    /// Limits the messages of a few bytes whose cost grows with the number of realms.
+    listing_quotas: Mutex<HashMap<OrganizationId, TokenBucket<64, 4>>>,
 }
 
 impl InboundStreams {
@@ -46,7 +52,13 @@ impl InboundStreams {
     }
 
     fn reserve_task_bytes(&self, link: Link, byte_count: usize) -> Option<OwnedSemaphorePermit> {
-        let create_budget = || Arc::new(Semaphore::new(TASK_BUDGET_BYTES_PER_LINK));
+        let (link, budget_bytes) = match link {
+            Link::Bulk(node) => {
+                (Link::Bulk(NodeId { index: 0, ..node }), TASK_BUDGET_BYTES_PER_BULK_PEER)
+            }
+            _ => (link, TASK_BUDGET_BYTES_PER_LINK),
+        };
+        let create_budget = || Arc::new(Semaphore::new(budget_bytes));
         let budget = self.task_budgets.lock().entry(link).or_insert_with(create_budget).clone();
         budget.try_acquire_many_owned(byte_count.max(MIN_TASK_BYTES) as u32).ok()
     }
@@ -108,6 +120,12 @@ impl Context {
             }
         };
         self.transport.register(REQUEST_CHANNEL, Arc::new(handle_requests));
+    }
+
+    /// Returns whether `peer` may make this node list its realms now.
+    fn admit_listing(&self, peer: OrganizationId) -> bool {
+        let mut quotas = self.inbound.listing_quotas.lock();
+        peer == self.organization || quotas.entry(peer).or_default().try_take(1, Instant::now())
     }
 
     /// Asks `link` for all its heads.
@@ -173,6 +191,13 @@ impl Context {
         if let Message::Evidence(objects) | Message::PooledEvidence(objects) = &message {
             self.counters.evidence_objects_received.add(objects.len());
         }
+        if matches!(
+            message,
+            Message::Subscribe(_) | Message::Heads { kind: HeadsKind::Complete, .. }
+        ) && !self.admit_listing(sender)
+        {
+            return Err(reject!(Overloaded, "the peer asks for too many listings of heads").into());
+        }
         let is_copy = sender == self.organization;
         match message {
             Message::Subscribe(cursor) => self.answer_subscription(link, cursor),
@@ -198,8 +223,12 @@ impl Context {
             Message::Bodies { realm, bodies } if is_copy => {
                 return Ok(Some(PushedData::Bodies(realm, bodies)));
             }
-            Message::Evidence(objects) => self.receive_urgent_evidence(sender, objects),
-            Message::PooledEvidence(objects) => self.receive_pooled_evidence(sender, objects),
+            Message::Evidence(objects) => {
+                self.receive_pushed_evidence(sender, Urgency::Immediate, objects, payload.len())
+            }
+            Message::PooledEvidence(objects) => {
+                self.receive_pushed_evidence(sender, Urgency::Pooled, objects, payload.len())
+            }
             Message::Bodies { realm, bodies } => self.receive_bodies(link, realm, bodies),
             Message::AssignRelay { realm, targets } => {
                 self.accept_relay_assignment(sender, realm, targets)
@@ -233,7 +262,11 @@ impl Context {
     }
 
     fn handle_request(self: &Arc<Self>, session: &Session, request: Request, responder: Responder) {
+        let (context, caller) = (self.clone(), session.peer().organization);
         let byte_count = match &request {
+            Request::MirroredHeads if !self.admit_listing(caller) => {
+                return responder.respond(&encode(&Response::Unavailable));
+            }
             Request::History(page) => page.max_bytes.clamp(1, MAX_PAGE_BYTES) as usize,
             Request::Bodies { cursors, .. } => {
                 (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize)
@@ -246,7 +279,6 @@ impl Context {
         let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {
             return responder.respond(&encode(&Response::Unavailable));
         };
-        let (context, caller) = (self.clone(), session.peer().organization);
         self.spawn_task(async move {
             context.intake_queue.apply_received_copies().await;
             if let Request::Evidence(requests) = &request {

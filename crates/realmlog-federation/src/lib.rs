@@ -24,6 +24,7 @@ mod outbound;
 mod policy;
 mod recovery;
 mod status;
+mod token_bucket;
 mod topology;
 pub mod wire;
 mod workers;

@@ -30,6 +30,8 @@ const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(15);
 const CHANGE_FANOUT: usize = 8;
 /// Bounds the signature checks that one message causes.
 const MAX_ENTRIES_PER_MESSAGE: usize = 32;
+/// Each entry fits a handshake, and this also holds the versions of 20,000 organizations.
+const MAX_MESSAGE_BYTES: usize = MAX_ENTRIES_PER_MESSAGE * (64 << 10);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Request {
@@ -63,12 +65,22 @@ impl Handler for GossipHandler {
     }
 }
 
+fn decode_message<T: BorshDeserialize>(payload: &[u8]) -> GossipResult<T> {
+    if payload.len() > MAX_MESSAGE_BYTES {
+        let length = payload.len();
+        return Err(
+            format!("a message has {length} bytes, expected at most {MAX_MESSAGE_BYTES}").into()
+        );
+    }
+    Ok(borsh::from_slice(payload)?)
+}
+
 fn answer_request(
     directory: &Directory,
     session: &Session,
     payload: &[u8],
 ) -> GossipResult<Vec<u8>> {
-    Ok(match borsh::from_slice(payload)? {
+    Ok(match decode_message(payload)? {
         Request::Compare { digest } => {
             encode(&(digest != directory.compute_digest()).then(|| directory.list_versions()))
         }
@@ -108,7 +120,7 @@ async fn reconcile_directories(directory: Arc<Directory>, session: Session) {
 async fn exchange_entries(directory: &Directory, session: &Session) -> GossipResult<()> {
     let call = |request: Request| session.call(GOSSIP_CHANNEL, &encode(&request), REQUEST_TIMEOUT);
     let response = call(Request::Compare { digest: directory.compute_digest() }).await?;
-    let Some(remote) = borsh::from_slice::<Option<Versions>>(&response)? else { return Ok(()) };
+    let Some(remote) = decode_message::<Option<Versions>>(&response)? else { return Ok(()) };
     let local = directory.list_versions();
     for ids in list_newer_ids(&local, &remote).chunks(MAX_ENTRIES_PER_MESSAGE) {
         let offered = collect_entries(directory, ids);
@@ -117,7 +129,7 @@ async fn exchange_entries(directory: &Directory, session: &Session) -> GossipRes
     for ids in list_newer_ids(&remote, &local).chunks(MAX_ENTRIES_PER_MESSAGE) {
         let response =
             call(Request::Exchange { offered: Vec::new(), requested: ids.into() }).await?;
-        insert_entries(directory, session, borsh::from_slice(&response)?)?;
+        insert_entries(directory, session, decode_message(&response)?)?;
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use foldhash::HashSet;
 use parking_lot::RwLock;
 use realmlog_protocol::{
     AuthorityCheckpoint, ErrorCode, EvidenceId, OrganizationId, Rejection, RootAuthority, require,
@@ -18,6 +19,11 @@ use crate::{
 
 /// Bundle parts and invalid objects that a cache retains by default, at about 600 bytes each.
 const DEFAULT_CAPACITY: usize = 1 << 18;
+/// A root or a station certificate holds its lineage, which has up to 8 KiB. The certificates must
+/// cover what one run names, and the roots one lineage.
+const BUNDLES_PER_ROOT: usize = 64;
+const BUNDLES_PER_STATION: usize = 16;
+const MIN_KEY_CAPACITY: usize = 1_024;
 
 #[derive(Clone)]
 pub(super) enum CachedObject {
@@ -30,14 +36,19 @@ pub(super) enum CachedObject {
 #[derive(Default)]
 struct CachedObjects {
     by_id: Table<EvidenceId, CachedObject>,
-    eviction_queue: VecDeque<EvidenceId>,
+    /// Bundle parts and invalid objects, the oldest first.
+    bundle_queue: VecDeque<EvidenceId>,
+    station_queue: VecDeque<EvidenceId>,
+    root_queue: VecDeque<EvidenceId>,
+    /// The roots that have verified an object since they were queued. Each is queued once more.
+    used_roots: HashSet<EvidenceId>,
 }
 
 /// Verified evidence by id, shared by all threads of a node.
 ///
 /// Ids are content addresses, so the contents decide only whether a check answers
-/// [`Pending::MissingEvidence`], never its verdict. The oldest bundle parts are evicted; keys and
-/// revocation entries stay, the latter in a [`RevocationArchive`] if there is one.
+/// [`Pending::MissingEvidence`], never its verdict. Any object can be evicted, so a caller loads
+/// what it needs. Revocation entries move to a [`RevocationArchive`], or stay if there is none.
 pub struct EvidenceCache {
     objects: RwLock<CachedObjects>,
     pub(super) forest: Arc<RwLock<RevocationForest>>,
@@ -54,7 +65,8 @@ impl Default for EvidenceCache {
 }
 
 impl EvidenceCache {
-    /// Creates a cache that retains at most `capacity` bundle parts and invalid objects.
+    /// Creates a cache that retains at most `capacity` bundle parts and invalid objects, and keys in
+    /// proportion.
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             objects: RwLock::default(),
@@ -200,7 +212,13 @@ impl EvidenceCache {
     }
 
     pub(super) fn resolve_root(&self, id: &EvidenceId) -> Result<Arc<RootAuthority>, CheckError> {
-        match self.get_object(id) {
+        let mut objects = self.objects.write();
+        let found = objects.by_id.get(id).cloned();
+        if let Some(CachedObject::Root(_)) = found {
+            objects.used_roots.insert(*id);
+        }
+        drop(objects);
+        match found {
             Some(CachedObject::Root(root)) => Ok(root),
             other => Err(self.explain_mismatch(
                 id,
@@ -236,16 +254,26 @@ impl EvidenceCache {
     }
 
     pub(super) fn insert_object(&self, id: EvidenceId, object: CachedObject) {
-        let is_evictable = matches!(object, CachedObject::Bundle(_) | CachedObject::Invalid(_));
-        let mut objects = self.objects.write();
-        if objects.by_id.insert(id, object).is_none() && is_evictable {
-            objects.eviction_queue.push_back(id);
+        let CachedObjects { by_id, bundle_queue, station_queue, root_queue, used_roots } =
+            &mut *self.objects.write();
+        let compute_key_capacity = |ratio| MIN_KEY_CAPACITY.max(self.capacity / ratio);
+        let (queue, capacity) = match object {
+            CachedObject::Root(_) => (root_queue, compute_key_capacity(BUNDLES_PER_ROOT)),
+            CachedObject::Station(_) => (station_queue, compute_key_capacity(BUNDLES_PER_STATION)),
+            CachedObject::Bundle(_) | CachedObject::Invalid(_) => (bundle_queue, self.capacity),
+        };
+        if by_id.insert(id, object).is_some() {
+            return;
         }
-        if objects.eviction_queue.len() > self.capacity
-            && let Some(oldest) = objects.eviction_queue.pop_front()
+        while queue.len() >= capacity
+            && let Some(oldest) = queue.pop_front()
         {
-            objects.by_id.remove(&oldest);
+            match used_roots.remove(&oldest) {
+                true => queue.push_back(oldest),
+                false => _ = by_id.remove(&oldest),
+            }
         }
+        queue.push_back(id);
     }
 
     pub(super) fn get_object(&self, id: &EvidenceId) -> Option<CachedObject> {

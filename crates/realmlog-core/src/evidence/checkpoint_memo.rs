@@ -10,7 +10,10 @@ use realmlog_protocol::{AuthorityCheckpoint, OrganizationId};
 use super::{EvidenceCache, VerifiedCheckpoint};
 use crate::{CheckError, table::prefetch_shared};
 
-/// The last valid checkpoint of each organization that has a station certificate in the cache.
+/// Anyone can invent organizations, so a full memo is emptied.
+const MAX_ORGANIZATION_COUNT: usize = 4_096;
+
+/// The last valid checkpoint of each recent organization.
 pub(super) type CheckpointMemo = RwLock<HashMap<OrganizationId, Arc<VerifiedCheckpoint>>>;
 
 type Resolution = Result<Arc<VerifiedCheckpoint>, Box<CheckError>>;
@@ -36,7 +39,11 @@ impl EvidenceCache {
 
     fn memoize_checkpoint(&self, checkpoint: &AuthorityCheckpoint) -> Resolution {
         let verified = Arc::new(self.resolve_checkpoint(checkpoint)?);
-        self.checkpoint_memo.write().insert(checkpoint.organization, verified.clone());
+        let mut memo = self.checkpoint_memo.write();
+        if memo.len() >= MAX_ORGANIZATION_COUNT {
+            memo.clear();
+        }
+        memo.insert(checkpoint.organization, verified.clone());
         Ok(verified)
     }
 }

@@ -9,7 +9,7 @@ use realmlog_protocol::{
 use smallvec::SmallVec;
 
 use super::{
-    Unverified, VerifiedCommit, Verifier,
+    Unverified, VerifiedCommit, VerifiedEntry, Verifier,
     commit_hashes::{CommitHashes, hash_commits},
     entries::{EntrySlots, ResolvedEntry},
     events::UNUSED_SLOT,
@@ -28,7 +28,7 @@ pub struct VerifiedRun {
     /// The station that signed `certificate`.
     pub certifier: Arc<VerifiedStation>,
     /// The input, kept only if an entry failed stage 1, since `commits` then lacks some entries.
-    pub original: Option<Box<CertifiedRun>>,
+    pub original: Option<Arc<CertifiedRun>>,
 }
 
 impl VerifiedRun {
@@ -44,6 +44,31 @@ impl VerifiedRun {
             run: CommitRun { realm, first_number, previous_hash, commits },
             certificate: self.certificate.clone(),
         }
+    }
+
+    /// Removes the commits from the last valid handoff on, and returns them as a run of their own.
+    /// That handoff becomes this run's certificate, so it is kept even if the later commits fail.
+    pub fn split_off_last_tenure(&mut self) -> Option<Self> {
+        let index = self.commits.iter().rposition(|commit| commit.handoff_certifier.is_some());
+        let index = index.filter(|index| *index > 0)?;
+        let first = &self.commits[index];
+        let (handoff, certifier) = (first.get_handoff()?.clone(), first.handoff_certifier.clone()?);
+        Some(Self {
+            commits: self.commits.split_off(index),
+            certificate: std::mem::replace(&mut self.certificate, handoff),
+            certifier: std::mem::replace(&mut self.certifier, certifier),
+            original: self.original.clone(),
+        })
+    }
+
+    /// Returns whether a commit other than the last holds a transfer. Its certificate, without which
+    /// the next station cannot begin, would then not be kept.
+    pub fn continues_after_transfer(&self) -> bool {
+        let is_transfer =
+            |entry: &VerifiedEntry| matches!(entry.get_event().action, Action::RealmTransfer(_));
+        let mut earlier_commits = self.commits.iter().rev().skip(1);
+        earlier_commits
+            .any(|commit| commit.has_authority_change() && commit.entries.iter().any(is_transfer))
     }
 }
 
@@ -109,7 +134,7 @@ impl Verifier<'_> {
                     Ok(certifier) => {
                         let slots = entry_slots[run.entry_range.clone()].as_flattened();
                         let has_defect = !slots.iter().all(|slot| results.is_valid(*slot));
-                        let original = has_defect.then(|| Box::new(input.clone()));
+                        let original = has_defect.then(|| Arc::new(input.clone()));
                         let mut commits =
                             run.into_commits(input.run, &batch.commits, &mut entries, &results);
                         assign_certifiers(&mut commits, &certifier);

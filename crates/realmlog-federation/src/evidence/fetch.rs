@@ -12,6 +12,7 @@ use realmlog_transport::Link;
 use tokio::sync::{Semaphore, SetOnce};
 
 use super::large_resolutions::LargeResolutions;
+use super::push_queue::KeyQuota;
 use super::revocation_log::LogLocks;
 use super::{SharedObject, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
@@ -61,6 +62,7 @@ pub(crate) struct EvidenceFetcher {
     request_counts: UseCounts,
     pub large_resolutions: LargeResolutions,
     pub(super) log_locks: LogLocks,
+    pub(super) key_quotas: Mutex<HashMap<Link, KeyQuota>>,
     /// Ids that the mirror of the given epoch is known to hold.
     pub(super) stored_ids: FingerprintCache,
 }

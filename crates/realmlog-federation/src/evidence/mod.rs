@@ -1,9 +1,11 @@
 //! Evidence exchange: push ahead of use, single-flight fetch, and serving entitled peers.
 
 mod fetch;
+mod gathering;
 mod large_resolutions;
 mod pools;
 mod push;
+mod push_queue;
 mod resolve;
 mod revocation_log;
 mod serve;
@@ -55,6 +57,11 @@ pub(crate) fn walk_dependencies<Object: Deref<Target = EvidenceObject>>(
         }
     }
     objects
+}
+
+/// Returns whether `object` is a genesis, a root rotation or a station certificate.
+fn is_key(object: &EvidenceObject) -> bool {
+    !matches!(object, EvidenceObject::Grant(_) | EvidenceObject::Revocation(_))
 }
 
 pub(crate) fn is_revocation(object: &EvidenceObject) -> bool {

@@ -1,97 +1,122 @@
 //! Holds pushed evidence until it is needed. A push usually has one bundle, which costs several times as
-//! much by itself as in a batch.
+//! much by itself as in a batch. Nothing is verified on the task that reads a socket.
 
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_core::SignaturePolicy;
-use realmlog_protocol::{EvidenceObject, OrganizationId};
+use realmlog_protocol::{EvidenceId, OrganizationId};
 
-use super::SharedObject;
+use super::push_queue::{PushQueue, PushQuota};
+use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, Urgency, is_key};
 use crate::context::Context;
+use crate::workers::run_by_size;
 
-/// An organization may push 2,000 objects per second, and 60,000 at once.
-const PUSH_COST: Duration = Duration::from_micros(500);
-const PUSH_BURST: Duration = Duration::from_secs(30);
-const MAX_POOLED_OBJECTS: usize = 1_024;
+/// The most objects that one call verifies. A longer queue is drained by a thread of its own.
+const MAX_SLICE_OBJECTS: usize = 1_024;
 
 #[derive(Default)]
 struct Pool {
-    objects: Mutex<Vec<SharedObject>>,
+    queue: Mutex<PushQueue>,
     /// Held while objects are on their way to the mirror.
     writer: Mutex<()>,
 }
 
 #[derive(Default)]
 pub(crate) struct EvidencePools {
-    /// Verified by the station's next cycle that lacks evidence.
+    /// Verified by the station's next cycle or notice that lacks evidence.
     urgent: Pool,
     /// Verified on the next intake tick.
     member: Pool,
-    /// Per organization, the instant at which its token bucket for pushes is full again.
-    budgets: Mutex<HashMap<OrganizationId, Instant>>,
+    quotas: Mutex<HashMap<OrganizationId, PushQuota>>,
+    is_draining: AtomicBool,
+}
+
+impl EvidencePools {
+    fn count_objects(&self) -> usize {
+        [&self.urgent, &self.member].iter().map(|pool| pool.queue.lock().count_objects()).sum()
+    }
 }
 
 impl Context {
-    /// Handles evidence for the station. What exceeds the rate limit is fetched when it is needed.
-    pub fn receive_urgent_evidence(&self, sender: OrganizationId, objects: Vec<SharedObject>) {
-        // Keys and revocations take effect without an event.
-        let has_only_grants =
-            objects.iter().all(|object| matches!(**object, EvidenceObject::Grant(_)));
-        if self.add_to_pool(&self.evidence_pools.urgent, sender, objects) || !has_only_grants {
-            self.store_urgent_evidence();
+    /// Queues a push of `byte_count` bytes. What exceeds a bound is fetched when it is needed.
+    pub fn receive_pushed_evidence(
+        self: &Arc<Self>,
+        sender: OrganizationId,
+        urgency: Urgency,
+        objects: Vec<SharedObject>,
+        byte_count: usize,
+    ) {
+        let (pools, now) = (&self.evidence_pools, Instant::now());
+        if !pools.quotas.lock().entry(sender).or_default().admit_push(&objects, byte_count, now) {
+            return;
         }
-    }
-
-    /// Like [`Self::receive_urgent_evidence`], for commits that another station will publish.
-    pub fn receive_pooled_evidence(&self, sender: OrganizationId, objects: Vec<SharedObject>) {
-        if self.add_to_pool(&self.evidence_pools.member, sender, objects) {
-            self.store_pooled_evidence();
+        let (pool, has_urgent_key) = match urgency {
+            // A new key retires the earlier ones without an event.
+            Urgency::Immediate => (&pools.urgent, objects.iter().any(|object| is_key(object))),
+            Urgency::Pooled => (&pools.member, false),
+        };
+        let mut queue = pool.queue.lock();
+        queue.add_objects(sender, objects, byte_count);
+        let is_due = has_urgent_key || queue.count_objects() >= MAX_SLICE_OBJECTS;
+        drop(queue);
+        if is_due && !pools.is_draining.swap(true, Ordering::AcqRel) {
+            let context = self.clone();
+            self.runtime.spawn_blocking(move || context.drain_pools());
         }
     }
 
     pub fn store_urgent_evidence(&self) {
-        self.store_pool(&self.evidence_pools.urgent, &self.evidence_pools.member);
+        self.store_slice(&self.evidence_pools.urgent, &self.evidence_pools.member);
     }
 
     pub fn store_pooled_evidence(&self) {
-        self.store_pool(&self.evidence_pools.member, &self.evidence_pools.urgent);
+        self.store_slice(&self.evidence_pools.member, &self.evidence_pools.urgent);
     }
 
-    /// Returns whether `pool` is full.
-    fn add_to_pool(&self, pool: &Pool, sender: OrganizationId, objects: Vec<SharedObject>) -> bool {
-        if !self.charge_push_budget(sender, objects.len()) {
-            return false;
+    /// Verifies and stores pushed evidence that may include `ids`.
+    pub fn store_pushes_of(&self, ids: &[EvidenceId]) {
+        self.store_urgent_evidence();
+        if !ids.iter().all(|id| self.evidence_cache.contains(id)) {
+            self.store_pooled_evidence();
         }
-        let mut pooled = pool.objects.lock();
-        pooled.extend(objects);
-        pooled.len() >= MAX_POOLED_OBJECTS
     }
 
-    /// Stores `other` too if it may hold a dependency.
-    fn store_pool(&self, pool: &Pool, other: &Pool) {
-        let drain_pool = |pool: &Pool| {
+    /// Like [`Self::store_pushes_of`], but much work leaves the runtime's threads.
+    pub(super) async fn wait_for_pushes_of(self: &Arc<Self>, ids: Vec<EvidenceId>) {
+        let (pools, context) = (&self.evidence_pools, self.clone());
+        let is_large = pools.is_draining.load(Ordering::Acquire)
+            || pools.count_objects() > MAX_SMALL_REQUEST_OBJECTS;
+        run_by_size(is_large, move || context.store_pushes_of(&ids)).await;
+    }
+
+    /// The caller has set `is_draining`.
+    fn drain_pools(&self) {
+        let pools = &self.evidence_pools;
+        while !self.shutdown.is_cancelled() {
+            self.store_urgent_evidence();
+            self.store_pooled_evidence();
+            pools.is_draining.store(false, Ordering::Release);
+            if pools.count_objects() == 0 || pools.is_draining.swap(true, Ordering::AcqRel) {
+                return;
+            }
+        }
+    }
+
+    /// Stores a slice of `other` too if it may hold a dependency.
+    fn store_slice(&self, pool: &Pool, other: &Pool) {
+        let store_from = |pool: &Pool| {
             let _writer = pool.writer.lock();
-            let objects = std::mem::take(&mut *pool.objects.lock());
+            let objects = pool.queue.lock().take_objects(MAX_SLICE_OBJECTS);
             self.store_pushed_evidence(&objects, SignaturePolicy::Verify)
         };
-        let mut rejected = drain_pool(pool);
+        let mut rejected = store_from(pool);
         if !rejected.is_empty() {
-            rejected.extend(drain_pool(other));
+            rejected.extend(store_from(other));
             self.store_pushed_evidence(&rejected, SignaturePolicy::Verify);
         }
-    }
-
-    fn charge_push_budget(&self, sender: OrganizationId, object_count: usize) -> bool {
-        let now = Instant::now();
-        let mut budgets = self.evidence_pools.budgets.lock();
-        let refilled_at = budgets.entry(sender).or_insert(now);
-        let charged = now.max(*refilled_at) + PUSH_COST * object_count as u32;
-        let is_allowed = charged <= now + PUSH_BURST;
-        if is_allowed {
-            *refilled_at = charged;
-        }
-        is_allowed
     }
 }

@@ -1,33 +1,26 @@
 //! Obtains the whole closure of some evidence ids, one level of dependencies per round trip.
+//!
+//! The ids are resolved in groups whose closures fit a bound, and each group is stored before the
+//! next is fetched. A resolution that fails therefore keeps its progress.
 
-use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Instant;
 
-use foldhash::HashSet;
 use realmlog_core::{HashedEvidence, SignaturePolicy};
-use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
+use realmlog_protocol::EvidenceId;
 use realmlog_transport::Link;
 
 use super::fetch::ObjectMap;
-use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, is_large_request, walk_dependencies};
+use super::gathering::{Gathering, MAX_GATHERED_BYTES, estimate_bytes, list_dependency_requests};
+use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, is_key, is_large_request};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{CommitReference, EvidenceRequest};
 
-/// The most unverified objects that one resolution holds beyond the bundles that it names.
-const MAX_GATHERED_OBJECTS: usize = 1 << 17;
-/// A revocation log of which more entries are missing is fetched in segments.
-const MAX_GATHERED_ANCESTORS: u32 = 255;
+/// The ids in the first group. A group that exceeds its bound is halved.
+const MAX_GROUP_LENGTH: usize = 4_096;
 /// Objects per signature batch. From 700 signatures on, a batch uses wider windows.
 const OBJECTS_PER_SLICE: usize = 1_024;
-
-/// The progress of a walk through the dependencies that the mirror lacks.
-#[derive(Default)]
-struct Gathering {
-    objects: ObjectMap,
-    visited_ids: HashSet<EvidenceId>,
-    pending: Vec<EvidenceRequest>,
-}
 
 impl EvidenceRequest {
     /// Requests `id` without ancestors.
@@ -51,19 +44,44 @@ impl Context {
             }
             None => None,
         };
-        self.store_urgent_evidence();
-        self.store_pooled_evidence();
-        let workers = self.select_workers(requests.first().and_then(|request| request.named_by));
-        let roots: Vec<_> = requests.iter().map(|request| request.id).collect();
-        let supplied = HashedEvidence::hash_objects(supplied)
-            .into_iter()
-            .map(|object| (object.get_id(), object));
-        let gathering =
-            Gathering { objects: supplied.collect(), pending: requests, ..Gathering::default() };
-        let mut objects = self.gather_closure(gathering, sources).await?;
-        let ordered = walk_dependencies(roots, |id| objects.remove(id));
-        let mut invalid_objects = Vec::new();
-        for slice in ordered.chunks(OBJECTS_PER_SLICE) {
+        self.wait_for_pushes_of(requests.iter().map(|request| request.id).collect()).await;
+        let supplied = HashedEvidence::hash_objects(supplied).into_iter();
+        let supplied: ObjectMap = supplied.map(|object| (object.get_id(), object)).collect();
+        let (mut remaining, mut group_length) = (requests.as_slice(), MAX_GROUP_LENGTH);
+        let (mut invalid_objects, mut invalid_bytes) = (Vec::new(), 0);
+        while let Some(group) = remaining.chunks(group_length).next() {
+            let gathering = Gathering::new(group, supplied.clone());
+            let gathering = self.gather_closure(gathering, sources).await?;
+            group_length = gathering.count_roots();
+            remaining = &remaining[group_length..];
+            let objects = gathering.into_ordered_objects();
+            let rejected = self.store_gathered_objects(&objects, group[0], sources).await?;
+            // A proof with more does not fit a frame.
+            invalid_objects.extend(rejected.into_iter().take_while(|object| {
+                let has_room = invalid_bytes < MAX_GATHERED_BYTES;
+                invalid_bytes += estimate_bytes(object);
+                has_room
+            }));
+        }
+        Ok(invalid_objects)
+    }
+
+    /// Returns the invalid objects. Keys that no commit names count against the sender's quota.
+    async fn store_gathered_objects(
+        self: &Arc<Self>,
+        objects: &[HashedEvidence],
+        request: EvidenceRequest,
+        sources: &[Link],
+    ) -> Result<Vec<SharedObject>> {
+        let (workers, mut invalid_objects) = (self.select_workers(request.named_by), Vec::new());
+        for slice in objects.chunks(OBJECTS_PER_SLICE) {
+            if let (None, Some(sender)) = (request.named_by, sources.first()) {
+                let key_count = slice.iter().filter(|object| is_key(object)).count();
+                let mut quotas = self.evidence_fetcher.key_quotas.lock();
+                if !quotas.entry(*sender).or_default().try_take(key_count, Instant::now()) {
+                    return Err(FederationError::EvidenceUnavailable(request.id));
+                }
+            }
             let (context, slice) = (self.clone(), slice.to_vec());
             let is_large = slice.len() > MAX_SMALL_REQUEST_OBJECTS;
             let store = move || context.store_evidence(&slice, SignaturePolicy::Verify);
@@ -72,27 +90,30 @@ impl Context {
         Ok(invalid_objects)
     }
 
+    /// Returns a finished walk from the first roots of `gathering`, as many as fit its bound.
     async fn gather_closure(
         self: &Arc<Self>,
         mut gathering: Gathering,
         sources: &[Link],
-    ) -> Result<ObjectMap> {
-        let bundle_object_count = gathering.objects.len() + 8 * gathering.pending.len();
+    ) -> Result<Gathering> {
         let sources = &mut sources.to_vec();
         loop {
             let missing = self.find_missing_objects(&mut gathering).await?;
-            let Some(first_missing) = missing.first() else { return Ok(gathering.objects) };
-            if gathering.objects.len() > bundle_object_count + MAX_GATHERED_OBJECTS {
-                return Err(FederationError::EvidenceUnavailable(first_missing.id));
+            let Some(first_missing) = missing.first() else { return Ok(gathering) };
+            if gathering.is_full() && gathering.count_roots() > 1 {
+                gathering = gathering.into_first_half();
+                continue;
             }
             if is_large_request(&missing) {
                 // The few parents then come from the node that has supplied their children.
                 sources.sort_by_key(|source| !matches!(source, Link::Bulk(_)));
             }
-            self.fetch_objects(missing.clone(), sources, &mut gathering.objects).await?;
-            let has_capacity =
-                gathering.objects.len() < bundle_object_count + MAX_GATHERED_OBJECTS / 8;
-            for (organization, request) in gathering.add_dependencies(missing, has_capacity) {
+            let mut fetched = ObjectMap::default();
+            self.fetch_objects(missing.clone(), sources, &mut fetched).await?;
+            if !gathering.add_fetched_objects(fetched) {
+                return Err(FederationError::EvidenceUnavailable(first_missing.id));
+            }
+            for (organization, request) in gathering.add_dependencies(missing) {
                 Box::pin(self.fetch_revocation_log(organization, request, sources)).await?;
             }
         }
@@ -134,46 +155,4 @@ impl Context {
         let object = self.ledgers.get_evidence(id)?;
         Ok(object.is_none_or(|object| object.list_dependencies().all(is_cached)))
     }
-}
-
-impl Gathering {
-    /// Makes the dependencies of the `fetched` objects pending. Returns the revocation logs to be
-    /// fetched in segments: the long ones, or all unless this gathering `has_capacity`.
-    fn add_dependencies(
-        &mut self,
-        fetched: Vec<EvidenceRequest>,
-        has_capacity: bool,
-    ) -> Vec<(OrganizationId, EvidenceRequest)> {
-        let mut long_logs = Vec::new();
-        for mut request in fetched {
-            let Some(object) = self.objects.get(&request.id) else { continue };
-            if let EvidenceObject::Revocation(entry) = **object {
-                // The length of the missing suffix is unknown, so each round asks for more of it.
-                request.ancestor_count = request.ancestor_count * 4 + 3;
-                if request.ancestor_count > MAX_GATHERED_ANCESTORS || !has_capacity {
-                    let id = self.find_first_ungathered(entry.previous);
-                    long_logs.push((entry.organization, EvidenceRequest { id, ..request }));
-                    request.ancestor_count = 0;
-                }
-            }
-            self.pending.extend(list_dependency_requests(request, object));
-        }
-        long_logs
-    }
-
-    /// Follows a revocation log backwards from `id` through the gathered entries.
-    fn find_first_ungathered(&self, mut id: EvidenceId) -> EvidenceId {
-        while let Some(EvidenceObject::Revocation(entry)) = self.objects.get(&id).map(Deref::deref)
-        {
-            id = entry.previous;
-        }
-        id
-    }
-}
-
-fn list_dependency_requests(
-    request: EvidenceRequest,
-    object: &HashedEvidence,
-) -> impl Iterator<Item = EvidenceRequest> + use<> {
-    object.list_dependencies().map(move |id| EvidenceRequest { id, ..request })
 }

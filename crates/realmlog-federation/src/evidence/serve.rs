@@ -13,8 +13,7 @@ use crate::cache::{GenerationalCache, UseCounts};
 use crate::context::Context;
 use crate::topology::PeerSet;
 use crate::wire::{
-    CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_REQUEST_ITEMS, MAX_SEGMENT_LENGTH,
-    Response,
+    CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_SEGMENT_LENGTH, Response,
 };
 
 const OBJECT_CACHE_CAPACITY: usize = 1 << 15;
@@ -29,6 +28,8 @@ struct Caller<'a> {
     organization: &'a OrganizationId,
     peer_index: Option<usize>,
     last_visible_numbers: HashMap<RealmId, Option<u64>>,
+    /// The commits that this request has read, whose bundle parts are in `named_grants`.
+    read_commits: HashSet<CommitReference>,
 }
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ impl Context {
         let mut objects = Vec::new();
         let mut served_ids = HashSet::default();
         let mut ancestor_budget = MAX_ANCESTOR_COUNT;
-        for request in requests.iter().take(MAX_REQUEST_ITEMS) {
+        for request in requests {
             let Some(mut object) = self.read_evidence(&request.id) else { continue };
             if !self.is_entitled_to_evidence(caller, request, &object) {
                 continue;
@@ -132,7 +133,12 @@ impl Context {
 
     fn describe_caller<'a>(&self, organization: &'a OrganizationId) -> Caller<'a> {
         let peer_index = self.topology.find_peer_index(organization);
-        Caller { organization, peer_index, last_visible_numbers: HashMap::default() }
+        Caller {
+            organization,
+            peer_index,
+            last_visible_numbers: HashMap::default(),
+            read_commits: HashSet::default(),
+        }
     }
 
     fn is_entitled_to_evidence(
@@ -141,7 +147,12 @@ impl Context {
         request: &EvidenceRequest,
         object: &EvidenceObject,
     ) -> bool {
-        let Caller { organization: caller, peer_index, ref mut last_visible_numbers } = *caller;
+        let Caller {
+            organization: caller,
+            peer_index,
+            ref mut last_visible_numbers,
+            ref mut read_commits,
+        } = *caller;
         if *caller == self.organization {
             return true;
         }
@@ -167,18 +178,27 @@ impl Context {
                 };
                 request.named_by.is_some_and(|commit| {
                     find_last_visible(&commit) >= Some(commit.number)
-                        && self.is_grant_named_by(commit, request.id)
+                        && self.is_grant_named_by(commit, request.id, read_commits)
                 }) || peer_index.is_some_and(is_offered)
             }
         }
     }
 
-    fn is_grant_named_by(&self, commit: CommitReference, id: EvidenceId) -> bool {
+    fn is_grant_named_by(
+        &self,
+        commit: CommitReference,
+        id: EvidenceId,
+        read_commits: &mut HashSet<CommitReference>,
+    ) -> bool {
         if self.evidence_source.named_grants.lock().get(&(commit, id)).is_some() {
             return true;
         }
+        if !read_commits.insert(commit) {
+            return false;
+        }
         let Some(ledger) = self.ledgers.select_ledger(&commit.realm) else { return false };
-        let Ok(Some(stored)) = ledger.read_commit(&commit.realm, commit.number) else {
+        let Ok(Some(stored)) = ledger.read_commit_without_bodies(&commit.realm, commit.number)
+        else {
             return false;
         };
         let mut named_ids = HashSet::default();

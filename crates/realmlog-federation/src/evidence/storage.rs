@@ -1,7 +1,7 @@
 //! Verifies received evidence and stores it in the mirror ledger.
 
 use foldhash::HashSet;
-use realmlog_core::{HashedEvidence, SignaturePolicy};
+use realmlog_core::{CheckError, HashedEvidence, SignaturePolicy};
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 
@@ -46,12 +46,16 @@ impl Context {
             if stored_ids.contains(&id) || self.ledgers.mirror.has_evidence(&id)? {
                 continue;
             }
+            let is_valid = match verdict {
+                Err(CheckError::Pending(_)) => self.insert_after_reload(object, policy)?,
+                verdict => verdict.is_ok(),
+            };
             let is_stored = |id| {
                 stored_ids.contains(&id)
                     || (self.ledgers.mirror.has_evidence(&id).unwrap_or(false)
                         && stored_ids.insert(id))
             };
-            if verdict.is_ok() && object.list_dependencies().all(is_stored) {
+            if is_valid && object.list_dependencies().all(is_stored) {
                 stored_ids.insert(id);
                 new_objects.push(object);
             } else {
@@ -62,6 +66,20 @@ impl Context {
         self.write_evidence(new_objects.iter().map(|object| (object.get_id(), &***object)))?;
         self.handle_new_evidence(&new_objects, policy);
         Ok(rejected_objects)
+    }
+
+    /// Returns whether `object` is valid. A batch can have more dependencies than the cache holds.
+    fn insert_after_reload(
+        &self,
+        object: &HashedEvidence,
+        policy: SignaturePolicy,
+    ) -> Result<bool> {
+        for id in object.list_dependencies() {
+            if !self.evidence_cache.contains(&id) && !self.load_local_evidence(&id)? {
+                return Ok(false);
+            }
+        }
+        Ok(self.evidence_cache.insert_hashed(std::slice::from_ref(object), policy)[0].1.is_ok())
     }
 
     pub(super) fn write_evidence<'a>(

@@ -1,6 +1,7 @@
 //! Stage 2 for verified runs: applies them to the mirror, or turns them into proofs.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::{HashSet, HashSetExt};
 use realmlog_core::{CommitError, Pending, SignaturePolicy, VerifiedCommit};
@@ -62,7 +63,9 @@ impl Context {
         let has_foreign_run = deliveries.iter().any(|delivery| self.is_foreign(delivery));
         let mut batch = self.ledgers.mirror.begin_batch();
         let (mut early, mut group) = (Vec::new(), DeliveryGroup::with_capacity(deliveries.len()));
-        for mut delivery in deliveries {
+        let mut tenures = Vec::with_capacity(deliveries.len());
+        deliveries.into_iter().for_each(|delivery| delivery.split_by_tenure(&mut tenures));
+        for mut delivery in tenures {
             let realm = delivery.get_realm();
             if group.byte_count > MAX_GROUP_BYTES || !group.realms.insert(realm) {
                 self.apply_group(&mut batch, &mut group);
@@ -110,7 +113,7 @@ impl Context {
             let entry_count: usize = repeated.map(|commit| commit.get_entries().len()).sum();
             delivery.bodies.drain(..entry_count);
         }
-        Ok(true)
+        Ok(!delivery.run.continues_after_transfer())
     }
 
     /// Applies the runs of `group` with one call to the ledger, and empties it.
@@ -186,7 +189,13 @@ impl Context {
                     .is_none_or(|station| self.admit_new_realm(realm, &station)))
     }
 
-    /// Keeps the certificate with which a new key epoch covers an applied commit.
+    /// Returns whether commit `number` is the mirror's head and has no stored certificate.
+    pub(super) fn is_uncertified_head(&self, realm: &RealmId, number: u64) -> bool {
+        self.get_next_number(realm).checked_sub(1) == Some(number)
+            && matches!(self.ledgers.mirror.read_certificate(realm, number), Ok(None))
+    }
+
+    /// Keeps the certificate of an applied commit if it is of a new key epoch, or the head's first.
     fn refresh_certificate(
         &self,
         batch: &mut LedgerBatch<'_>,
@@ -195,9 +204,10 @@ impl Context {
         let (realm, number, run) =
             (delivery.get_realm(), delivery.get_last_number(), &delivery.run);
         let station = self.ledgers.mirror.read_state(&realm, |state| state.find_station_at(number));
-        if run.certifier.key_epoch > Default::default()
-            && station.flatten() == Some(run.certifier.organization)
-            && self.get_link_organization(delivery.origin.link) == run.certifier.organization
+        let is_renewal = run.certifier.key_epoch > Default::default()
+            && self.get_link_organization(delivery.origin.link) == run.certifier.organization;
+        if station.flatten() == Some(run.certifier.organization)
+            && (is_renewal || self.is_uncertified_head(&realm, number))
         {
             batch.put_certificate(&realm, number, &run.certificate)?;
         }
@@ -213,6 +223,9 @@ impl Context {
         failure: CommitError,
     ) -> Result<()> {
         let realm = delivery.get_realm();
+        if !matches!(failure, CommitError::Pending(_)) && delivery.origin.route == Route::Log {
+            self.live_runs.isolate_link(delivery.origin.link, Instant::now());
+        }
         match failure {
             CommitError::Invalid { .. } => {
                 return self.convict_invalid_commit(

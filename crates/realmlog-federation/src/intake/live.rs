@@ -2,8 +2,9 @@
 //! delay it: runs that lack evidence, and runs from senders of bad signatures.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::RealmId;
 use realmlog_transport::Link;
@@ -18,6 +19,8 @@ use crate::workers::run_by_size;
 /// Runs beyond these bounds are dropped and fetched later.
 const MAX_WAITING_BYTES: usize = 64 << 20;
 const MAX_WAITING_BYTES_PER_PEER: usize = 16 << 20;
+/// How long a peer's runs are verified at low priority after its last bad one.
+const ISOLATION_DURATION: Duration = Duration::from_secs(10);
 
 /// Memory in use, in total and per peer.
 #[derive(Default)]
@@ -47,20 +50,30 @@ impl ByteBudget {
 pub(crate) struct LiveRuns {
     /// The number of runs per realm that wait for evidence.
     waiting: Mutex<(HashMap<RealmId, usize>, ByteBudget)>,
-    /// Peers that have sent a bad signature. Each is verified in a batch of its own.
-    isolated_links: Mutex<HashSet<Link>>,
+    /// Peers that have sent a bad run, and until when each is verified in a batch of its own.
+    isolated_links: Mutex<HashMap<Link, Instant>>,
 }
 
 impl LiveRuns {
     pub fn is_waiting_for_evidence(&self, realm: &RealmId) -> bool {
         self.waiting.lock().0.contains_key(realm)
     }
+
+    /// Returns whether `link` was not isolated before.
+    pub(super) fn isolate_link(&self, link: Link, now: Instant) -> bool {
+        self.isolated_links.lock().insert(link, now + ISOLATION_DURATION).is_none()
+    }
+
+    fn list_isolated_links(&self, now: Instant) -> Vec<Link> {
+        let mut links = self.isolated_links.lock();
+        links.retain(|_, end_time| now < *end_time);
+        links.keys().copied().collect()
+    }
 }
 
 impl Context {
     pub(super) fn process_live_batch(self: &Arc<Self>, mut deliveries: Vec<Delivery>) {
-        let isolated_links = self.live_runs.isolated_links.lock().clone();
-        for link in isolated_links {
+        for link in self.live_runs.list_isolated_links(Instant::now()) {
             let group: Vec<_> =
                 deliveries.extract_if(.., |delivery| delivery.origin.link == link).collect();
             if !group.is_empty() {
@@ -105,7 +118,7 @@ impl Context {
             match result {
                 Ok(delivery) => {
                     if delivery.run.original.is_some() {
-                        self.live_runs.isolated_links.lock().insert(link);
+                        self.live_runs.isolate_link(link, Instant::now());
                     }
                     verified.push(delivery);
                 }
@@ -113,7 +126,7 @@ impl Context {
                     self.wait_for_evidence(*delivery, requests)
                 }
                 Err(VerifyFailure::Uncertified(rejection)) => {
-                    if self.live_runs.isolated_links.lock().insert(link) {
+                    if self.live_runs.isolate_link(link, Instant::now()) {
                         tracing::warn!(?link, %realm, %rejection, "a peer sent an uncertified run");
                     }
                     self.record_claim(realm, link, last_number);
@@ -158,5 +171,19 @@ impl Context {
         }
         drop(waiting);
         self.record_claim(realm, link, last_number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn isolation_ends_after_the_last_bad_run() {
+        let (live_runs, link, start) = (LiveRuns::default(), Link::Sibling(1), Instant::now());
+        assert!(live_runs.isolate_link(link, start));
+        assert!(!live_runs.isolate_link(link, start + ISOLATION_DURATION / 2));
+        assert_eq!(live_runs.list_isolated_links(start + ISOLATION_DURATION), [link]);
+        assert_eq!(live_runs.list_isolated_links(start + 2 * ISOLATION_DURATION), []);
     }
 }

@@ -107,6 +107,20 @@ impl VerifiedDelivery {
         self.run.commits[self.run.commits.len() - 1].get_header().number
     }
 
+    /// Appends one run per tenure to `output`, in order, each with its own station's certificate.
+    fn split_by_tenure(mut self, output: &mut Vec<Self>) {
+        let first_index = output.len();
+        while let Some(run) = self.run.split_off_last_tenure() {
+            let entry_count: usize =
+                run.commits.iter().map(|commit| commit.get_entries().len()).sum();
+            let bodies = self.bodies.split_off(self.bodies.len() - entry_count);
+            let invalid_evidence = self.invalid_evidence.clone();
+            output.push(Self { origin: self.origin, run, bodies, invalid_evidence });
+        }
+        output.push(self);
+        output[first_index..].reverse();
+    }
+
     fn estimate_bytes(&self) -> usize {
         estimate_bytes(self.run.commits.len() + self.bodies.len(), &self.bodies)
     }

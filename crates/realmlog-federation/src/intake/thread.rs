@@ -5,19 +5,21 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
-use realmlog_store::codec::CodecError;
+use realmlog_store::codec::{CodecError, ItemBudget};
 use realmlog_transport::{Link, Session, SessionId};
 
 use super::Delivery;
 use super::copies::CopyDecoders;
 use super::queue::{Backlog, PushedData};
 use crate::context::Context;
-use crate::wire::{RunWithBodies, StreamDecoder, decode_compact_run};
+use crate::wire::{RunWithBodies, StreamDecoder, create_frame_budget, decode_compact_run};
 
 /// Gives signature batches of about 600, and about 400 KiB of decoded entries.
 const ENTRIES_PER_CHUNK: usize = 448;
 /// The runs of a peer with a larger backlog are not verified now, but pulled at low priority.
 const MAX_VERIFIED_BYTES_PER_PEER: usize = 16 << 20;
+/// Nor are those beyond this many runs, commits and entries of one peer in one tick.
+const MAX_VERIFIED_ITEMS_PER_PEER: usize = 1 << 17;
 
 struct IntakeThread {
     context: Arc<Context>,
@@ -52,19 +54,29 @@ impl Context {
 impl IntakeThread {
     fn process_pushes(&mut self, backlog: Backlog) {
         self.context.store_pooled_evidence();
+        let mut item_counts = HashMap::<Link, usize>::default();
         for (index, (session, data)) in backlog.frames.into_iter().enumerate() {
             if index > 0 && index == backlog.relayed_frame_count {
                 self.finish_chunk();
                 self.context.flush_relayed_runs();
             }
-            let is_overloaded =
-                backlog.bytes_by_link[&session.link()] > MAX_VERIFIED_BYTES_PER_PEER;
+            let (item_count, mut budget) =
+                (item_counts.entry(session.link()).or_default(), create_frame_budget());
+            let is_overloaded = backlog.bytes_by_link[&session.link()]
+                > MAX_VERIFIED_BYTES_PER_PEER
+                || *item_count > MAX_VERIFIED_ITEMS_PER_PEER;
             match data {
-                PushedData::Runs(runs) => runs
-                    .into_iter()
-                    .for_each(|run| self.admit_run(session.link(), run, is_overloaded)),
+                PushedData::Runs(runs) => {
+                    for run in runs {
+                        // Decoding has checked the same budget.
+                        let _ = budget.charge_run(&run.certified.run);
+                        self.admit_run(session.link(), run, is_overloaded);
+                    }
+                }
                 PushedData::CompactRuns(payload) => {
-                    if let Err(error) = self.admit_compact_runs(&session, &payload, is_overloaded) {
+                    if let Err(error) =
+                        self.admit_compact_runs(&session, &payload, &mut budget, is_overloaded)
+                    {
                         self.context.close_malformed_session(&session, &error);
                     }
                 }
@@ -73,6 +85,7 @@ impl IntakeThread {
                 }
                 PushedData::CopiedRuns(_) | PushedData::Evidence(_) | PushedData::Bodies(..) => {}
             }
+            *item_count += budget.get_used_count();
         }
         self.finish_chunk();
         self.context.flush_relayed_runs();
@@ -83,6 +96,7 @@ impl IntakeThread {
         &mut self,
         session: &Session,
         mut input: &[u8],
+        budget: &mut ItemBudget,
         is_overloaded: bool,
     ) -> Result<(), CodecError> {
         let decoder = match self.decoders.insert(session.link(), (session.id(), None)) {
@@ -93,7 +107,7 @@ impl IntakeThread {
         while !input.is_empty() {
             self.admit_run(
                 session.link(),
-                decode_compact_run(&mut input, &mut decoder)?,
+                decode_compact_run(&mut input, &mut decoder, budget)?,
                 is_overloaded,
             );
         }
@@ -111,14 +125,16 @@ impl IntakeThread {
             }
             self.context.record_claim(realm, link, delivery.get_last_number());
         } else if context.get_stop_condition(&realm).is_none()
-            && !context.has_applied_run(&delivery.run.certified.run)
+            && (!context.has_applied_run(&delivery.run.certified.run)
+                || context.is_uncertified_head(&realm, delivery.get_last_number()))
         {
             self.add_delivery(delivery);
         }
     }
 
     fn add_delivery(&mut self, delivery: Delivery) {
-        self.chunk_entry_count += delivery.run.count_entries().max(1);
+        let commit_count = delivery.run.certified.run.commits.len();
+        self.chunk_entry_count += delivery.run.count_entries().max(commit_count).max(1);
         self.chunk.push(delivery);
         if self.chunk_entry_count >= ENTRIES_PER_CHUNK {
             self.finish_chunk();

@@ -7,12 +7,13 @@ use realmlog_core::VerifiedEntry;
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{Body, CertifiedRun, CommitCertificate, limits::MAX_BODY_BYTES};
 use realmlog_store::codec::{
-    CodecError, CommitView, DecodeDictionary, EncodeDictionary, StreamDecoder, StreamEncoder,
-    decode_certificate, decode_run, encode_borrowed_run, encode_certificate, encode_run,
-    read_array, read_bounded_varint, write_varint,
+    CodecError, CommitView, DecodeDictionary, EncodeDictionary, ItemBudget, StreamDecoder,
+    StreamEncoder, decode_bounded_run, decode_certificate, encode_borrowed_run, encode_certificate,
+    encode_run, read_array, read_bounded_varint, write_varint,
 };
 
 use super::RunWithBodies;
+use super::bounds::create_frame_budget;
 
 /// Appends the commits, the certificate and one optional body per entry to `output`.
 pub fn encode_compact_run(run: &RunWithBodies, encoder: &mut StreamEncoder, output: &mut Vec<u8>) {
@@ -28,9 +29,9 @@ pub fn decode_compact_runs(
     mut input: &[u8],
     decoder: &mut StreamDecoder,
 ) -> Result<Vec<RunWithBodies>, CodecError> {
-    let mut runs = Vec::new();
+    let (mut runs, mut budget) = (Vec::new(), create_frame_budget());
     while !input.is_empty() {
-        runs.push(decode_compact_run(&mut input, decoder)?);
+        runs.push(decode_compact_run(&mut input, decoder, &mut budget)?);
     }
     Ok(runs)
 }
@@ -38,8 +39,9 @@ pub fn decode_compact_runs(
 pub(crate) fn decode_compact_run(
     input: &mut &[u8],
     decoder: &mut impl DecodeDictionary,
+    budget: &mut ItemBudget,
 ) -> Result<RunWithBodies, CodecError> {
-    let run = decode_run(input, decoder)?;
+    let run = decode_bounded_run(input, decoder, budget)?;
     let certified = CertifiedRun { run, certificate: decode_certificate(input, decoder)? };
     let entry_count = count_entries(&certified);
     let mut bodies = Vec::with_capacity(entry_count);

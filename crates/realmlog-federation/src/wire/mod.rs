@@ -2,12 +2,14 @@
 //!
 //! Every frame is the Borsh encoding of one [`Message`], [`Request`] or [`Response`].
 
+mod bounds;
 mod byte_message;
 mod compact;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use bounds::create_frame_budget;
 pub(crate) use byte_message::{ByteMessage, MessageBuffer};
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
@@ -26,6 +28,9 @@ pub const STREAM_CHANNEL: Channel = Channel::new(32, Priority::Normal);
 /// Carries calls whose payload is a [`Request`] and whose answer is a [`Response`].
 pub const REQUEST_CHANNEL: Channel = Channel::new(33, Priority::Normal);
 
+/// The most runs, commits and entries in one frame or page, and the most items in one of its lists.
+/// A node sends less than half as many.
+pub const MAX_FRAME_ITEMS: usize = 1 << 16;
 /// The most items in one [`Request::Evidence`] or [`Request::Bodies`].
 pub const MAX_REQUEST_ITEMS: usize = 512;
 /// The most revocation entries that one [`Response::Evidence`] adds to the requested objects.
@@ -47,19 +52,21 @@ pub enum Message {
     },
     /// Every change up to this cursor has been sent or announced on this session.
     Cursor(ChangeCursor),
-    Runs(Vec<RunWithBodies>),
+    Runs(#[borsh(deserialize_with = "bounds::read_runs")] Vec<RunWithBodies>),
     /// Runs in the compact encoding, with one default-sized dictionary per session and direction.
     CompactRuns(Vec<u8>),
     /// Evidence ahead of its first use, dependencies first.
-    Evidence(Vec<Arc<EvidenceObject>>),
+    Evidence(#[borsh(deserialize_with = "bounds::read_list")] Vec<Arc<EvidenceObject>>),
     /// Bodies without their commits.
     Bodies {
         realm: RealmId,
+        #[borsh(deserialize_with = "bounds::read_list")]
         bodies: Vec<(Cursor, Body)>,
     },
     /// The station asks the receiver to forward this realm's runs. No targets end the assignment.
     AssignRelay {
         realm: RealmId,
+        #[borsh(deserialize_with = "bounds::read_list")]
         targets: Vec<OrganizationId>,
     },
     /// The sender's relay has stalled, so the station should send this realm directly.
@@ -68,12 +75,13 @@ pub enum Message {
     /// `evidence` is the closure of the station certificate, without revocation entries.
     Resume {
         resume: Box<Signed<Resume>>,
+        #[borsh(deserialize_with = "bounds::read_list")]
         evidence: Vec<Arc<EvidenceObject>>,
     },
     /// Commits that the receiver certified and that are beyond the heads it has just listed.
     CertificatesAhead(Vec<CertifiedHeaders>),
     /// Like `Evidence`, but no event waits for it, so it is verified with the next runs.
-    PooledEvidence(Vec<Arc<EvidenceObject>>),
+    PooledEvidence(#[borsh(deserialize_with = "bounds::read_list")] Vec<Arc<EvidenceObject>>),
     /// Runs that a sibling has applied, as one [`realmlog_ledger::CopyFrame`].
     CopiedRuns(Vec<u8>),
 }
@@ -110,7 +118,7 @@ impl From<&RealmHead> for AnnouncedHead {
 }
 
 /// Commits, and the bodies to which the receiver is entitled.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct RunWithBodies {
     pub certified: CertifiedRun,
     /// One per entry, in order. Missing items count as `None`.
@@ -120,6 +128,7 @@ pub struct RunWithBodies {
 /// Consecutive commit headers and the certificate of the last one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedHeaders {
+    #[borsh(deserialize_with = "bounds::read_list")]
     pub headers: Vec<CommitHeader>,
     pub certificate: CommitCertificate,
 }
@@ -129,7 +138,12 @@ pub struct CertifiedHeaders {
 pub enum MisbehaviourProof {
     /// One commit of `certified` is invalid. `evidence` is what the run names, valid or not,
     /// without valid revocation entries.
-    InvalidCommit { certified: CertifiedRun, evidence: Vec<Arc<EvidenceObject>> },
+    InvalidCommit {
+        #[borsh(deserialize_with = "bounds::read_single_run")]
+        certified: CertifiedRun,
+        #[borsh(deserialize_with = "bounds::read_list")]
+        evidence: Vec<Arc<EvidenceObject>>,
+    },
     /// The two chains give different hashes for one commit number.
     Fork([CertifiedHeaders; 2]),
 }
@@ -148,9 +162,10 @@ impl MisbehaviourProof {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     History(PageRequest),
-    Evidence(Vec<EvidenceRequest>),
+    Evidence(#[borsh(deserialize_with = "bounds::read_request_items")] Vec<EvidenceRequest>),
     Bodies {
         realm: RealmId,
+        #[borsh(deserialize_with = "bounds::read_request_items")]
         cursors: Vec<Cursor>,
     },
     /// A restored station asks for the receiver's heads of the realms that the caller governs.
@@ -204,9 +219,9 @@ pub enum Response {
     /// One run, as written by [`encode_page`].
     History(Vec<u8>),
     /// The requested objects that the node has and the caller is entitled to, in any order.
-    Evidence(Vec<Arc<EvidenceObject>>),
+    Evidence(#[borsh(deserialize_with = "bounds::read_list")] Vec<Arc<EvidenceObject>>),
     /// One item for each of the first cursors of the request.
-    Bodies(Vec<Option<Body>>),
+    Bodies(#[borsh(deserialize_with = "bounds::read_request_items")] Vec<Option<Body>>),
     /// The last commit number of each realm.
     MirroredHeads(Vec<(RealmId, u64)>),
     /// The node lacks the data, or the caller is not entitled to it.

@@ -76,13 +76,16 @@ impl Default for Notices {
     }
 }
 
-/// Sends the current checkpoint to each partner when it changes, and again on each new session.
+/// Sends the current checkpoint to each partner when it changes, and again on each new session and
+/// after a failed send.
 pub(crate) async fn run_notice_sender(node: Arc<Node>) {
     let mut revocation_count = node.shared_state.revocation_count.subscribe();
     let mut mode = node.shared_state.mode.subscribe();
     let mut last_notices = HashMap::<OrganizationId, (SessionId, AuthorityCheckpoint)>::default();
+    let mut has_unsent_notice = false;
     loop {
         tokio::select! {
+            () = sleep(RETRY_DELAY), if std::mem::take(&mut has_unsent_notice) => {}
             _ = revocation_count.changed() => {}
             _ = mode.changed() => {}
             () = node.notices.session_opened.notified() => {}
@@ -103,13 +106,15 @@ pub(crate) async fn run_notice_sender(node: Arc<Node>) {
             let Some(session) = node.transport.get_session(Link::Organization(partner)) else {
                 continue;
             };
-            if last_notices.insert(partner, (session.id(), checkpoint))
-                != Some((session.id(), checkpoint))
-            {
-                peers.push_evidence(partner, &evidence_ids);
-                node.counters
-                    .notices_sent
-                    .add(session.send(NOTICE_CHANNEL, &payload).is_ok().into());
+            if last_notices.get(&partner) == Some(&(session.id(), checkpoint)) {
+                continue;
+            }
+            peers.push_evidence(partner, &evidence_ids);
+            if session.send(NOTICE_CHANNEL, &payload).is_ok() {
+                last_notices.insert(partner, (session.id(), checkpoint));
+                node.counters.notices_sent.add(1);
+            } else {
+                has_unsent_notice = true;
             }
         }
     }
@@ -126,9 +131,8 @@ impl Handler for NoticeHandler {
         let Some(node) = self.0.upgrade() else { return };
         let peer = session.peer().organization;
         for Frame { payload, responder } in frames {
-            let notice = decode::<SignedCheckpoint>(&payload)
-                .ok()
-                .filter(|_| payload.len() <= MAX_NOTICE_BYTES);
+            let payload = Some(payload).filter(|payload| payload.len() <= MAX_NOTICE_BYTES);
+            let notice = payload.and_then(|payload| decode::<SignedCheckpoint>(&payload).ok());
             // The session authenticates the notice. Only its issuer ever checks the signature.
             let Some(notice) = notice.filter(|notice| notice.get_checkpoint().organization == peer)
             else {

@@ -26,8 +26,14 @@ impl Machine {
         &self,
         checkpoint: &AuthorityCheckpoint,
     ) -> Result<VerifiedCheckpoint, Failure> {
-        self.load_checkpoint_evidence(checkpoint)?;
-        Ok(self.ledger.get_evidence_cache().resolve_checkpoint(checkpoint)?)
+        loop {
+            match self.ledger.get_evidence_cache().resolve_checkpoint(checkpoint) {
+                Err(CheckError::Pending(Pending::MissingEvidence(id))) => {
+                    self.load_evidence(&id)?
+                }
+                result => return Ok(result?),
+            }
+        }
     }
 
     /// Decodes the entries of `payload` if the cache holds their evidence. Like the proposer's own

@@ -26,6 +26,9 @@ type Routed<Stage> = (Route, Job<Stage>);
 /// arrived. Those of this station's realms stay in `cycle`; the others are returned.
 pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp) -> Vec<Message> {
     let routed_jobs = route_events(node, std::mem::take(&mut cycle.verified_events));
+    let certificate_id = node.read_state().control.get_checkpoint().station_certificate;
+    // The cache may have evicted it. A failure shows when the checkpoint is resolved.
+    let _ = node.load_evidence(&certificate_id);
     // One lock covers the checkpoint and the liveness of every grant, so that they agree.
     let state = node.read_state();
     let authority = node.get_signer(&state).and_then(|signer| {

@@ -76,10 +76,10 @@ fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
         jobs.iter().for_each(|job| job.slot.prefetch_request());
         expected.extend(jobs.iter().map(|job| job.item.describe_receipt(node, route.organization)));
         let decoded = result.as_ref().and_then(|payload| {
-            let outcomes = decode::<Vec<Outcome>>(payload).ok();
-            outcomes
-                .filter(|outcomes| outcomes.len() == jobs.len())
-                .ok_or(&TransportError::NoResponse)
+            // The length comes first, so that a long list is never decoded.
+            let has_length = payload.starts_with(&(jobs.len() as u32).to_le_bytes());
+            let outcomes = has_length.then(|| decode::<Vec<Outcome>>(payload).ok());
+            outcomes.flatten().ok_or(&TransportError::NoResponse)
         });
         outcomes.extend(decoded.unwrap_or_else(|error| {
             vec![Outcome::Unknown(describe_failure(route.organization, error)); jobs.len()]

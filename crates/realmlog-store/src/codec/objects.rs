@@ -30,7 +30,7 @@ const HAS_BODY: u8 = 8;
 const ALL_EVENT_FLAGS: u8 = 15;
 
 /// Items for which a decoder allocates before it has read them.
-const MAX_PREALLOCATED_ITEMS: u64 = 256;
+const MAX_PREALLOCATED_ITEMS: usize = 256;
 
 /// Encodes a long-lived id.
 pub fn encode_id(id: &Hash, dictionary: &mut impl EncodeDictionary, output: &mut Vec<u8>) {
@@ -274,25 +274,76 @@ pub fn encode_borrowed_run<'a>(
     }
 }
 
+/// The work that runs may still cause. A run, a commit and an entry each count as one item.
+#[derive(Clone, Copy, Debug)]
+pub struct ItemBudget {
+    max_count: usize,
+    used_count: usize,
+}
+
+impl ItemBudget {
+    /// A handoff's signature is verified alone, not in a batch.
+    const ITEMS_PER_HANDOFF: usize = 16;
+
+    /// Creates a budget of `max_count` items.
+    pub fn new(max_count: usize) -> Self {
+        Self { max_count, used_count: 0 }
+    }
+
+    /// Returns the items that have been charged.
+    pub fn get_used_count(&self) -> usize {
+        self.used_count
+    }
+
+    /// Charges what [`decode_bounded_run`] charges for `run`.
+    pub fn charge_run(&mut self, run: &CommitRun) -> Result<(), CodecError> {
+        self.charge_items(1 + run.commits.len())?;
+        run.commits.iter().try_for_each(|commit| {
+            self.charge_commit(commit.handoff.is_some(), commit.entries.len())
+        })
+    }
+
+    fn charge_commit(&mut self, has_handoff: bool, entry_count: usize) -> Result<(), CodecError> {
+        self.charge_items(usize::from(has_handoff) * Self::ITEMS_PER_HANDOFF + entry_count)
+    }
+
+    fn charge_items(&mut self, count: usize) -> Result<(), CodecError> {
+        self.used_count = self.used_count.saturating_add(count);
+        if self.used_count > self.max_count {
+            let value = self.used_count as u64;
+            return Err(CodecError::InvalidValue { field: "item count", value });
+        }
+        Ok(())
+    }
+}
+
 /// Reverses [`encode_run`].
 pub fn decode_run(
     input: &mut &[u8],
     dictionary: &mut impl DecodeDictionary,
 ) -> Result<CommitRun, CodecError> {
+    decode_bounded_run(input, dictionary, &mut ItemBudget::new(usize::MAX))
+}
+
+/// Like [`decode_run`], but fails before it decodes an item that exceeds `budget`.
+pub fn decode_bounded_run(
+    input: &mut &[u8],
+    dictionary: &mut impl DecodeDictionary,
+    budget: &mut ItemBudget,
+) -> Result<CommitRun, CodecError> {
     let realm = RealmId(decode_id(input, dictionary)?);
     let first_number = read_varint(input)?;
     let previous_hash = Hash(read_array(input)?);
     let mut context = EntryContext { realm, commit_number: first_number, timestamp: 0 };
+    budget.charge_items(1 + read_list_length(&mut &input[..])?)?;
     let commits = decode_list(input, |input| {
         context.timestamp = read_delta(input, context.timestamp)?;
-        let commit = Commit {
-            timestamp: context.timestamp,
-            state_digest: Hash(dictionary.decode_value(Transient, input)?),
-            handoff: read_borsh(input)?,
-            entries: decode_list(input, |input| decode_entry(input, &context, dictionary))?,
-        };
+        let state_digest = Hash(dictionary.decode_value(Transient, input)?);
+        let handoff: Option<_> = read_borsh(input)?;
+        budget.charge_commit(handoff.is_some(), read_list_length(&mut &input[..])?)?;
+        let entries = decode_list(input, |input| decode_entry(input, &context, dictionary))?;
         context.commit_number = context.commit_number.wrapping_add(1);
-        Ok(commit)
+        Ok(Commit { timestamp: context.timestamp, state_digest, handoff, entries })
     })?;
     Ok(CommitRun { realm, first_number, previous_hash, commits })
 }
@@ -302,10 +353,15 @@ pub fn decode_list<T>(
     input: &mut &[u8],
     mut decode_item: impl FnMut(&mut &[u8]) -> Result<T, CodecError>,
 ) -> Result<Vec<T>, CodecError> {
-    let count = read_bounded_varint(input, "list length", input.len() as u64)?;
-    let mut items = Vec::with_capacity(count.min(MAX_PREALLOCATED_ITEMS) as usize);
+    let count = read_list_length(input)?;
+    let mut items = Vec::with_capacity(count.min(MAX_PREALLOCATED_ITEMS));
     for _ in 0..count {
         items.push(decode_item(input)?);
     }
     Ok(items)
+}
+
+#[inline]
+fn read_list_length(input: &mut &[u8]) -> Result<usize, CodecError> {
+    Ok(read_bounded_varint(input, "list length", input.len() as u64)? as usize)
 }
