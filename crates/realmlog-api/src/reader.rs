@@ -107,7 +107,13 @@ impl Reader {
     }
 
     pub fn check_token(&self, authority: &AuthorityView) -> Result<(), Rejection> {
-        let (time, expiry) = (authority.get_time(), self.token_expiry);
+        // Clients follow their clocks, so station time alone would lock them out after a correction.
+        let result = self.check_token_at(authority.get_time());
+        result.or_else(|_| self.check_token_at(authority.get_clock_time()))
+    }
+
+    fn check_token_at(&self, time: Timestamp) -> Result<(), Rejection> {
+        let expiry = self.token_expiry;
         require!(
             time < expiry,
             Unauthenticated,

@@ -34,6 +34,15 @@ pub struct ReadBarrier {
     pub log_index: u64,
     /// A time that a majority of clocks has reached, and not below station time.
     pub time_ms: u64,
+    /// What a majority of clocks shows. It is below `time_ms` after they were set back.
+    #[borsh(skip)]
+    pub clock_ms: u64,
+}
+
+impl ReadBarrier {
+    fn new(log_index: u64, time_ms: u64) -> Self {
+        Self { log_index, time_ms, clock_ms: time_ms }
+    }
 }
 
 enum Waiter {
@@ -79,7 +88,7 @@ pub(crate) async fn wait_for_barrier(
     let machine = &replica.node.machine;
     if PlantedBug::AdmitWithoutReadIndex.is_enabled() {
         let log_index = get_index_or_zero(machine.get_applied().last);
-        return Ok(ReadBarrier { log_index, time_ms: replica.node.config.clock.get_time_ms() });
+        return Ok(ReadBarrier::new(log_index, replica.node.config.clock.get_time_ms()));
     }
     replica.apply_queue.record_read();
     let (sender, receiver) = oneshot::channel();
@@ -143,9 +152,11 @@ fn create_barrier(replica: &Replica, ballot: Ballot, confirmers: &[RaftId]) -> O
         && replica
             .get_membership()
             .has_quorum(|id| id == replica.raft_id || confirmers.contains(&id));
-    is_confirmed.then(|| ReadBarrier {
-        log_index: replica.visible_index.load(Ordering::SeqCst),
-        time_ms: replica.compute_agreed_time(),
+    is_confirmed.then(|| {
+        ReadBarrier::new(
+            replica.visible_index.load(Ordering::SeqCst),
+            replica.compute_agreed_time(),
+        )
     })
 }
 
@@ -193,7 +204,9 @@ async fn run_round(replica: &Replica, confirmers: &mut Vec<RaftId>) -> Option<Re
             send_requests(replica, ballot, responses.request_id, &take(&mut preferred_voters));
         while let Some(response) = responses.receive_within(timeout).await {
             match response {
-                Response::ReadIndex(barrier) => return Some(barrier),
+                Response::ReadIndex(ReadBarrier { log_index, time_ms, .. }) => {
+                    return Some(ReadBarrier::new(log_index, time_ms));
+                }
                 Response::LeaderConfirmed { voter, ballot: confirmed }
                     if confirmed == ballot && !confirmers.contains(&voter) =>
                 {

@@ -144,6 +144,7 @@ impl Consensus {
             applied_index: get_index_or_zero(applied.last),
             checkpoint_index: get_index_or_zero(node.machine.get_checkpoint().last),
             time_ms: applied.time_ms,
+            ignored_clock_jump_ms: node.jump_filter.lock().ignored_jump_ms,
             is_disk_full: node.is_disk_full(),
             ..Status::default()
         };
@@ -169,7 +170,7 @@ impl Consensus {
         Ok(compaction::compact_log(&running.replica, &running.raft).await?)
     }
 
-    /// Adds the running, empty node `node_index` as a learner. It becomes a voter once caught up.
+    /// Adds `node_index` as a learner. It becomes a voter once it has started empty and caught up.
     pub async fn add_node(&self, node_index: NodeIndex) -> Result<(), ConsensusError> {
         commands::route_command(&self.node, Command::AddNode(node_index)).await
     }

@@ -7,6 +7,7 @@
 mod apply_queue;
 mod barrier;
 mod clock;
+mod clock_jumps;
 mod commands;
 mod compaction;
 mod config;

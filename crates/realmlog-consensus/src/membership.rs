@@ -7,7 +7,7 @@ use openraft::raft::Precondition;
 use openraft::{ChangeMembers, EmptyNode};
 
 use crate::raft::get_matched_index;
-use crate::records::{Membership, RaftId, get_index_or_zero, get_node_index};
+use crate::records::{Membership, RaftId, generate_raft_id, get_index_or_zero, get_node_index};
 use crate::replica::RunningReplica;
 use crate::{ConsensusError, MAX_NODES, NodeIndex};
 
@@ -119,7 +119,7 @@ pub(crate) async fn add_node(
     running: &RunningReplica,
     node_index: NodeIndex,
 ) -> Result<(), ConsensusError> {
-    const POLL_INTERVAL: Duration = Duration::from_millis(50);
+    const RETRY_INTERVAL: Duration = Duration::from_millis(50);
     let deadline = tokio::time::Instant::now() + CHANGE_TIMEOUT;
     loop {
         let membership = wait_for_stable_membership(running).await?;
@@ -133,19 +133,13 @@ pub(crate) async fn add_node(
                 "a station has at most {MAX_NODES} nodes"
             )));
         }
-        let report = running.replica.node.collect_reports().remove(&node_index);
-        let result = match report.filter(|report| report.is_recovering) {
-            Some(report) => {
-                commit_edit(running, &membership, create_learner_edit(report.raft_id)).await
-            }
-            None => Err(ConsensusError::InvalidOperation(format!(
-                "node {node_index} has not asked to join; start it first"
-            ))),
-        };
+        // No replica has this id. `plan_repair` replaces it with the one that the node offers.
+        let edit = create_learner_edit(generate_raft_id(node_index));
+        let result = commit_edit(running, &membership, edit).await;
         if result.is_ok() || tokio::time::Instant::now() >= deadline {
             return result;
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 

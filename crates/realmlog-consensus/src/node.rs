@@ -9,6 +9,7 @@ use std::time::Instant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::clock_jumps::JumpFilter;
 use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE};
 use crate::peers::CONTACT_TIMEOUT;
@@ -51,6 +52,7 @@ pub(crate) struct Node {
     pub command_permits: Arc<Semaphore>,
     pub recovery_reason: Mutex<Option<RecoveryReason>>,
     pub needs_forced_recovery: AtomicBool,
+    pub jump_filter: Mutex<JumpFilter>,
     is_disk_full: AtomicBool,
     phase: RwLock<Phase>,
     reports: Mutex<BTreeMap<NodeIndex, (Instant, Report)>>,
@@ -69,6 +71,7 @@ impl Node {
             command_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_COMMANDS)),
             recovery_reason: Mutex::default(),
             needs_forced_recovery: AtomicBool::new(false),
+            jump_filter: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             phase: RwLock::default(),
             reports: Mutex::default(),

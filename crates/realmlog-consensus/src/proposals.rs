@@ -145,9 +145,10 @@ pub(crate) fn enqueue_proposal(
         proposal_id,
         Pending { context: Some(context), result_sender, byte_count, proposed_at: Instant::now() },
     );
-    state
-        .unsubmitted
-        .push((ballot, Proposal { proposal_id, time_ms: replica.compute_agreed_time(), payload }));
+    state.unsubmitted.push((
+        ballot,
+        Proposal { proposal_id, time_ms: replica.compute_proposal_time(), payload },
+    ));
     drop(state);
     replica.proposals.submitter_wakeup.notify_one();
     Ok(result_receiver)

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::apply_queue::{ApplyQueue, apply_deferred_entries};
 use crate::barrier::{self, BarrierQueue};
+use crate::clock_jumps::get_uptime_ms;
 use crate::failover::DisconnectionReports;
 use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE, Response};
@@ -215,6 +216,13 @@ impl Replica {
             self.raft_id,
             self.node.config.clock.get_time_ms(),
         )
+    }
+
+    /// Returns the time for the next proposal: the agreed time, without an implausible jump.
+    pub fn compute_proposal_time(&self) -> u64 {
+        let station_time_ms = self.node.machine.applied.borrow().time_ms;
+        let agreed_ms = self.compute_agreed_time();
+        self.node.jump_filter.lock().filter_time(agreed_ms, station_time_ms, get_uptime_ms())
     }
 
     pub fn compute_health(&self) -> Health {

@@ -107,6 +107,9 @@ pub struct Status {
     pub checkpoint_index: u64,
     /// Station time at `applied_index`.
     pub time_ms: u64,
+    /// How far a majority's clocks have jumped ahead, if station time ignores that as implausible.
+    #[serde(default)]
+    pub ignored_clock_jump_ms: u64,
     /// The size of the write-ahead log's files.
     pub log_bytes: u64,
     /// Whether only the reserved disk space is left.
@@ -115,4 +118,11 @@ pub struct Status {
     pub fsync_count: u64,
     /// The number of read barrier rounds that this node started.
     pub read_round_count: u64,
+}
+
+impl Status {
+    /// Returns whether `node_index` is a voter or a learner.
+    pub fn has_member(&self, node_index: NodeIndex) -> bool {
+        self.members.iter().any(|member| member.node_index == node_index)
+    }
 }

@@ -282,6 +282,8 @@ impl Monitor {
             if is_tick {
                 node.measure_disk_space(replica.wal.is_out_of_space());
                 request_reports(&replica, health);
+                // Every replica follows the clocks, so that a new leader knows of a jump too.
+                replica.compute_proposal_time();
                 if self.leader_link.report_disconnection(&replica) && health.leader.is_some() {
                     self.ticker.next_tick_at = Instant::now() + INITIAL_TICK_INTERVAL;
                 }

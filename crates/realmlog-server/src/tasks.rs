@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use realmlog_transport::{Link, NodeIndex};
+use realmlog_transport::NodeIndex;
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -13,7 +13,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(follow_leader(node.clone()));
     tokio::spawn(save_directory_changes(node.clone()));
-    tokio::spawn(add_joined_nodes(node.clone()));
+    tokio::spawn(unpublish_removed_nodes(node.clone()));
     let scrub_interval = node.config.storage.scrub_interval.map(|period| period.0);
     tokio::spawn(node.scrubber.clone().run_schedule(node.ledgers.clone(), scrub_interval));
 }
@@ -49,32 +49,28 @@ async fn save_directory_changes(node: Arc<Node>) {
     }
 }
 
-/// On the leader, adds each connected node of the own directory entry to the Raft group. A node
-/// must be missing twice in a row, so that its removal from the directory has time to arrive.
-async fn add_joined_nodes(node: Arc<Node>) {
-    let mut previously_missing = Vec::new();
+/// On the leader, removes each node that is not in the Raft group from the own directory entry. A
+/// sibling with an outdated entry can publish a removed node again. The node must be missing twice
+/// in a row, so that its removal has time to commit.
+async fn unpublish_removed_nodes(node: Arc<Node>) {
+    let mut previously_removed = Vec::new();
     loop {
         sleep(RETRY_INTERVAL).await;
-        let missing = list_missing_members(&node);
-        for &node_index in missing.iter().filter(|index| previously_missing.contains(*index)) {
-            match node.station.get_consensus().add_node(node_index).await {
-                Ok(()) => tracing::info!(node_index, "added a node to the station"),
-                Err(error) => {
-                    tracing::warn!(node_index, %error, "cannot add a node to the station")
-                }
+        let removed = list_removed_nodes(&node);
+        if !removed.is_empty() && removed == previously_removed {
+            let mut nodes = node.transport.directory().get_own_organization().nodes.clone();
+            nodes.retain(|address| !removed.contains(&address.index));
+            if let Err(error) = node.transport.publish_addresses(nodes) {
+                tracing::warn!(?removed, %error, "cannot remove nodes from the directory");
             }
         }
-        previously_missing = missing;
+        previously_removed = removed;
     }
 }
 
-fn list_missing_members(node: &Node) -> Vec<NodeIndex> {
+fn list_removed_nodes(node: &Node) -> Vec<NodeIndex> {
     let status = node.station.get_consensus().get_status();
-    let is_missing = |index: &NodeIndex| {
-        status.health.is_leader()
-            && status.members.iter().all(|member| member.node_index != *index)
-            && node.transport.get_session(Link::Sibling(*index)).is_some()
-    };
+    let is_removed = |index: &NodeIndex| status.health.is_leader() && !status.has_member(*index);
     let record = node.transport.directory().get_own_organization();
-    record.nodes.iter().map(|address| address.index).filter(is_missing).collect()
+    record.nodes.iter().map(|address| address.index).filter(is_removed).collect()
 }

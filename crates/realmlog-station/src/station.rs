@@ -213,8 +213,7 @@ impl Station {
 impl Station {
     /// Waits for a read barrier begun after this call. Concurrent callers share one.
     pub async fn read_authority(&self) -> Result<AuthorityView, Rejection> {
-        let time = self.node.wait_for_authority().await?;
-        Ok(AuthorityView { shared_state: self.node.shared_state.clone(), time })
+        self.node.read_authority().await
     }
 
     /// Calls `read` on the applied control realm. `read` must not call this station.

@@ -37,12 +37,34 @@ impl Timer {
     }
 }
 
+/// Keeps a stream's responses in the order of their requests, which openraft requires. Requests
+/// advance through the log, and a response covers all earlier ones, so a late response is dropped.
+#[derive(Default)]
+struct ResponseOrder {
+    acknowledged: Option<LogId>,
+}
+
+impl ResponseOrder {
+    /// Returns false if a later request has been acknowledged.
+    fn accept_response(&mut self, response: &Response) -> bool {
+        match *response {
+            Response::Appended(last) => {
+                self.acknowledged = self.acknowledged.max(last);
+                self.acknowledged == last
+            }
+            Response::Conflict { log_id, .. } => Some(log_id) > self.acknowledged,
+            _ => true,
+        }
+    }
+}
+
 pub(super) struct AppendStream<'a, S> {
     replica: &'a Replica,
     target: RaftId,
     requests: Fuse<S>,
     has_sent_request: bool,
     responses: ResponseQueue,
+    response_order: ResponseOrder,
     /// The last log id and the size of each request that awaits its response.
     unacknowledged: VecDeque<(Option<LogId>, usize)>,
     unacknowledged_bytes: usize,
@@ -59,6 +81,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
             requests: requests.fuse(),
             has_sent_request: false,
             responses: replica.node.responses.open_queue(),
+            response_order: ResponseOrder::default(),
             unacknowledged: VecDeque::new(),
             unacknowledged_bytes: 0,
             response_deadline: None,
@@ -171,7 +194,10 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Stream for AppendStr
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<StreamItem>> {
         let stream = self.get_mut();
-        if let Poll::Ready(Some(response)) = stream.responses.receiver.poll_recv(context) {
+        while let Poll::Ready(Some(response)) = stream.responses.receiver.poll_recv(context) {
+            if !stream.response_order.accept_response(&response) {
+                continue;
+            }
             if let Response::Appended(last) = response {
                 stream.acknowledge_through(last);
             }
@@ -191,5 +217,28 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Stream for AppendStr
             return Poll::Ready(None);
         }
         stream.poll_deadlines(context).map(Some)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::Ballot;
+
+    #[test]
+    fn responses_that_a_later_acknowledgement_overtook_are_dropped() {
+        let create_id = |index| LogId { ballot: Ballot { term: 1, leader: 1 }, index };
+        let create_success = |index| Response::Appended(Some(create_id(index)));
+        let create_conflict = |index| Response::Conflict { log_id: create_id(index), hint: None };
+        let mut order = ResponseOrder::default();
+        for (response, is_expected) in [
+            (create_success(5), true),
+            (create_success(4), false),
+            (create_success(5), true),
+            (create_conflict(5), false),
+            (create_conflict(6), true),
+        ] {
+            assert_eq!(order.accept_response(&response), is_expected);
+        }
     }
 }

@@ -18,6 +18,7 @@ use openraft::raft::responder::Responder;
 pub(crate) use self::deferred_appends::DeferredAppends;
 pub(crate) use self::machine::create_snapshot;
 pub(crate) use self::server::RequestQueue;
+use crate::planted_bug::PlantedBug;
 use crate::records::{Proposal, RaftId};
 use crate::replica::Replica;
 use crate::{ConsensusConfig, ConsensusError};
@@ -69,8 +70,8 @@ pub(crate) fn create_raft_config(
         snapshot_policy: openraft::SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         backoff: Some("20ms 40ms ...250ms".to_owned()),
-        // A follower whose log reverted halts itself. The leader must not panic in any case.
-        allow_log_reversion: Some(true),
+        // A follower whose log reverted halts before it answers, unless a test plants this bug.
+        allow_log_reversion: Some(PlantedBug::VoteWithEmptyDisk.is_enabled()),
         ..openraft::Config::default()
     };
     raft_config.validate().map_err(|_| {

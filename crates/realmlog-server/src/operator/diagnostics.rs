@@ -35,6 +35,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     let status = node.build_status();
     let mut findings =
         vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
+    findings.extend(check_station_time(&status));
     findings.extend(check_files(&node));
     findings.extend(check_realms(&node));
     findings.extend(check_peers(&node).await);
@@ -75,6 +76,25 @@ fn check_station(node: &Node, status: &NodeStatus) -> Finding {
         Some(leader) => (Severity::Ok, format!("node {leader} leads {voter_count} voters")),
     };
     Finding::new("station", severity, message)
+}
+
+fn check_station_time(status: &NodeStatus) -> Option<Finding> {
+    let jump_seconds = status.consensus.ignored_clock_jump_ms / 1000;
+    let lead_ms = status.consensus.time_ms.saturating_sub(status.time_ms);
+    let message = if jump_seconds > 0 {
+        format!(
+            "a majority's clocks jumped ahead by {jump_seconds} s, which station time ignores; \
+             correct them or, if they are right, restart each node"
+        )
+    } else if lead_ms > MAX_CLOCK_OFFSET_MS {
+        format!(
+            "station time is {} s ahead of this node's clock; grants and holds expire that much early",
+            lead_ms / 1000
+        )
+    } else {
+        return None;
+    };
+    Some(Finding::new("clocks", Failure, message))
 }
 
 fn check_disk(node: &Node, status: &NodeStatus) -> Finding {

@@ -8,10 +8,10 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::http::uri::{Authority, Uri};
 use axum::{Extension, Json};
-use parking_lot::Mutex;
 use realmlog_crypto::sha256;
 use realmlog_protocol::{Hash, Rejection, reject, require};
 use realmlog_transport::{Link, NodeAddress, NodeIndex};
+use tokio::sync::Mutex;
 
 use super::routes::{NodeState, RouteResult, hash_bearer_token};
 use super::{InvitationRequest, JoinRequest, JoinResponse, JoinToken, MemberView};
@@ -73,7 +73,7 @@ pub(super) async fn create_invitation(
         ca_certificate_pem: node.config.identity().load_secrets()?.client_authority_certificate_pem,
         secret: hex::encode(rand::random::<[u8; 32]>()),
     };
-    let mut invitations = invitations.0.lock();
+    let mut invitations = invitations.0.lock().await;
     invitations.retain(|_, (_, created_at)| created_at.elapsed() < INVITATION_LIFETIME);
     require!(
         invitations.len() < MAX_INVITATIONS,
@@ -91,7 +91,7 @@ pub(super) async fn redeem_invitation(
     Json(JoinRequest { peer_address, client_url }): Json<JoinRequest>,
 ) -> RouteResult<JoinResponse> {
     // Holding the lock to the end keeps two joins from taking one index.
-    let mut invitations = invitations.0.lock();
+    let mut invitations = invitations.0.lock().await;
     let token_hash = hash_bearer_token(&headers).unwrap_or(Hash::ZERO);
     let invitation = invitations
         .get(&token_hash)
@@ -101,7 +101,15 @@ pub(super) async fn redeem_invitation(
 
     let node_index = select_index(&node, *request)?;
     let secrets = node.config.identity().load_secrets()?;
-    publish_address(&node, NodeAddress { index: node_index, peer_address, client_url })?;
+    let address = NodeAddress { index: node_index, peer_address, client_url };
+    check_address(&node, &address)?;
+    if request.replaced_index.is_none() {
+        let result = node.station.get_consensus().add_node(node_index).await;
+        result.map_err(|error| {
+            reject!(StationUnavailable, "cannot add node {node_index}: {error}")
+        })?;
+    }
+    publish_address(&node, address)?;
     invitations.remove(&token_hash);
     Ok(Json(JoinResponse { node_index, secrets, directory: node.export_directory() }))
 }
@@ -111,6 +119,7 @@ pub(super) async fn set_address(
     Json(address): Json<NodeAddress>,
 ) -> RouteResult<()> {
     check_node_exists(&node, address.index)?;
+    check_address(&node, &address)?;
     Ok(Json(publish_address(&node, address)?))
 }
 
@@ -123,9 +132,13 @@ pub(super) async fn remove_node(
         InvalidRequest,
         "node {index} cannot remove itself; use another node"
     );
-    check_node_exists(&node, index)?;
     let consensus = node.station.get_consensus();
-    if consensus.get_status().members.iter().any(|member| member.node_index == index) {
+    let status = consensus.get_status();
+    if !status.has_member(index) {
+        check_node_exists(&node, index)?;
+    }
+    // A node without a replica changes only the directory, from which a recovery takes its voters.
+    if !status.members.is_empty() {
         let result = consensus.remove_node(index).await;
         result
             .map_err(|error| reject!(StationUnavailable, "cannot remove node {index}: {error}"))?;
@@ -137,7 +150,10 @@ pub(super) async fn remove_node(
 fn select_index(node: &Node, request: InvitationRequest) -> Result<NodeIndex, Rejection> {
     let Some(index) = request.replaced_index else {
         let record = node.transport.directory().get_own_organization();
-        return Ok(record.nodes.last().map_or(0, |last| last.index.saturating_add(1)));
+        let members = node.station.get_consensus().get_status().members;
+        let published = record.nodes.iter().map(|address| address.index);
+        let last = published.chain(members.iter().map(|member| member.node_index)).max();
+        return Ok(last.map_or(0, |last| last.saturating_add(1)));
     };
     check_node_exists(node, index)?;
     let is_running = index == node.config.node_index
@@ -162,8 +178,8 @@ fn list_other_nodes(node: &Node, index: NodeIndex) -> Vec<NodeAddress> {
     record.nodes.iter().filter(|address| address.index != index).cloned().collect()
 }
 
-fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
-    let NodeAddress { index, peer_address, client_url } = &address;
+fn check_address(node: &Node, address: &NodeAddress) -> Result<(), Rejection> {
+    let NodeAddress { index, peer_address, client_url } = address;
     let has_port =
         peer_address.parse::<Authority>().is_ok_and(|authority| authority.port().is_some());
     require!(has_port, InvalidRequest, "peer_address {peer_address:?} is not HOST:PORT");
@@ -171,8 +187,7 @@ fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
         .parse::<Uri>()
         .is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")));
     require!(is_url, InvalidRequest, "client_url {client_url:?} is not an http or https URL");
-    let mut nodes = list_other_nodes(node, *index);
-    for other in &nodes {
+    for other in list_other_nodes(node, *index) {
         require!(
             other.peer_address != *peer_address,
             InvalidRequest,
@@ -180,7 +195,13 @@ fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
             other.index
         );
     }
+    Ok(())
+}
+
+fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
+    let NodeAddress { index, peer_address, client_url } = &address;
     tracing::info!(node_index = index, peer_address, client_url, "publishing a node's addresses");
+    let mut nodes = list_other_nodes(node, *index);
     nodes.push(address);
     publish_nodes(node, nodes)
 }

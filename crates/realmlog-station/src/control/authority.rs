@@ -14,19 +14,25 @@ impl Node {
     /// Waits until this node has applied every commit that was answered before the call, and
     /// returns a time that a majority of the replicas' clocks have reached.
     pub async fn wait_for_authority(&self) -> Result<Timestamp, Rejection> {
-        self.wait_until_operational(self.consensus.wait_for_read_barrier()).await
+        Ok(self.read_authority().await?.get_time())
+    }
+
+    /// Like [`Self::wait_for_authority`], and returns the control realm as of then.
+    pub async fn read_authority(&self) -> Result<AuthorityView, Rejection> {
+        let barrier = self.wait_until_operational(self.consensus.wait_for_read_barrier()).await?;
+        Ok(AuthorityView { shared_state: self.shared_state.clone(), barrier })
     }
 
     /// Like [`Self::wait_for_authority`], but only the control realm is certain to be current.
     pub async fn wait_for_control_realm(&self) -> Result<Timestamp, Rejection> {
         let barrier = self.consensus.wait_for_filtered_barrier(Proposal::has_only_entries);
-        self.wait_until_operational(barrier).await
+        Ok(self.wait_until_operational(barrier).await?.time_ms)
     }
 
     async fn wait_until_operational(
         &self,
         barrier: impl Future<Output = Result<ReadBarrier, ConsensusError>>,
-    ) -> Result<Timestamp, Rejection> {
+    ) -> Result<ReadBarrier, Rejection> {
         if self.shared_state.mode.borrow().key_epoch.is_none() {
             // The first leader of a new station is about to commit its key.
             let mut mode = self.shared_state.mode.subscribe();
@@ -36,26 +42,26 @@ impl Node {
             )
             .await;
         }
-        let time = get_barrier_time(barrier.await)?;
+        let barrier = barrier.await.map_err(convert_barrier_error)?;
         self.read_state().check_operational()?;
-        Ok(time)
+        Ok(barrier)
     }
 
     /// Like [`Self::wait_for_authority`], also in a station that is halted or recovering.
     pub async fn wait_for_barrier(&self) -> Result<Timestamp, Rejection> {
-        get_barrier_time(self.consensus.wait_for_read_barrier().await)
+        Ok(self.consensus.wait_for_read_barrier().await.map_err(convert_barrier_error)?.time_ms)
     }
 }
 
-fn get_barrier_time(barrier: Result<ReadBarrier, ConsensusError>) -> Result<Timestamp, Rejection> {
-    Ok(barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?.time_ms)
+fn convert_barrier_error(error: ConsensusError) -> Rejection {
+    reject!(AuthorityUnavailable, "{error}")
 }
 
 /// The control realm as of a read barrier or later.
 #[derive(Clone)]
 pub struct AuthorityView {
-    pub(crate) shared_state: Arc<SharedState>,
-    pub(crate) time: Timestamp,
+    shared_state: Arc<SharedState>,
+    barrier: ReadBarrier,
 }
 
 impl AuthorityView {
@@ -68,12 +74,18 @@ impl AuthorityView {
             Unauthenticated,
             "a member of organization {organization} must read from that organization's servers"
         );
-        control.check_bundle(bundle, self.time)
+        control.check_bundle(bundle, self.get_time())
     }
 
     /// Returns the time of the barrier, on which a majority of the replicas agreed.
     pub fn get_time(&self) -> Timestamp {
-        self.time
+        self.barrier.time_ms
+    }
+
+    /// Returns what a majority's clocks show, which is below [`Self::get_time`] after they were
+    /// set back.
+    pub fn get_clock_time(&self) -> Timestamp {
+        self.barrier.clock_ms
     }
 
     /// Returns the current length of the revocation log.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use realmlog_client::Client;
 use realmlog_protocol::RealmId;
+use realmlog_server::operator::Finding;
 use realmlog_testkit::{LocalFederation, Node, Organization, partition_nodes, retry_until_ok};
 
 use crate::support::*;
@@ -122,4 +123,62 @@ async fn mirror_that_is_damaged_while_running_is_fetched_again() {
         retry_until_ok(TIMEOUT, || node.operator().count_bodies(scenario.realm)).await.unwrap();
     assert!(counts.present > 0, "{counts:?}");
     scenario.finish_and_verify().await;
+}
+
+#[tokio::test]
+async fn service_resumes_after_a_clock_jump_is_corrected() {
+    const HOUR_MS: i64 = 3_600_000;
+    let federation = start_federation(1, 1).await;
+    let (organization, node) = (federation.organization(0), &federation.list_local_nodes()[0]);
+    let get_lead_hours = async || {
+        let status = node.get_status().await.unwrap();
+        (status.consensus.time_ms as i64 - status.time_ms as i64 + HOUR_MS / 2) / HOUR_MS
+    };
+    let owner = organization.enroll_person("alice").await.unwrap();
+    let realm = owner.create_realm("project", organization.id()).await.unwrap();
+    let circle = realm.get_root_circle();
+    owner.post_message(realm, circle, "before any jump").await.unwrap();
+
+    for (jump_hours, expected_lead_hours) in [(48, 0), (20, 20)] {
+        node.update_faults(|faults| faults.clock_offset_ms = jump_hours * HOUR_MS).await.unwrap();
+        owner.post_message(realm, circle, "during the jump").await.unwrap();
+        node.update_faults(|faults| faults.clock_offset_ms = 0).await.unwrap();
+
+        assert_eq!(get_lead_hours().await, expected_lead_hours);
+        owner.get_realm(realm).await.unwrap();
+        owner.post_message(realm, circle, "after the correction").await.unwrap();
+        let findings: Vec<Finding> = node.operator().get("/operator/diagnostics").await.unwrap();
+        let is_reported = findings.iter().any(|finding| finding.message.contains("station time"));
+        assert_eq!(is_reported, expected_lead_hours > 0);
+    }
+}
+
+#[tokio::test]
+async fn removed_node_stays_out_when_an_outdated_sibling_publishes_it_again() {
+    let federation = start_federation(1, 5).await;
+    let leader = federation.organization(0).wait_for_leader().await.unwrap();
+    let mut followers = federation.list_local_nodes();
+    followers.retain(|node| node.id() != leader.id());
+    partition_nodes(&followers[..1], &followers[1..2]).await.unwrap();
+
+    for (node, removed) in followers.iter().zip(&followers[2..]) {
+        let path = format!("/operator/nodes/{}/removal", removed.id().index);
+        node.operator().post::<()>(&path, &()).await.unwrap();
+    }
+    federation.heal_partitions().await.unwrap();
+
+    let mut expected = [&leader, &followers[0], &followers[1]].map(|node| node.id().index);
+    expected.sort_unstable();
+    let convergence = retry_until_ok(TIMEOUT, || async {
+        let status = leader.get_status().await?;
+        let members: Vec<_> = status.consensus.members.iter().map(|item| item.node_index).collect();
+        assert_eq!(members, expected);
+        for node in [&leader, &followers[0], &followers[1]] {
+            let addresses = node.get_status().await?.nodes;
+            let published: Vec<_> = addresses.iter().map(|address| address.index).collect();
+            ensure!(published == expected, "the directory of {node} lists {published:?}");
+        }
+        Ok(())
+    });
+    convergence.await.unwrap();
 }
