@@ -32,17 +32,23 @@ impl Context {
         Ok(options)
     }
 
-    /// Reads the credential file.
-    pub fn load_credential(&self) -> Result<Credential> {
-        let path = self.credential_path.as_ref().ok_or_else(|| {
-            ClientError::InvalidInput("the context has no credential file".into())
-        })?;
-        Credential::load(path)
+    /// Returns the path of the credential file.
+    pub fn get_credential_path(&self) -> Result<&Path> {
+        let path = self.credential_path.as_deref();
+        path.ok_or_else(|| ClientError::InvalidInput("the context has no credential file".into()))
     }
 
-    /// Creates a client with this context's endpoints and credential.
+    /// Reads the credential file.
+    pub fn load_credential(&self) -> Result<Credential> {
+        Credential::load(self.get_credential_path()?)
+    }
+
+    /// Creates a client with this context's endpoints. It follows the credential file.
     pub fn create_client(&self) -> Result<Client> {
-        Ok(Client::new(Connection::new(self.load_connection_options()?)?, self.load_credential()?))
+        Client::from_file(
+            Connection::new(self.load_connection_options()?)?,
+            self.get_credential_path()?,
+        )
     }
 }
 

@@ -8,9 +8,9 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, Grant, GrantId, GrantKind,
-    Identity, OrganizationId, ReadToken, RealmId, Signable, SigningKey, Submission, Timestamp,
-    encode,
+    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, EvidenceObject, Grant,
+    GrantId, Identity, OrganizationId, ReadToken, RealmId, Signable, SigningKey, Submission,
+    Timestamp, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,12 +33,14 @@ pub fn get_time_after(duration: Duration) -> Timestamp {
 #[derive(Clone, Debug)]
 pub struct Credential(Arc<CredentialData>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct CredentialData {
     key: SigningKey,
     bundle: EvidenceBundle,
     evidence_id: EvidenceId,
     grant: Grant,
+    /// The lifetime that the issuer chose, if it is known.
+    lifetime: Option<Duration>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,8 @@ struct CredentialFile {
     key: KeyFile,
     #[serde(with = "base64_borsh")]
     bundle: EvidenceBundle,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lifetime_ms: Option<u64>,
 }
 
 impl Credential {
@@ -59,7 +63,13 @@ impl Credential {
             let message = format!("the bundle does not end in a grant for key {public_key}");
             return Err(ClientError::InvalidInput(message));
         };
-        Ok(Self(Arc::new(CredentialData { key, bundle, evidence_id, grant })))
+        Ok(Self(Arc::new(CredentialData { key, bundle, evidence_id, grant, lifetime: None })))
+    }
+
+    /// Records the lifetime with which the grant was issued.
+    pub fn with_lifetime(mut self, lifetime: Option<Duration>) -> Self {
+        Arc::make_mut(&mut self.0).lifetime = lifetime;
+        self
     }
 
     /// Reads a credential file.
@@ -67,12 +77,18 @@ impl Credential {
         let path = path.as_ref();
         let file: CredentialFile = read_json_file(path)?;
         Self::new(file.key.into_key(path)?, file.bundle)
+            .map(|credential| credential.with_lifetime(file.lifetime_ms.map(Duration::from_millis)))
             .map_err(|error| ClientError::from_file(path, error))
     }
 
     /// Writes a credential file with mode 0600, replacing `path` atomically.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
-        let file = CredentialFile { key: KeyFile::new(self.key()), bundle: self.bundle().clone() };
+        let lifetime_ms = self.0.lifetime.and_then(|lifetime| lifetime.as_millis().try_into().ok());
+        let file = CredentialFile {
+            key: KeyFile::new(self.key()),
+            bundle: self.bundle().clone(),
+            lifetime_ms,
+        };
         write_json_file(path.as_ref(), &file)
     }
 
@@ -114,9 +130,21 @@ impl Credential {
     /// Returns the earliest expiry from the person downward. An administrator's expiry does not
     /// end the persons that they enrolled.
     pub fn find_expiry(&self) -> Option<Timestamp> {
-        let links =
-            self.bundle().list_grants().filter(|grant| grant.kind != GrantKind::Administrator);
-        links.chain([self.grant()]).filter_map(|grant| grant.expires_at).min()
+        self.bundle().find_expiry()
+    }
+
+    /// Returns whether [`Self::find_expiry`] has passed, by the local clock.
+    pub fn is_expired(&self) -> bool {
+        self.find_expiry().is_some_and(|expiry| get_current_time() >= expiry)
+    }
+
+    /// Returns the lifetime of the signer's own grant, or `None` if it has no expiry. If none was
+    /// recorded, this is the time from the grant's commit to its expiry, in whole seconds.
+    pub fn find_lifetime(&self) -> Option<Duration> {
+        let Some(EvidenceObject::Grant(part)) = self.bundle().objects.last() else { return None };
+        let milliseconds = self.grant().expires_at?.saturating_sub(part.proof.summary.timestamp);
+        let seconds = (milliseconds.saturating_add(500) / 1000).max(1);
+        self.0.lifetime.or(Some(Duration::from_secs(seconds)))
     }
 
     /// Signs an event with a random nonce and salt. The event has no body if `content` is empty

@@ -6,7 +6,8 @@ use realmlog_protocol::{Grant, GrantKind, GrantTerms, PublicKey, Scope};
 
 use crate::{SaltedName, get_time_after};
 
-/// A grant to issue. The constructors give an unrestricted scope and no expiry.
+/// A grant to issue. The constructors give no expiry. They let an agent read and write content
+/// only, and do not restrict the other kinds.
 #[derive(Clone, Debug)]
 pub struct GrantRequest {
     /// The fields of the grant that the issuer chooses.
@@ -19,8 +20,12 @@ impl GrantRequest {
     /// Requests a grant for a new identity.
     pub fn new(kind: GrantKind, name: impl Into<String>, subject_key: PublicKey) -> Self {
         let name = SaltedName { salt: rand::random(), text: name.into() };
-        let terms =
-            GrantTerms { name_hash: name.compute_hash(), ..GrantTerms::new(kind, subject_key) };
+        let scope = if kind == GrantKind::Agent { Scope::default() } else { Scope::ANY };
+        let terms = GrantTerms {
+            name_hash: name.compute_hash(),
+            scope,
+            ..GrantTerms::new(kind, subject_key)
+        };
         Self { terms, name: Some(name) }
     }
 

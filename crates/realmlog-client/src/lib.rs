@@ -5,11 +5,11 @@
 //! requests and responses of the HTTP API, which `docs/api.md` describes.
 //!
 //! ```no_run
-//! use realmlog_client::{Client, Connection, ConnectionOptions, Credential, EventQuery};
+//! use realmlog_client::{Client, Connection, ConnectionOptions, EventQuery};
 //!
 //! # async fn run() -> realmlog_client::Result<()> {
 //! let connection = Connection::new(ConnectionOptions::new(["http://127.0.0.1:7000"]))?;
-//! let client = Client::new(connection, Credential::load("agent.json")?);
+//! let client = Client::from_file(connection, "agent.json")?;
 //! let (realm, circle) = client.resolve_circle("project/tasks").await?;
 //! client.post_message(realm, circle, "ready").await?;
 //!

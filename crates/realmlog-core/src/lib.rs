@@ -21,7 +21,7 @@ mod verify;
 
 pub use commit_log::Head;
 pub use control::{
-    ControlCommit, ControlOutcome, ControlState, LiveGrant, RevocationHistory,
+    AgentLineage, ControlCommit, ControlOutcome, ControlState, LiveGrant, RevocationHistory,
     VerifiedControlEvent, verify_control_events,
 };
 pub use error::{CheckError, CommitError, Pending};

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Basis, Domain, EventId, Grant, GrantId, OrganizationId, Signable, Signed};
+use crate::{AgentId, Basis, Domain, EventId, Grant, GrantId, OrganizationId, Signable, Signed};
 
 /// A change to an organization's grants.
 ///
@@ -40,5 +40,17 @@ impl ControlEvent {
 pub enum ControlAction {
     /// The event's signer is the grant's issuer.
     Grant(Box<Signed<Grant>>),
+    /// Ends a grant and its descendants. If it is an agent's, also ends the agent's other grants
+    /// and forbids new ones.
     Revoke(GrantId),
+    /// Like `Revoke`, but an agent keeps its other grants and can be renewed.
+    RevokeOnly(GrantId),
+}
+
+impl AgentId {
+    /// Returns what a revocation log holds once this agent is revoked. It is the id of no grant,
+    /// because the two hashes have different domains.
+    pub fn to_revocation_id(self) -> GrantId {
+        GrantId(self.0)
+    }
 }

@@ -77,6 +77,11 @@ impl EvidenceBundle {
         self.objects.last().map(EvidenceObject::compute_id)
     }
 
+    /// Returns when the signer's authority ends: the earliest expiry from the person downward.
+    pub fn find_expiry(&self) -> Option<crate::Timestamp> {
+        Grant::find_chain_expiry(self.list_grants().rev())
+    }
+
     /// Returns the unverified delegation chain, from the root's grant to the signer's.
     pub fn list_grants(&self) -> impl DoubleEndedIterator<Item = &Grant> {
         self.objects.iter().filter_map(|object| match object {

@@ -155,6 +155,14 @@ impl Grant {
         Actor { identity: self.get_identity(), agent: self.agent }
     }
 
+    /// Takes a grant followed by its ancestors, and returns the earliest expiry that ends it. An
+    /// administrator's expiry does not end the persons that they enrolled.
+    pub fn find_chain_expiry<'a>(mut chain: impl Iterator<Item = &'a Self>) -> Option<Timestamp> {
+        let own_grant = chain.next();
+        let ancestors = chain.filter(|grant| grant.kind != GrantKind::Administrator);
+        ancestors.chain(own_grant).filter_map(|grant| grant.expires_at).min()
+    }
+
     pub fn is_expired_at(&self, time: Timestamp) -> bool {
         self.expires_at.is_some_and(|expires_at| time >= expires_at)
     }

@@ -7,13 +7,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CircleId, RealmId, Rejection, limits::MAX_SCOPE_ITEMS, reject};
 
-/// The realms, circles and actions that a grant allows. The default allows everything.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The realms, circles and actions that a grant allows.
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Scope {
     pub realms: Selection<RealmId>,
     pub circles: Selection<CircleScope>,
     pub actions: Selection<Permission>,
+}
+
+/// Allows [`Permission::CONTENT`] in every realm and circle.
+impl Default for Scope {
+    fn default() -> Self {
+        Self { actions: Selection::Only(Permission::CONTENT.to_vec()), ..Self::ANY }
+    }
 }
 
 impl Scope {
@@ -105,6 +112,18 @@ define_permissions! {
     RecordPut "record.put",
     RecordDelete "record.delete",
     Read "read",
+}
+
+impl Permission {
+    /// What an agent may do by default. None of these gives anyone access that outlives the agent.
+    pub const CONTENT: &[Self] = &[
+        Self::Read,
+        Self::MessagePost,
+        Self::MessageEdit,
+        Self::MessageRedact,
+        Self::RecordPut,
+        Self::RecordDelete,
+    ];
 }
 
 impl fmt::Display for Permission {

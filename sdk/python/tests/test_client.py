@@ -119,8 +119,7 @@ async def test_client_follows_a_credential_file_that_the_cli_renews(alice, circl
     assert path.stat().st_mode & 0o777 == 0o600
     async with realmlog.connect(credential=path) as agent:
         run_cli("grant", "renew", str(path), "--lifetime", "2h")
-        await alice.revoke_grant(credential.grant_id)
-        await asyncio.sleep(1.1)
+        await alice.revoke_single_grant(credential.grant_id)
         await agent.get_circle(circle.realm_id, circle.id).post_message("renewed")
         assert agent.credential.grant_id != credential.grant_id
 

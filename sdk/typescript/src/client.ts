@@ -1,33 +1,33 @@
 /** One signer's entry point: finding circles, creating realms and delegating. */
 
-import { setTimeout as sleep } from "node:timers/promises";
 import { Circle, createDescriptor } from "./circle.js";
 import type { Connection } from "./connection.js";
-import { type Credential, Signer } from "./credential.js";
-import { isRetryable, RealmlogError, UnknownOutcomeError } from "./errors.js";
-import { commitControlAction, deriveAgentId, issueAgentGrant } from "./grants.js";
+import type { Credential } from "./credential.js";
+import { RealmlogError } from "./errors.js";
+import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
 import { generateHex } from "./keys.js";
 import {
   type Action,
+  type ControlAction,
   computeHash,
   NAME,
   type Permission,
   RULES_VERSION,
   ZERO_HASH,
 } from "./protocol.js";
+import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
+import { Signer } from "./signer.js";
 import { signDraft, submitEvents } from "./submission.js";
-import { getTimeAfter, type Head } from "./types.js";
+import type { Head } from "./types.js";
 import { Writer } from "./writer.js";
 
 const DEFAULT_LIFETIME_MS = 3_600_000;
-const RENEWAL_RETRY_DELAY_MS = 1000;
-/** Timers overflow after 24 days and stop while the machine is suspended. */
-const MAX_RENEWAL_SLEEP_MS = 60_000;
 
 export interface DelegationOptions {
   circles: Circle[];
-  actions: Permission[];
+  /** The default is to read and write messages and records. */
+  actions?: Permission[];
   /** The default is one hour. */
   lifetimeMs?: number;
   includeDescendants?: boolean;
@@ -83,9 +83,11 @@ export class Client {
   /** Finds `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id. */
   async openCircle(path: string): Promise<Circle> {
     const [realmName, ...circleNames] = path.replace(/\/$/, "").split("/");
-    const authorization = this.#signer.getAuthorization();
-    const request = { path: "/v1/realms", query: { reference: realmName }, authorization };
-    const realms = await this.connection.fetchJson<(NamedView & { head: Head })[]>(request);
+    const request = { path: "/v1/realms", query: { reference: realmName } };
+    const realms = await this.#signer.fetchJson<(NamedView & { head: Head })[]>(
+      this.connection,
+      request,
+    );
     const realm = selectByName("realm", realmName, realms);
     const circles = await this.#getWriter(realm.id).session.listCircles(realm.head.commit_number);
     let circleId = realm.id;
@@ -116,7 +118,8 @@ export class Client {
 
   /** Creates an agent or sub-agent. It never has more rights than this client. */
   async delegateAgent(name: string, options: DelegationOptions): Promise<Credential> {
-    const { circles, actions, includeDescendants: include_descendants = false } = options;
+    const { circles, includeDescendants: include_descendants = false } = options;
+    const { actions = CONTENT_ACTIONS, lifetimeMs = DEFAULT_LIFETIME_MS } = options;
     const issuer = this.credential;
     if (issuer.grant.delegation_depth === 0) {
       throw new RealmlogError("invalid_grant", `grant ${issuer.grantId} has delegation_depth 0`);
@@ -130,48 +133,43 @@ export class Client {
         circles: circles.map((circle) => ({ circle: circle.id, include_descendants })),
         actions,
       },
-      expires_at: getTimeAfter(options.lifetimeMs ?? DEFAULT_LIFETIME_MS),
       delegation_depth: issuer.grant.delegation_depth - 1,
     };
-    return issueAgentGrant(this.connection, issuer, terms, saltedName);
+    return runAsIssuer(this.#signer, (parent) =>
+      issueAgentGrant(this.connection, parent, terms, lifetimeMs, saltedName),
+    );
   }
 
-  /** As its issuer, gives an agent a new key. It keeps its id, scope and holds. */
-  async renewGrant(credential: Credential, lifetimeMs = DEFAULT_LIFETIME_MS): Promise<Credential> {
-    const { grant, grantId } = credential;
-    const issuer = this.credential;
-    if (deriveAgentId(issuer.grant, grant.identity_nonce) !== grant.agent) {
-      throw new RealmlogError("invalid_request", `only its issuer can renew grant ${grantId}`);
-    }
-    const terms = { ...grant, expires_at: getTimeAfter(lifetimeMs) };
-    return issueAgentGrant(this.connection, issuer, terms);
+  /** As its issuer, gives an agent a new key. It keeps its id, scope, holds and lifetime. */
+  renewGrant(credential: Credential, lifetimeMs = credential.lifetimeMs): Promise<Credential> {
+    return renewAgent(this.connection, this.#signer, credential, lifetimeMs);
   }
 
   /**
-   * Has `issuer` renew this client's grant whenever under half of `lifetimeMs` remains. Resolves
-   * when `signal` aborts, and rejects if a renewal is refused.
+   * Has `issuer` renew this agent at half of its lifetime, and after its own renewals. Resolves
+   * when `signal` aborts, and rejects if a renewal is refused, as after a revocation.
    */
-  async runRenewal(
-    issuer: Client,
-    options: { lifetimeMs?: number; signal?: AbortSignal } = {},
-  ): Promise<void> {
-    const { lifetimeMs = DEFAULT_LIFETIME_MS, signal } = options;
-    while (!signal?.aborted) {
-      const delayMs = Number(this.credential.grant.expires_at) - getTimeAfter(lifetimeMs / 2);
-      try {
-        if (delayMs > 0) await sleep(Math.min(delayMs, MAX_RENEWAL_SLEEP_MS), null, { signal });
-        else this.credential = await issuer.renewGrant(this.credential, lifetimeMs);
-      } catch (error) {
-        if (signal?.aborted) return;
-        if (!(isRetryable(error) || error instanceof UnknownOutcomeError)) throw error;
-        await sleep(RENEWAL_RETRY_DELAY_MS);
-      }
-    }
+  runRenewal(issuer: Client, options: RenewalOptions = {}): Promise<void> {
+    return runRenewal(issuer.connection, this.#signer, issuer.#signer, options);
   }
 
-  /** Revokes one grant and its descendants. Other grants of a renewed agent stay valid. */
-  async revokeGrant(grantId: string): Promise<void> {
-    await commitControlAction(this.connection, this.credential, { revoke: grantId });
+  /**
+   * Revokes a grant and its descendants. If the grant is or ever was an agent's, all grants of that
+   * agent end, and it cannot be renewed.
+   */
+  revokeGrant(grantId: string): Promise<void> {
+    return this.#commitControlAction({ revoke: grantId });
+  }
+
+  /** Revokes only this grant and its descendants. An agent can still be renewed. */
+  revokeSingleGrant(grantId: string): Promise<void> {
+    return this.#commitControlAction({ revoke_only: grantId });
+  }
+
+  async #commitControlAction(action: ControlAction): Promise<void> {
+    await runAsIssuer(this.#signer, (issuer) =>
+      commitControlAction(this.connection, issuer, action),
+    );
   }
 
   #getWriter(realmId: string): Writer {

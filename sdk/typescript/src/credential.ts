@@ -1,7 +1,6 @@
 /** A signing key with its evidence bundle, and the file that holds them. */
 
 import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
-import { resolve } from "node:path";
 import { decode, encode } from "./borsh.js";
 import { RealmlogError } from "./errors.js";
 import { generateHex, SigningKey } from "./keys.js";
@@ -18,8 +17,6 @@ import {
 import { getTimeAfter } from "./types.js";
 
 const FILE_VERSION = 1;
-const TOKEN_LIFETIME_MS = 3_600_000;
-const RELOAD_INTERVAL_MS = 1000;
 
 /** The key of a person or agent, and the evidence that its organization authorized it. */
 export class Credential {
@@ -27,12 +24,18 @@ export class Credential {
   readonly grantId: string;
   readonly evidenceId: string;
   readonly identity: Identity;
+  /** The earliest expiry from the person downward. */
+  readonly expiresAt: number | null;
+  /** The lifetime of the signer's own grant. Unless given, the time from its commit to its expiry. */
+  readonly lifetimeMs: number | null;
 
   constructor(
     readonly key: SigningKey,
     readonly bundle: Buffer,
+    lifetimeMs?: number | null,
   ) {
-    const lastObject = decode(BUNDLE, bundle).at(-1);
+    const objects = decode(BUNDLE, bundle);
+    const lastObject = objects.at(-1);
     if (!(lastObject && "grant" in lastObject)) throw new TypeError("the bundle has no last grant");
     this.grant = lastObject.grant.grant.content;
     this.grantId = computeHash(GRANT, this.grant);
@@ -41,14 +44,22 @@ export class Credential {
     if (this.grant.subject_key !== key.publicKey) {
       throw new TypeError(`the key is not the subject of grant ${this.grantId}`);
     }
+    const expiries = objects
+      .flatMap((object) => ("grant" in object ? object.grant.grant.content : []))
+      .filter((grant) => grant.kind !== "administrator" || grant === this.grant)
+      .flatMap((grant) => (grant.expires_at === null ? [] : Number(grant.expires_at)));
+    this.expiresAt = expiries.length > 0 ? Math.min(...expiries) : null;
+    const durationMs = Number(this.grant.expires_at) - lastObject.grant.proof.summary.timestamp;
+    const derivedMs = Math.max(1, Math.round(durationMs / 1000)) * 1000;
+    this.lifetimeMs = this.grant.expires_at === null ? null : (lifetimeMs ?? derivedMs);
   }
 
   /** Reads a credential file, as `realmlog grant issue` writes it. */
   static load(path: string): Credential {
     try {
-      const { version, secret_key, bundle } = JSON.parse(readFileSync(path, "utf8"));
+      const { version, secret_key, bundle, lifetime_ms } = JSON.parse(readFileSync(path, "utf8"));
       if (version !== FILE_VERSION) throw new TypeError(`unsupported version ${version}`);
-      return new Credential(new SigningKey(secret_key), Buffer.from(bundle, "base64"));
+      return new Credential(new SigningKey(secret_key), Buffer.from(bundle, "base64"), lifetime_ms);
     } catch (error) {
       // A SyntaxError quotes the file, which holds the secret key.
       const reason = error instanceof SyntaxError ? "invalid JSON" : error;
@@ -62,6 +73,7 @@ export class Credential {
       version: FILE_VERSION,
       secret_key: this.key.exportSeed(),
       bundle: this.bundle.toString("base64"),
+      lifetime_ms: this.lifetimeMs && Math.round(this.lifetimeMs),
     });
     const temporaryPath = `${path}.${generateHex(8)}`;
     try {
@@ -72,6 +84,16 @@ export class Credential {
     }
   }
 
+  /** Returns whether `expiresAt` has passed, by the local clock. */
+  isExpired(): boolean {
+    return this.expiresAt !== null && Date.now() >= this.expiresAt;
+  }
+
+  /** Returns whether `other` is a key of the same person or agent. */
+  hasSameActor({ grant }: Credential): boolean {
+    return grant.person === this.grant.person && grant.agent === this.grant.agent;
+  }
+
   /** Returns a bearer token that reads as this signer for `lifetimeMs`. */
   createReadToken(lifetimeMs: number): string {
     const token = this.key.signObject(READ_TOKEN, {
@@ -80,45 +102,5 @@ export class Credential {
       expires_at: getTimeAfter(lifetimeMs),
     });
     return encode(defineSigned(READ_TOKEN), token).toString("base64url");
-  }
-}
-
-/** A client's current credential and read token. It follows renewals of a credential file. */
-export class Signer {
-  #credential: Credential;
-  #path?: string;
-  #loadedAt = performance.now();
-  #token?: { authorization: string; evidenceId: string; renewalTime: number };
-
-  constructor(source: Credential | string) {
-    this.#credential = typeof source === "string" ? Credential.load(source) : source;
-    if (typeof source === "string") this.#path = resolve(source);
-  }
-
-  getCredential(): Credential {
-    if (this.#path && performance.now() - this.#loadedAt >= RELOAD_INTERVAL_MS) {
-      this.#loadedAt = performance.now();
-      try {
-        this.#credential = Credential.load(this.#path);
-      } catch {
-        // A missing or partly written file does not invalidate the loaded grant.
-      }
-    }
-    return this.#credential;
-  }
-
-  setCredential(credential: Credential): void {
-    this.#credential = credential;
-    this.#path = undefined;
-  }
-
-  getAuthorization(): string {
-    const credential = this.getCredential();
-    const { evidenceId } = credential;
-    if (this.#token?.evidenceId !== evidenceId || Date.now() >= this.#token.renewalTime) {
-      const authorization = `Bearer ${credential.createReadToken(TOKEN_LIFETIME_MS)}`;
-      this.#token = { authorization, evidenceId, renewalTime: getTimeAfter(TOKEN_LIFETIME_MS / 2) };
-    }
-    return this.#token.authorization;
   }
 }

@@ -14,19 +14,44 @@ import {
   defineSigned,
   GRANT,
   type Grant,
+  type Permission,
   type SaltedName,
 } from "./protocol.js";
+import type { Signer } from "./signer.js";
+import { getTimeAfter } from "./types.js";
 
-type GrantTerms = Pick<
-  Grant,
-  "identity_nonce" | "name_hash" | "scope" | "expires_at" | "delegation_depth"
->;
+/** What an agent may do by default. None of these gives anyone access that outlives the agent. */
+export const CONTENT_ACTIONS: Permission[] = [
+  "read",
+  "message.post",
+  "message.edit",
+  "message.redact",
+  "record.put",
+  "record.delete",
+];
+
+type GrantTerms = Pick<Grant, "identity_nonce" | "name_hash" | "scope" | "delegation_depth">;
 type ControlOutcome =
   | { status: "committed"; bundle: string | null }
   | { status: "refused" | "unknown"; error: { code: string; message: string } };
 
 export function deriveAgentId(parent: Grant, identityNonce: string): string {
   return computeHash(AGENT, { ...parent, identity_nonce: identityNonce });
+}
+
+/** Runs `submit` again if it fails because the signer's grant has since been renewed. */
+export async function runAsIssuer<T>(
+  signer: Signer,
+  submit: (issuer: Credential) => Promise<T>,
+): Promise<T> {
+  for (;;) {
+    const issuer = signer.getCredential();
+    try {
+      return await submit(issuer);
+    } catch (error) {
+      if (!(await signer.waitForRenewal(issuer, error))) throw error;
+    }
+  }
 }
 
 /** Control events are idempotent, so an unknown outcome is retried until `retryTimeoutMs`. */
@@ -63,12 +88,14 @@ export async function issueAgentGrant(
   connection: Connection,
   issuer: Credential,
   terms: GrantTerms,
+  lifetimeMs: number | null,
   name?: SaltedName,
 ): Promise<Credential> {
   const key = new SigningKey();
   const grant = issuer.key.signObject(GRANT, {
     ...terms,
     ...issuer.identity,
+    expires_at: lifetimeMs === null ? null : getTimeAfter(lifetimeMs),
     kind: "agent",
     parent: issuer.grantId,
     subject_key: key.publicKey,
@@ -78,5 +105,8 @@ export async function issueAgentGrant(
   });
   const outcome = await commitControlAction(connection, issuer, { grant }, name);
   const bundle = Buffer.from(outcome.bundle ?? "", "base64");
-  return convertParseErrors(`the bundle of grant ${grant.hash}`, () => new Credential(key, bundle));
+  return convertParseErrors(
+    `the bundle of grant ${grant.hash}`,
+    () => new Credential(key, bundle, lifetimeMs),
+  );
 }

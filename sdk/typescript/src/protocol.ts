@@ -229,7 +229,7 @@ export const AGENT = defineDomain(
   defineStruct({ person: HASH, agent: HASH, identity_nonce: SALT }),
 );
 export const NAME = defineDomain(0x18, defineStruct({ salt: SALT, text: STRING }));
-const CONTROL_ACTION = defineEnum({ grant: defineSigned(GRANT), revoke: HASH });
+const CONTROL_ACTION = defineEnum({ grant: defineSigned(GRANT), revoke: HASH, revoke_only: HASH });
 export const CONTROL_EVENT = defineDomain(
   0x1a,
   defineStruct({ organization: HASH, signer: OPTIONAL_HASH, basis: BASIS, action: CONTROL_ACTION }),

@@ -1,7 +1,6 @@
 /** One signer's position in one realm: monotonic reads, the basis and verified commits. */
 
 import type { Connection, Query, Request } from "./connection.js";
-import type { Signer } from "./credential.js";
 import { InvalidResponseError, UnknownOutcomeError } from "./errors.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
 import {
@@ -11,6 +10,7 @@ import {
   type StationSignature,
   ZERO_HASH,
 } from "./protocol.js";
+import type { Signer } from "./signer.js";
 import { canStillCommit, type Outcome, type Submission } from "./submission.js";
 import type { Committed, Head } from "./types.js";
 
@@ -54,14 +54,14 @@ export class RealmSession {
 
   async fetchJson<T>(path: string, query: ReadQuery = {}): Promise<T & { head: Head }> {
     const request = this.createRequest(path, query);
-    const response = await this.connection.fetchJson<T & { head: Head }>(request);
+    const response = await this.signer.fetchJson<T & { head: Head }>(this.connection, request);
     this.#observeCommit(response.head, response.head.station);
     return response;
   }
 
   async getHead(minCommit?: number): Promise<Head> {
     const request = this.createRequest("/head", { min_commit: minCommit });
-    const head = await this.connection.fetchJson<Head>(request);
+    const head = await this.signer.fetchJson<Head>(this.connection, request);
     this.#observeCommit(head, head.station);
     return head;
   }

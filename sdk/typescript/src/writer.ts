@@ -4,6 +4,7 @@ import { setImmediate } from "node:timers/promises";
 import { RealmlogError } from "./errors.js";
 import { MAX_BODY_BYTES } from "./protocol.js";
 import type { RealmSession } from "./session.js";
+import { isGrantError } from "./signer.js";
 import {
   type Draft,
   type Outcome,
@@ -27,8 +28,8 @@ interface Write {
 /** After an unknown outcome, only `expired` permits a second signature. */
 function needsReplacement(submission: Submission, outcome: Outcome, wasRenewed: boolean): boolean {
   if (outcome.type !== "refused") return outcome.type === "expired";
-  const { code } = outcome.error;
-  const isOutdated = code === "role_newer_than_basis" || (code === "grant_expired" && wasRenewed);
+  const { error } = outcome;
+  const isOutdated = error.code === "role_newer_than_basis" || (wasRenewed && isGrantError(error));
   return isOutdated && !submission.wasUnknown;
 }
 
@@ -102,7 +103,8 @@ export class Writer {
     if (signed.length === 0) return [];
     const submissions = signed.map((item) => item.submission);
     const outcomes = await submitEvents(connection, submissions);
-    const wasRenewed = signer.getCredential().grantId !== credential.grantId;
+    const errors = outcomes.flatMap((outcome) => (outcome.type === "refused" ? outcome.error : []));
+    const wasRenewed = await signer.waitForRenewal(credential, errors.find(isGrantError));
     const replaced = [];
     for (const [index, { write, submission }] of signed.entries()) {
       if (canReplace && needsReplacement(submission, outcomes[index], wasRenewed)) {

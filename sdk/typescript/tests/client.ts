@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { statSync } from "node:fs";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { type Circle, Client, Connection, connect, type Permission } from "realmlog";
 import { createProject, killLeader, readLog, runCli, takeItems } from "./support.js";
 
@@ -129,8 +128,7 @@ test("a client follows a credential file that the CLI renews", async (context) =
   assert.equal(statSync(path).mode & 0o777, 0o600);
   const agent = connect("alice@alpha", path);
   runCli("grant", "renew", path, "--lifetime", "2h");
-  await alice.revokeGrant(credential.grantId);
-  await sleep(1100);
+  await alice.revokeSingleGrant(credential.grantId);
   await agent.getCircle(circle.realmId, circle.id).postMessage("renewed");
   assert.notEqual(agent.credential.grantId, credential.grantId);
 });

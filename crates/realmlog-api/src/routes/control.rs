@@ -144,9 +144,10 @@ fn list_name_annotations(
 }
 
 fn build_commit(state: &ApiState, receipt: ControlReceipt) -> Result<ControlCommit, Rejection> {
-    let ControlReceipt { event_id, commit_number, revocation_count, evidence_id } = receipt;
+    let ControlReceipt { event_id, commit_number, revocation_count, evidence_id, revoked_agent } =
+        receipt;
     let bundle = evidence_id.map(|id| state.station.load_credential(&id)).transpose()?;
-    Ok(ControlCommit { event_id, commit_number, revocation_count, bundle })
+    Ok(ControlCommit { event_id, commit_number, revocation_count, bundle, revoked_agent })
 }
 
 /// Waits until the stations that share a realm have stored the first `count` revocations.
@@ -175,8 +176,9 @@ async fn list_grants(
     let (basis, grants) = state.station.read_control_state(|control| {
         (get_basis(control), select_grants(control, &reader, &query, time, limit))
     });
-    let next = grants.last().map(|(id, _)| *id).filter(|_| grants.len() == limit);
-    let grants = grants.into_iter().map(|(id, grant)| state.build_grant_view(id, grant));
+    let next = grants.last().map(|(id, ..)| *id).filter(|_| grants.len() == limit);
+    let grants =
+        grants.into_iter().map(|(id, grant, expiry)| state.build_grant_view(id, grant, expiry));
     Ok(Json(GrantPage {
         commit_number: basis.commit_number,
         grants: grants.collect::<Result<_>>()?,
@@ -190,7 +192,7 @@ fn select_grants(
     query: &GrantQuery,
     time: Timestamp,
     limit: usize,
-) -> Vec<(GrantId, Grant)> {
+) -> Vec<(GrantId, Grant, Option<Timestamp>)> {
     let is_selected = |grant: &Grant| {
         let is_visible = reader.is_administrator()
             || grant.kind != GrantKind::Agent
@@ -210,7 +212,10 @@ fn select_grants(
         grants.truncate(limit);
     }
     grants.sort_unstable_by_key(|(id, _)| *id);
-    grants.into_iter().map(|(id, live)| (*id, live.grant.content.clone())).collect()
+    grants
+        .into_iter()
+        .map(|(id, live)| (*id, live.grant.content.clone(), live.effective_expires_at))
+        .collect()
 }
 
 /// Returns the caller's delegation chain, from the grant that the root issued.

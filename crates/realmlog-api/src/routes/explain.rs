@@ -109,9 +109,7 @@ fn build_explanation(
         allowed: error.is_none(),
         commit_number,
         rule: code.and_then(ErrorCode::get_rule).map(|rule| format!("V{rule}")),
-        failing_link: link
-            .map(|link| state.build_grant_view(link.grant_id, link.grant.clone()))
-            .transpose()?,
+        failing_link: link.map(|link| state.build_link_view(link)).transpose()?,
         remedy: code.map(|code| get_remedy(code).to_owned()),
         error,
     })

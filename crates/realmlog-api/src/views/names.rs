@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use realmlog_client::{Author, GrantView};
 use realmlog_core::VerifiedBundle;
-use realmlog_protocol::{EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId};
+use realmlog_protocol::{
+    EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Timestamp,
+};
 
 use super::MAX_CACHE_ENTRIES;
 use crate::ApiState;
@@ -57,14 +59,24 @@ impl ApiState {
         })
     }
 
-    pub(crate) fn build_grant_view(&self, id: GrantId, grant: Grant) -> Result<GrantView> {
-        Ok(GrantView { id, name: self.find_subject_name(&grant)?, grant })
+    pub(crate) fn build_grant_view(
+        &self,
+        id: GrantId,
+        grant: Grant,
+        expires_at: Option<Timestamp>,
+    ) -> Result<GrantView> {
+        Ok(GrantView { id, name: self.find_subject_name(&grant)?, grant, expires_at })
     }
 
     /// Returns the chain from the grant that the root issued to the grant of `bundle`.
     pub(crate) fn build_chain_view(&self, bundle: &VerifiedBundle) -> Result<Vec<GrantView>> {
         let links = Vec::from_iter(bundle.list_links()).into_iter().rev();
-        links.map(|link| self.build_grant_view(link.grant_id, link.grant.clone())).collect()
+        links.map(|link| self.build_link_view(link)).collect()
+    }
+
+    pub(crate) fn build_link_view(&self, link: &VerifiedBundle) -> Result<GrantView> {
+        let expiry = Grant::find_chain_expiry(link.list_links().map(|link| &link.grant));
+        self.build_grant_view(link.grant_id, link.grant.clone(), expiry)
     }
 
     fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {

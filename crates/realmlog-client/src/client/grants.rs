@@ -1,22 +1,23 @@
-//! Issues, lists, renews and revokes grants.
+//! Issues, lists and revokes grants.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
-use realmlog_protocol::{EvidenceBundle, Grant, GrantId, Scope, SigningKey};
+use realmlog_protocol::{ControlAction, EvidenceBundle, GrantId, Scope, SigningKey};
 
 use crate::connection::Issuer;
 use crate::{
-    Client, ClientError, ControlCommit, Credential, GrantPage, GrantQuery, GrantRequest, GrantView,
-    Result, RevocationDelivery, get_current_time,
+    Client, ControlCommit, Credential, GrantPage, GrantQuery, GrantRequest, GrantView, Result,
+    RevocationDelivery,
 };
-
-const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Issues grants below this client's own and returns their bundles in order.
     pub async fn issue_grants(&self, requests: Vec<GrantRequest>) -> Result<Vec<EvidenceBundle>> {
-        self.connection.issue_grants(&self.create_issuer().await?, requests).await
+        let requests = &requests;
+        self.run_as_issuer(|issuer| async move {
+            self.connection.issue_grants(&issuer, requests.clone()).await
+        })
+        .await
     }
 
     /// Issues one grant, whose subject key is that of `key`, and returns the credential.
@@ -35,7 +36,8 @@ impl Client {
         self.issue_credential(key, request).await
     }
 
-    /// Generates a key for a new agent or sub-agent.
+    /// Generates a key for a new agent or sub-agent. Start `scope` from [`Scope::default`], which
+    /// allows content only: with [`Scope::ANY`] the agent can add members, who outlive it.
     pub async fn delegate(
         &self,
         name: &str,
@@ -45,56 +47,30 @@ impl Client {
         let key = SigningKey::generate();
         let request =
             GrantRequest::agent(name, key.public_key()).with_scope(scope).with_lifetime(lifetime);
-        self.issue_credential(key, request).await
-    }
-
-    /// As the issuer of `grant`, binds a new key to the same identity with the same scope. The old
-    /// grant stays valid until it expires, and the agent keeps its holds.
-    pub async fn renew_grant(&self, grant: &Grant, lifetime: Duration) -> Result<Credential> {
-        let key = SigningKey::generate();
-        let request = self.create_renewal(grant, key.public_key())?.with_lifetime(lifetime);
-        self.issue_credential(key, request).await
-    }
-
-    /// Like [`GrantRequest::renewal`], but fails if this client would create another identity
-    /// because it is not the issuer of `grant`.
-    pub fn create_renewal(
-        &self,
-        grant: &Grant,
-        subject_key: realmlog_protocol::PublicKey,
-    ) -> Result<GrantRequest> {
-        let (issuer, request) = (self.credential(), GrantRequest::renewal(grant, subject_key));
-        let renewed =
-            Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
-        if renewed.get_actor() != grant.get_actor() {
-            let message = format!(
-                "only the issuer of grant {} can bind a new key to its identity",
-                grant.compute_id()
-            );
-            return Err(ClientError::InvalidInput(message));
-        }
-        Ok(request)
-    }
-
-    /// Has `issuer` renew this client's grant whenever less than half of `lifetime` remains, so no
-    /// write meets an expired grant. Returns only if a renewal is refused; spawn it as a task.
-    pub async fn run_renewal(self, issuer: Client, lifetime: Duration) -> Result<Infallible> {
-        loop {
-            let credential = self.credential();
-            let expires_at = credential.grant().expires_at.unwrap_or_default();
-            let remaining = Duration::from_millis(expires_at.saturating_sub(get_current_time()));
-            tokio::time::sleep(remaining.saturating_sub(lifetime / 2)).await;
-            match issuer.renew_grant(credential.grant(), lifetime).await {
-                Ok(renewed) => self.set_credential(renewed),
-                Err(error) if error.is_retryable() => tokio::time::sleep(RENEWAL_RETRY_DELAY).await,
-                Err(error) => return Err(error),
-            }
-        }
+        Ok(self.issue_credential(key, request).await?.with_lifetime(Some(lifetime)))
     }
 
     /// Revokes `grant` and its descendants. No event submitted after this returns commits under it.
+    ///
+    /// If `grant` is or ever was an agent's, this revokes the agent: all of its grants end, and it
+    /// cannot be renewed.
     pub async fn revoke_grant(&self, grant: GrantId) -> Result<ControlCommit> {
-        self.connection.revoke_grant(&self.create_issuer().await?, grant).await
+        self.commit_control_action(ControlAction::Revoke(grant)).await
+    }
+
+    /// Revokes only `grant` and its descendants, such as the key that a renewal has replaced. An
+    /// agent keeps its other grants and can be renewed.
+    pub async fn revoke_single_grant(&self, grant: GrantId) -> Result<ControlCommit> {
+        self.commit_control_action(ControlAction::RevokeOnly(grant)).await
+    }
+
+    /// Commits any control action.
+    pub async fn commit_control_action(&self, action: ControlAction) -> Result<ControlCommit> {
+        let action = &action;
+        self.run_as_issuer(|issuer| async move {
+            self.connection.commit_action(&issuer, action.clone()).await
+        })
+        .await
     }
 
     /// Pushes the first `revocation_count` revocations to every station that shares a realm with
@@ -121,9 +97,21 @@ impl Client {
         self.get_json("/v1/chain", &()).await
     }
 
-    async fn create_issuer(&self) -> Result<Issuer> {
-        let (credential, basis) = (self.credential(), self.connection.get_control_head().await?);
-        let (key, grant) = (credential.key().clone(), Some(credential.grant().clone()));
-        Ok(Issuer { organization: credential.organization_id(), key, grant, basis })
+    /// Runs `submit` again if it fails because this client's grant has since been renewed.
+    async fn run_as_issuer<T, F: Future<Output = Result<T>>>(
+        &self,
+        submit: impl Fn(Issuer) -> F,
+    ) -> Result<T> {
+        loop {
+            let (basis, credential) =
+                (self.connection.get_control_head().await?, self.credential());
+            let (key, grant) = (credential.key().clone(), Some(credential.grant().clone()));
+            match submit(Issuer { organization: credential.organization_id(), key, grant, basis })
+                .await
+            {
+                Err(error) if self.wait_for_renewal(&credential, error.code()).await => {}
+                result => return result,
+            }
+        }
     }
 }

@@ -5,24 +5,25 @@ mod enrolment;
 mod grants;
 mod reads;
 mod records;
+mod renewal;
+mod signer;
 mod writes;
 
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
-use http::HeaderValue;
 use parking_lot::Mutex;
-use realmlog_protocol::{Basis, CircleId, CircleSecret, OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{Basis, CircleId, CircleSecret, OrganizationId, RealmId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::records::RecordWrite;
+use self::signer::Signer;
 pub use self::writes::{Committed, Draft};
 use crate::transport::Request;
-use crate::{Connection, Credential, Result, get_current_time, get_time_after};
-
-const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
+use crate::{Connection, Credential, Result};
 
 /// Reads and writes as one person, agent or administrator. Clones share all state.
 ///
@@ -31,13 +32,12 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 #[derive(Clone)]
 pub struct Client {
     connection: Connection,
+    signer: Arc<Mutex<Signer>>,
     state: Arc<Mutex<ClientState>>,
 }
 
+#[derive(Default)]
 struct ClientState {
-    credential: Credential,
-    /// The `Authorization` header and the time at which to replace it.
-    token: Option<(HeaderValue, Timestamp)>,
     realms: HashMap<RealmId, RealmPosition>,
     secrets: HashMap<CircleId, CircleSecret>,
 }
@@ -53,13 +53,16 @@ struct RealmPosition {
 impl Client {
     /// Creates a client. It has no task or socket of its own.
     pub fn new(connection: Connection, credential: Credential) -> Self {
-        let state = ClientState {
-            credential,
-            token: None,
-            realms: HashMap::default(),
-            secrets: HashMap::default(),
-        };
-        Self { connection, state: Arc::new(Mutex::new(state)) }
+        Self::from_signer(connection, Signer::new(credential))
+    }
+
+    /// Creates a client that follows the credential file at `path`, so a renewal needs no restart.
+    pub fn from_file(connection: Connection, path: impl AsRef<Path>) -> Result<Self> {
+        Ok(Self::from_signer(connection, Signer::from_file(path.as_ref())?))
+    }
+
+    fn from_signer(connection: Connection, signer: Signer) -> Self {
+        Self { connection, signer: Arc::new(Mutex::new(signer)), state: Arc::default() }
     }
 
     /// Returns the connection, which other clients can share.
@@ -67,32 +70,18 @@ impl Client {
         &self.connection
     }
 
-    /// Returns the credential in use.
-    pub fn credential(&self) -> Credential {
-        self.state.lock().credential.clone()
-    }
-
-    /// Signs with `credential` from now on. Subscriptions switch to it when the old grant ends.
-    pub fn set_credential(&self, credential: Credential) {
-        let mut state = self.state.lock();
-        (state.credential, state.token) = (credential, None);
-    }
-
-    pub(crate) fn get_authorization(&self) -> HeaderValue {
-        let ClientState { credential, token, .. } = &mut *self.state.lock();
-        token.take_if(|(_, renewal_time)| get_current_time() >= *renewal_time);
-        let create_token = || {
-            let header = format!("Bearer {}", credential.create_read_token(TOKEN_LIFETIME));
-            let mut header = HeaderValue::try_from(header).expect("base64 is a valid header value");
-            header.set_sensitive(true);
-            (header, get_time_after(TOKEN_LIFETIME / 2))
-        };
-        token.get_or_insert_with(create_token).0.clone()
-    }
-
-    pub(crate) async fn fetch_json<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        let request = Request { authorization: Some(self.get_authorization()), ..request };
-        self.connection.fetch_json(&request).await
+    pub(crate) async fn fetch_json<T: DeserializeOwned>(&self, mut request: Request) -> Result<T> {
+        loop {
+            let authorization = self.get_authorization();
+            request.authorization = Some(authorization.clone());
+            let error = match self.connection.fetch_json(&request).await {
+                Ok(response) => return Ok(response),
+                Err(error) => error,
+            };
+            if !self.wait_for_authorization(&authorization, error.code()).await {
+                return Err(error);
+            }
+        }
     }
 
     /// Posts a read-only `query` to a route that has no method of its own, such as an audit route.

@@ -9,6 +9,7 @@ use realmlog_protocol::{
 };
 
 use super::RealmPosition;
+use super::signer::is_grant_error;
 use crate::{Client, ClientError, Result};
 
 /// The head is read again before a write if the known one is older than this.
@@ -72,8 +73,8 @@ impl Client {
     /// Commits `drafts` in order and returns one result for each. The outer error means that
     /// nothing was sent.
     ///
-    /// A draft is signed again, and then follows the others, only if its basis was too old and no
-    /// copy of the first event can commit.
+    /// A draft is signed again, and then follows the others, only if its basis was too old or its
+    /// grant has been renewed, and no copy of the first event can commit.
     pub async fn send_all(
         &self,
         realm: RealmId,
@@ -84,18 +85,26 @@ impl Client {
             _ => self.observe_head(realm, &self.get_head(realm).await?),
         };
         let mut backoff = self.connection.transport().start_backoff();
+        let mut credential = self.credential();
         let mut results = self.sign_and_submit(realm, position, drafts.clone()).await;
         loop {
+            let was_renewed = match results.iter().find_map(find_grant_error) {
+                Some(code) => self.wait_for_renewal(&credential, code).await,
+                None => false,
+            };
+            let is_outdated = |result| {
+                needs_new_basis(result) || (was_renewed && find_grant_error(result).is_some())
+            };
             let outdated: Vec<_> =
-                (0..results.len()).filter(|index| needs_new_basis(&results[*index])).collect();
+                (0..results.len()).filter(|index| is_outdated(&results[*index])).collect();
             if outdated.is_empty() || !backoff.wait().await {
                 return Ok(results);
             }
-            let Ok(head) = self.wait_for_commit(realm, position.basis.commit_number + 1).await
-            else {
+            let min_commit = position.basis.commit_number + u64::from(!was_renewed);
+            let Ok(head) = self.wait_for_commit(realm, min_commit).await else {
                 return Ok(results);
             };
-            position = self.observe_head(realm, &head);
+            (position, credential) = (self.observe_head(realm, &head), self.credential());
             let replacements = outdated.iter().map(|index| drafts[*index].clone()).collect();
             let new_results = self.sign_and_submit(realm, position, replacements).await;
             for (index, result) in outdated.into_iter().zip(new_results) {
@@ -188,6 +197,13 @@ impl Client {
             "commit {number} is certified by {signer}, which is not the station of realm {realm}"
         );
         Err(ClientError::InvalidResponse(message))
+    }
+}
+
+fn find_grant_error(result: &Result<Committed>) -> Option<ErrorCode> {
+    match result {
+        Err(ClientError::Refused(reason)) if is_grant_error(reason.code) => Some(reason.code),
+        _ => None,
     }
 }
 

@@ -73,13 +73,23 @@ impl Connection {
         self.issue_grants(&self.create_root_issuer(root_key).await?, requests).await
     }
 
-    /// Revokes any grant with the organization's root key.
+    /// Like [`Client::revoke_grant`](crate::Client::revoke_grant), for any grant, with the
+    /// organization's root key.
     pub async fn revoke_with_root(
         &self,
         root_key: &SigningKey,
         grant: GrantId,
     ) -> Result<ControlCommit> {
-        self.revoke_grant(&self.create_root_issuer(root_key).await?, grant).await
+        self.commit_root_action(root_key, ControlAction::Revoke(grant)).await
+    }
+
+    /// Commits any control action with the organization's root key.
+    pub async fn commit_root_action(
+        &self,
+        root_key: &SigningKey,
+        action: ControlAction,
+    ) -> Result<ControlCommit> {
+        self.commit_action(&self.create_root_issuer(root_key).await?, action).await
     }
 
     pub(crate) async fn issue_grants(
@@ -98,12 +108,12 @@ impl Connection {
         self.submit_control(&submissions).await?.into_iter().map(take_bundle).collect()
     }
 
-    pub(crate) async fn revoke_grant(
+    pub(crate) async fn commit_action(
         &self,
         issuer: &Issuer,
-        grant: GrantId,
+        action: ControlAction,
     ) -> Result<ControlCommit> {
-        let submission = issuer.sign_action(ControlAction::Revoke(grant)).into();
+        let submission = issuer.sign_action(action).into();
         self.submit_control_chunk(&[submission]).await?.swap_remove(0).into_result()
     }
 

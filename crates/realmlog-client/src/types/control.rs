@@ -2,7 +2,7 @@
 
 use realmlog_protocol::{
     AgentId, EventId, EvidenceBundle, Grant, GrantId, GrantKind, Hash, Identity, OrganizationId,
-    PersonId, Rejection, SignedControlEvent, hash_name,
+    PersonId, Rejection, SignedControlEvent, Timestamp, hash_name,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -120,6 +120,9 @@ pub struct ControlCommit {
     #[serde(with = "optional_bundle")]
     #[schema(value_type = Option<String>)]
     pub bundle: Option<EvidenceBundle>,
+    /// For a revocation that has ended an agent as a whole, that agent.
+    #[schema(value_type = Option<String>)]
+    pub revoked_agent: Option<AgentId>,
 }
 
 /// A grant, with its subject's name if this organization knows it.
@@ -131,6 +134,9 @@ pub struct GrantView {
     /// The fields of the protocol's `Grant`.
     #[schema(value_type = Object)]
     pub grant: Grant,
+    /// When the grant stops working: the earliest expiry from the person down to it.
+    #[schema(value_type = Option<u64>)]
+    pub expires_at: Option<Timestamp>,
 }
 
 /// Selects live grants.

@@ -6,7 +6,7 @@ use realmlog_protocol::{
     hash_entry, limits::BASIS_WINDOW_MILLISECONDS, reject, require,
 };
 
-use super::{ControlState, LiveGrant, VerifiedControlEvent};
+use super::{AgentLineage, ControlState, LiveGrant, VerifiedControlEvent};
 use crate::{CheckError, EvidenceCache, evidence::check_grant_link, realm::check_basis};
 
 /// The result of [`ControlState::build_commit`].
@@ -57,7 +57,7 @@ impl ControlState {
         timestamp: Timestamp,
         events: &[VerifiedControlEvent],
     ) -> Result<ControlOutcome, Rejection> {
-        events.iter().try_for_each(|verified| self.load_revocations(&verified.event))?;
+        events.iter().try_for_each(|verified| self.load_revocations(verified))?;
         let timestamp = timestamp.max(self.log.get_head_timestamp());
         let mut changes = Changes::default();
         let verdicts = self.run_without_history(|state| {
@@ -131,6 +131,10 @@ impl ControlState {
         for entry in entries {
             if *entry == self.build_revocation_entry(entry.grant) {
                 self.append_revocation(entry.grant, &mut changes);
+                // An agent may have been renewed while its revocation was lost.
+                for grant in self.live_grants.list_agent_grants(entry.grant) {
+                    self.live_grants.remove_grant(grant, &mut changes.removed_grants);
+                }
                 changes.add_entry(self.checkpoint.revocation_hash.0, Hash::ZERO);
             }
         }
@@ -143,8 +147,8 @@ impl ControlState {
         timestamp: Timestamp,
         changes: &mut Changes,
     ) -> Result<u64, Rejection> {
-        let event = &verified.event;
-        if let Some(commit_number) = self.find_original(&event.action)? {
+        let (event, target_agent) = (&verified.event, self.find_target_agent(verified));
+        if let Some(commit_number) = self.find_original(&event.action, target_agent.as_ref())? {
             return Ok(commit_number);
         }
         let organization = self.get_organization();
@@ -173,11 +177,12 @@ impl ControlState {
                 "a root-signed control event must have a zero basis"
             ),
         }
-        match &event.action {
-            ControlAction::Grant(grant) => {
+        match (&event.action, target_agent) {
+            (ControlAction::Grant(grant), _) => {
                 changes.new_grants.push(self.add_grant(event.signer, grant, timestamp)?)
             }
-            ControlAction::Revoke(grant) => {
+            (_, Some(lineage)) => self.revoke_agent(event.signer, &lineage, changes)?,
+            (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), None) => {
                 self.check_revoker(event.signer, grant)?;
                 self.append_revocation(*grant, changes);
             }
@@ -221,6 +226,12 @@ impl ControlState {
             issuer.zip(parent.map(|parent| &parent.grant.content)),
             grant,
         )?;
+        require!(
+            !self.is_agent_revoked(grant)?,
+            GrantRevoked,
+            "agent {} is revoked and cannot be renewed; issue a grant to a new agent",
+            grant.agent
+        );
         let inherited_expiry = parent
             .filter(|_| grant.kind == GrantKind::Agent)
             .and_then(|parent| parent.effective_expires_at);
@@ -261,6 +272,28 @@ impl ControlState {
             RevocationNotPermitted,
             "grant {revoker} may not revoke grant {target_id}"
         );
+        Ok(())
+    }
+
+    fn revoke_agent(
+        &mut self,
+        revoker: Option<GrantId>,
+        lineage: &AgentLineage,
+        changes: &mut Changes,
+    ) -> Result<(), Rejection> {
+        let agent = lineage.get_agent();
+        if let Some(revoker) = revoker {
+            require!(
+                self.get_grant(&revoker).is_some_and(|live| lineage.allows_revoker(&live.grant)),
+                RevocationNotPermitted,
+                "grant {revoker} may not revoke agent {agent}"
+            );
+        }
+        // Other stations test only grant ids, so each live grant needs an entry of its own.
+        for grant in self.live_grants.list_agent_grants(agent.to_revocation_id()) {
+            self.append_revocation(grant, changes);
+        }
+        self.append_revocation(agent.to_revocation_id(), changes);
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! The control realm's Merkle map of live grants, with indexes by parent and by expiry.
+//! The control realm's Merkle map of live grants, with indexes by parent, agent and expiry.
 
 use std::{collections::BTreeSet, io};
 
@@ -29,6 +29,10 @@ impl LiveGrant {
     fn get_revocable_parent(&self) -> Option<GrantId> {
         self.grant.parent.filter(|_| self.grant.kind == GrantKind::Agent)
     }
+
+    fn get_agent_revocation_id(&self) -> Option<GrantId> {
+        (self.grant.kind == GrantKind::Agent).then(|| self.grant.agent.to_revocation_id())
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +41,8 @@ pub(super) struct LiveGrants {
     merkle_map: MerkleMap,
     /// (parent, agent) pairs.
     agents_by_parent: BTreeSet<(GrantId, GrantId)>,
+    /// (the agent's revocation id, grant) pairs.
+    grants_by_agent: BTreeSet<(GrantId, GrantId)>,
     grants_by_expiry: BTreeSet<(Timestamp, GrantId)>,
 }
 
@@ -47,6 +53,12 @@ impl LiveGrants {
 
     pub fn list_grants(&self) -> impl Iterator<Item = (&GrantId, &LiveGrant)> {
         self.grants.iter().map(|(id, live)| (id, live.as_ref()))
+    }
+
+    /// Returns the grants of the agent with `revocation_id`, in order of id.
+    pub fn list_agent_grants(&self, revocation_id: GrantId) -> Vec<GrantId> {
+        let pairs = self.grants_by_agent.range((revocation_id, GrantId::ZERO)..);
+        pairs.take_while(|(agent, _)| *agent == revocation_id).map(|(_, id)| *id).collect()
     }
 
     pub fn compute_root(&mut self) -> Hash {
@@ -61,6 +73,7 @@ impl LiveGrants {
         self.merkle_map
             .insert(StateKey::LiveGrant(id).compute_hash(), StateValue::LiveGrant.compute_hash());
         self.agents_by_parent.extend(live.get_revocable_parent().map(|parent| (parent, id)));
+        self.grants_by_agent.extend(live.get_agent_revocation_id().map(|agent| (agent, id)));
         self.grants_by_expiry.extend(live.effective_expires_at.map(|expires_at| (expires_at, id)));
         self.grants.insert(id, Box::new(live));
     }
@@ -72,6 +85,9 @@ impl LiveGrants {
         self.merkle_map.remove(&StateKey::LiveGrant(id).compute_hash());
         if let Some(parent) = live.get_revocable_parent() {
             self.agents_by_parent.remove(&(parent, id));
+        }
+        if let Some(agent) = live.get_agent_revocation_id() {
+            self.grants_by_agent.remove(&(agent, id));
         }
         if let Some(expires_at) = live.effective_expires_at {
             self.grants_by_expiry.remove(&(expires_at, id));

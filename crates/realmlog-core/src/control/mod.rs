@@ -1,5 +1,6 @@
 //! An organization's control realm: its live grants, revocation log and keys.
 
+mod agents;
 mod commits;
 mod live_grants;
 mod revoked_grants;
@@ -7,6 +8,7 @@ mod signatures;
 
 use std::collections::VecDeque;
 
+pub use agents::AgentLineage;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use commits::{ControlCommit, ControlOutcome};
 use foldhash::HashMap;
@@ -80,13 +82,21 @@ impl ControlState {
         self.live_grants.list_grants()
     }
 
-    /// Returns the number of the commit in which `action` already took effect.
-    pub fn find_original(&self, action: &ControlAction) -> Result<Option<u64>, Rejection> {
+    /// Returns the number of the commit in which `action` already took effect. `target_agent` is
+    /// the agent that it revokes, if any.
+    pub fn find_original(
+        &self,
+        action: &ControlAction,
+        target_agent: Option<&AgentLineage>,
+    ) -> Result<Option<u64>, Rejection> {
         match action {
             ControlAction::Grant(grant) => {
                 Ok(self.get_grant(&grant.compute_id()).map(|live| live.commit_number))
             }
-            ControlAction::Revoke(grant) => self.find_revocation_commit(grant),
+            ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant) => {
+                let agent_id = target_agent.map(|lineage| lineage.get_agent().to_revocation_id());
+                self.find_revocation_commit(&agent_id.unwrap_or(*grant))
+            }
         }
     }
 
@@ -97,7 +107,9 @@ impl ControlState {
         }
         let mut revoked_ids = Vec::new();
         for link in bundle.list_revocable_links() {
-            revoked_ids.extend(self.find_revocation_commit(&link.grant_id)?.map(|_| link.grant_id));
+            let is_revoked = self.find_revocation_commit(&link.grant_id)?.is_some()
+                || self.is_agent_revoked(&link.grant)?;
+            revoked_ids.extend(is_revoked.then_some(link.grant_id));
         }
         bundle.check_liveness(time, |grant| revoked_ids.contains(grant))?;
         self.find_live_grant(&bundle.grant_id, time).map(drop)

@@ -5,9 +5,9 @@ use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use realmlog_protocol::{ControlAction, ControlEvent, GrantId, Rejection};
+use realmlog_protocol::{ControlAction, GrantId, GrantKind, Rejection};
 
-use super::ControlState;
+use super::{AgentLineage, ControlState, VerifiedControlEvent};
 
 /// Holds what [`ControlState::take_recent_revocations`] has returned.
 pub trait RevocationHistory: fmt::Debug + Send + Sync {
@@ -41,7 +41,7 @@ impl ControlState {
     }
 
     /// Returns the number of the commit that appended `grant` to the revocation log.
-    pub(super) fn find_revocation_commit(&self, grant: &GrantId) -> Result<Option<u64>, Rejection> {
+    pub fn find_revocation_commit(&self, grant: &GrantId) -> Result<Option<u64>, Rejection> {
         let RevokedGrants { recent_commits, history } = &self.revoked_grants;
         match (recent_commits.get(grant), history) {
             (None, Some(history))
@@ -53,14 +53,22 @@ impl ControlState {
         }
     }
 
-    /// Brings the revocations of the grants that `event` names into memory, so that no read can
-    /// fail in the middle of a commit.
-    pub(super) fn load_revocations(&mut self, event: &ControlEvent) -> Result<(), Rejection> {
-        let subject = match &event.action {
-            ControlAction::Grant(grant) => grant.compute_id(),
-            ControlAction::Revoke(grant) => *grant,
+    /// Brings the revocations of the grants and the agent that `verified` names into memory, so
+    /// that no read can fail in the middle of a commit.
+    pub(super) fn load_revocations(
+        &mut self,
+        verified: &VerifiedControlEvent,
+    ) -> Result<(), Rejection> {
+        let (subject, agent) = match &verified.event.action {
+            ControlAction::Grant(grant) => {
+                (grant.compute_id(), (grant.kind == GrantKind::Agent).then_some(grant.agent))
+            }
+            ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant) => {
+                (*grant, verified.lineage.as_ref().map(AgentLineage::get_agent))
+            }
         };
-        for grant in event.signer.into_iter().chain([subject]) {
+        let ids = [verified.event.signer, Some(subject), agent.map(|id| id.to_revocation_id())];
+        for grant in ids.into_iter().flatten() {
             let revocation = self.find_revocation_commit(&grant)?.map(|number| (grant, number));
             self.revoked_grants.recent_commits.extend(revocation);
         }

@@ -6,6 +6,7 @@ use realmlog_protocol::{
     reject, require,
 };
 
+use super::AgentLineage;
 use crate::{
     SignaturePolicy,
     signature_batch::{SignatureBatch, SignatureSlot},
@@ -17,6 +18,9 @@ pub struct VerifiedControlEvent {
     pub(super) event: SignedControlEvent,
     pub(super) id: EventId,
     pub(super) signer_key: PublicKey,
+    /// Both are set by [`Self::include_agent`].
+    pub(super) includes_agent: bool,
+    pub(super) lineage: Option<AgentLineage>,
 }
 
 impl VerifiedControlEvent {
@@ -46,6 +50,8 @@ pub fn verify_control_events(
             id: event.compute_id(),
             event,
             signer_key,
+            includes_agent: false,
+            lineage: None,
         })
         .collect();
     if policy == SignaturePolicy::Trusted {
@@ -57,13 +63,15 @@ pub fn verify_control_events(
     }
     let mut batch = SignatureBatch::with_capacity(policy, events.len());
     let mut slots = Vec::with_capacity(events.len());
-    for VerifiedControlEvent { event, id, signer_key } in &events {
+    for VerifiedControlEvent { event, id, signer_key, .. } in &events {
         slots.push(keys[signer_key].as_ref().map_or([SignatureSlot::Decided(false); 2], |key| {
             let grant_slot = match &event.action {
                 ControlAction::Grant(grant) => {
                     batch.add_signature(key, grant.compute_hash(), &grant.signature)
                 }
-                ControlAction::Revoke(_) => SignatureSlot::Decided(true),
+                ControlAction::Revoke(_) | ControlAction::RevokeOnly(_) => {
+                    SignatureSlot::Decided(true)
+                }
             };
             [batch.add_signature(key, id.0, &event.signature), grant_slot]
         }));

@@ -11,7 +11,10 @@ use realmlog_protocol::{
 };
 
 use super::START_TIME;
-use crate::{ControlState, EvidenceCache, SignaturePolicy, verify_control_events};
+use crate::{
+    AgentLineage, ControlState, EvidenceCache, SignaturePolicy, VerifiedControlEvent,
+    verify_control_events,
+};
 
 /// The holder of a committed grant.
 #[derive(Clone, Debug)]
@@ -131,13 +134,25 @@ impl TestOrganization {
         Ok(TestSigner { key, grant, grant_id, evidence_id })
     }
 
-    /// Revokes `grant` as `revoker` (`None`: the root) and returns the commit number.
+    /// Revokes only `grant` as `revoker` (`None`: the root) and returns the commit number.
     pub fn revoke_grant(
         &mut self,
         revoker: Option<&TestSigner>,
         grant: GrantId,
     ) -> Result<u64, Rejection> {
         self.submit_control_event(self.sign_control_event(revoker, ControlAction::Revoke(grant)))
+    }
+
+    /// Revokes the agent of `target` as `revoker` (`None`: the root) and returns the commit number.
+    pub fn revoke_agent(
+        &mut self,
+        revoker: Option<&TestSigner>,
+        target: &TestSigner,
+    ) -> Result<u64, Rejection> {
+        let bundle = self.cache.get_bundle(&target.evidence_id).expect("the grant has a bundle");
+        let lineage = AgentLineage::from_chain(bundle.list_links().map(|link| &link.grant));
+        let event = self.sign_control_event(revoker, ControlAction::Revoke(target.grant_id));
+        self.commit_control_event(self.verify_control_event(event)?.include_agent(lineage))
     }
 
     /// Signs `action` as `signer` (`None`: the root) on the current head.
@@ -159,9 +174,18 @@ impl TestOrganization {
 
     /// Verifies and commits one control event, and returns its commit number.
     pub fn submit_control_event(&mut self, event: SignedControlEvent) -> Result<u64, Rejection> {
+        self.commit_control_event(self.verify_control_event(event)?)
+    }
+
+    fn verify_control_event(
+        &self,
+        event: SignedControlEvent,
+    ) -> Result<VerifiedControlEvent, Rejection> {
         let signer_key = self.control.resolve_signer_keys([&event]).remove(0)?;
-        let verified =
-            verify_control_events(vec![(event, signer_key)], SignaturePolicy::Verify).remove(0)?;
+        verify_control_events(vec![(event, signer_key)], SignaturePolicy::Verify).remove(0)
+    }
+
+    fn commit_control_event(&mut self, verified: VerifiedControlEvent) -> Result<u64, Rejection> {
         let mut outcome = self.control.build_commit(self.time, &[verified])?;
         self.publish_evidence(outcome.commit.map(|commit| commit.evidence).unwrap_or_default());
         outcome.verdicts.remove(0)

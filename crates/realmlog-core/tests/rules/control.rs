@@ -203,3 +203,86 @@ fn only_the_root_signs_a_resume() {
     assert!(verifier.verify_resume(&resume.clone().sign(&organization.root_key)).is_ok());
     assert!(verifier.verify_resume(&resume.sign(&organization.station_key)).is_err());
 }
+
+/// Binds a new key to the identity of `original`.
+fn renew_grant(
+    organization: &mut TestOrganization,
+    issuer: Option<&TestSigner>,
+    original: &TestSigner,
+) -> Result<TestSigner, Rejection> {
+    organization.add_grant(issuer, original.grant.kind, |terms| {
+        let renewal = GrantTerms::from_grant(&original.grant, terms.subject_key);
+        *terms = GrantTerms { expires_at: None, nonce: terms.nonce, ..renewal }
+    })
+}
+
+#[test]
+fn a_revoked_agent_loses_every_grant_and_cannot_be_renewed() {
+    let mut organization = create_organization();
+    let person = organization.add_person();
+    let second_key = renew_grant(&mut organization, None, &person).unwrap();
+    let set_expiry = |terms: &mut GrantTerms| terms.expires_at = Some(START_TIME + 1);
+    let expired = organization.add_grant(Some(&person), Agent, set_expiry).unwrap();
+    organization.time += 1;
+    let [first, second, retired] = [&person, &second_key, &person]
+        .map(|issuer| renew_grant(&mut organization, Some(issuer), &expired).unwrap());
+    let (sub_agent, sibling) = (organization.add_agent(&first), organization.add_agent(&person));
+    organization.revoke_grant(Some(&person), retired.grant_id).unwrap();
+    organization.control = decode(&encode(&organization.control)).unwrap();
+
+    for target in [&expired, &first, &retired] {
+        let mut organization = organization.clone();
+        let commit_number = organization.revoke_agent(Some(&person), target).unwrap();
+        assert_eq!(organization.revoke_agent(Some(&person), &second), Ok(commit_number));
+        organization.control = decode(&encode(&organization.control)).unwrap();
+        // Another station sees only the log.
+        let log = organization.cache.resolve_checkpoint(&organization.control.get_checkpoint());
+        for signer in [&first, &second, &sub_agent] {
+            let bundle = organization.cache.get_bundle(&signer.evidence_id).unwrap();
+            assert_code(log.as_ref().unwrap().check_bundle(&bundle, 0), GrantRevoked);
+            assert_code(check_liveness(&organization, signer), GrantRevoked);
+        }
+        assert_code(check_liveness(&organization, &expired), GrantRevoked);
+        for issuer in [&person, &second_key] {
+            assert_code(renew_grant(&mut organization, Some(issuer), &first), GrantRevoked);
+        }
+        assert_code(renew_grant(&mut organization, Some(&second), &sub_agent), GrantRevoked);
+        renew_grant(&mut organization, Some(&person), &sibling).unwrap();
+    }
+}
+
+#[test]
+fn only_keys_of_its_lineage_an_administrator_or_the_root_revoke_an_agent() {
+    let mut organization = create_organization();
+    let administrator = organization.add_grant(None, Administrator, |_| {}).unwrap();
+    let (person, stranger) = (organization.add_person(), organization.add_person());
+    let (parent, sibling) = (organization.add_agent(&person), organization.add_agent(&person));
+    let agent = organization.add_agent(&parent);
+    let child = organization.add_agent(&agent);
+    let new_keys = [(None, &person), (Some(&person), &parent), (Some(&parent), &agent)]
+        .map(|(issuer, original)| renew_grant(&mut organization, issuer, original).unwrap());
+    for revoker in new_keys.iter().chain([&administrator]).map(Some).chain([None]) {
+        organization.clone().revoke_agent(revoker, &agent).unwrap();
+    }
+    for revoker in [&stranger, &sibling, &child] {
+        assert_code(organization.revoke_agent(Some(revoker), &agent), RevocationNotPermitted);
+    }
+}
+
+#[test]
+fn a_recovered_revocation_ends_an_agent_that_was_renewed_while_it_was_lost() {
+    let mut organization = create_organization();
+    let person = organization.add_person();
+    let agent = organization.add_agent(&person);
+    let mut restored = organization.clone();
+    organization.revoke_agent(None, &agent).unwrap();
+    let renewed = renew_grant(&mut restored, Some(&person), &agent).unwrap();
+    let entries = Vec::from_iter(organization.evidence.iter().filter_map(|object| match object {
+        EvidenceObject::Revocation(entry) => Some(*entry),
+        _ => None,
+    }));
+    restored.control.commit_recovered_revocations(START_TIME, &entries).unwrap();
+    assert_eq!(restored.control.get_checkpoint(), organization.control.get_checkpoint());
+    assert_code(check_liveness(&restored, &renewed), GrantRevoked);
+    assert_code(renew_grant(&mut restored, Some(&person), &agent), GrantRevoked);
+}

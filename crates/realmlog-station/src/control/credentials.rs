@@ -5,10 +5,10 @@
 //! fails in between, the client's retry builds it under a later control commit.
 
 use foldhash::HashMap;
-use realmlog_core::ControlState;
+use realmlog_core::{AgentLineage, ControlState};
 use realmlog_protocol::{
-    CommitCertificate, EvidenceBundle, EvidenceId, EvidenceObject, GrantId, Rejection, decode,
-    encode, reject,
+    CommitCertificate, ControlAction, EvidenceBundle, EvidenceId, EvidenceObject, GrantId,
+    Rejection, decode, encode, reject,
 };
 
 use crate::errors::convert_ledger_error;
@@ -27,6 +27,23 @@ impl Node {
     pub fn find_credential_id(&self, grant_id: &GrantId) -> Result<Option<EvidenceId>, Rejection> {
         let value = RecordKey::Credential(*grant_id).read_value(&self.ledgers.governed);
         value.map_err(convert_ledger_error)?.map(|value| decode(&value)).transpose()
+    }
+
+    /// Returns the agent that `action` revokes. Its grant may have ended long ago, so that an agent
+    /// can be revoked by the id of any grant that it ever had.
+    pub(super) fn find_target_agent(
+        &self,
+        action: &ControlAction,
+    ) -> Result<Option<AgentLineage>, Rejection> {
+        let ControlAction::Revoke(grant_id) = action else { return Ok(None) };
+        {
+            let control = &self.read_state().control;
+            if control.get_grant(grant_id).is_some() {
+                return Ok(control.find_agent_lineage(grant_id));
+            }
+        }
+        let Some(evidence_id) = self.find_credential_id(grant_id)? else { return Ok(None) };
+        Ok(AgentLineage::from_chain(self.load_credential(&evidence_id)?.list_grants().rev()))
     }
 
     /// Builds and replicates the bundles of those `grant_ids` that are live and have none.

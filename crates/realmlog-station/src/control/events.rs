@@ -5,10 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_consensus::Priority;
-use realmlog_core::{SignaturePolicy, verify_control_events};
+use realmlog_core::{AgentLineage, SignaturePolicy, verify_control_events};
 use realmlog_protocol::{
-    ControlAction, EventId, EvidenceId, GrantId, Hash, Rejection, SignedControlEvent, reject,
-    require,
+    AgentId, ControlAction, EventId, EvidenceId, GrantId, Hash, Rejection, SignedControlEvent,
+    reject, require,
 };
 
 use crate::ClientId;
@@ -36,6 +36,8 @@ pub struct ControlReceipt {
     pub revocation_count: u64,
     /// For a grant, the id of its bundle, which the station's replicas then store.
     pub evidence_id: Option<EvidenceId>,
+    /// The agent that a revocation has ended as a whole.
+    pub revoked_agent: Option<AgentId>,
 }
 
 /// Bounds the control requests in progress, fairly per connection.
@@ -63,7 +65,7 @@ impl Node {
         events: Vec<SignedControlEvent>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
         let (budget, priority) =
-            match events.iter().all(|event| matches!(event.action, ControlAction::Revoke(_))) {
+            match events.iter().all(|event| !matches!(event.action, ControlAction::Grant(_))) {
                 true => (&self.control_limits.revocations, Priority::High),
                 false => (&self.control_limits.grants, Priority::Normal),
             };
@@ -71,30 +73,42 @@ impl Node {
             budget.try_reserve(client, measure_control_request(&events)?).ok_or_else(|| {
                 reject!(Overloaded, "too many control events of this connection are in progress")
             })?;
-        if self.read_state().control.resolve_signer_keys(&events).iter().any(Result::is_err) {
-            // Such an event is refused without a proposal, so the state must be current.
+        if self.names_unknown_grant(&events) {
+            // Such an event can be decided without a proposal, so the state must be current.
             self.wait_for_authority().await?;
         }
         let mut results = Vec::with_capacity(events.len());
         for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
-            let verdicts = self.decide_control_events(events, priority).await?;
-            results.extend(self.build_control_receipts(events, verdicts).await?);
+            let target_agents = events.iter().map(|event| self.find_target_agent(&event.action));
+            let target_agents = target_agents.collect::<Result<Vec<_>, _>>()?;
+            let verdicts = self.decide_control_events(events, &target_agents, priority).await?;
+            results.extend(self.build_control_receipts(events, &target_agents, verdicts).await?);
         }
         Ok(results)
+    }
+
+    /// Returns whether a signer, or the target of a `Revoke`, is not live in this node's state.
+    fn names_unknown_grant(&self, events: &[SignedControlEvent]) -> bool {
+        let control = &self.read_state().control;
+        let has_unknown_target = |event: &SignedControlEvent| matches!(&event.action, ControlAction::Revoke(id) if control.get_grant(id).is_none());
+        events.iter().any(has_unknown_target)
+            || control.resolve_signer_keys(events).iter().any(Result::is_err)
     }
 
     /// Returns the number of the commit in which each event's action took effect.
     async fn decide_control_events(
         &self,
         events: &[SignedControlEvent],
+        target_agents: &[Option<AgentLineage>],
         priority: Priority,
     ) -> Result<Vec<Result<u64, Rejection>>, Rejection> {
         let mut verdicts = Vec::with_capacity(events.len());
-        let mut unverified_events = Vec::new();
+        let (mut unverified_events, mut lineages) = (Vec::new(), Vec::new());
         {
             let control = &self.read_state().control;
-            for (event, key) in events.iter().zip(control.resolve_signer_keys(events)) {
-                match (control.find_original(&event.action), key) {
+            let keys = control.resolve_signer_keys(events);
+            for ((event, key), lineage) in events.iter().zip(keys).zip(target_agents) {
+                match (control.find_original(&event.action, lineage.as_ref()), key) {
                     (Ok(Some(commit_number)), _) => verdicts.push(Some(Ok(commit_number))),
                     (Err(rejection), _) | (_, Err(rejection)) => {
                         verdicts.push(Some(Err(rejection)))
@@ -102,6 +116,7 @@ impl Node {
                     (Ok(None), Ok(key)) => {
                         verdicts.push(None);
                         unverified_events.push((event.clone(), key));
+                        lineages.push(lineage.clone());
                     }
                 }
             }
@@ -112,13 +127,15 @@ impl Node {
             .run_job(is_long, || verify_control_events(unverified_events, SignaturePolicy::Verify))
             .await;
         let mut verified_events = Vec::with_capacity(results.len());
-        for (verdict, result) in
-            verdicts.iter_mut().filter(|verdict| verdict.is_none()).zip(results)
+        for ((verdict, result), lineage) in
+            verdicts.iter_mut().filter(|verdict| verdict.is_none()).zip(results).zip(lineages)
         {
             match result {
-                Ok(event) => {
-                    verified_events.push((event.get_event().clone(), event.get_signer_key()))
-                }
+                Ok(event) => verified_events.push((
+                    event.get_event().clone(),
+                    event.get_signer_key(),
+                    lineage,
+                )),
                 Err(rejection) => *verdict = Some(Err(rejection)),
             }
         }
@@ -141,6 +158,7 @@ impl Node {
     async fn build_control_receipts(
         &self,
         events: &[SignedControlEvent],
+        target_agents: &[Option<AgentLineage>],
         verdicts: Vec<Result<u64, Rejection>>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
         let find_grant_id =
@@ -152,27 +170,30 @@ impl Node {
         self.store_credentials(grant_ids.iter().flatten().copied().collect()).await?;
         let revocation_count = self.read_state().control.get_checkpoint().revocation_count;
         let find_evidence_id = |grant_id: GrantId| {
-            self.find_credential_id(&grant_id)?.ok_or_else(|| {
-                reject!(
-                    GrantRevoked,
-                    "grant {grant_id} was revoked or expired as soon as it committed"
-                )
-            })
+            if let Some(evidence_id) = self.find_credential_id(&grant_id)? {
+                return Ok(evidence_id);
+            }
+            let revocation = self.read_state().control.find_revocation_commit(&grant_id)?;
+            require!(
+                revocation.is_none(),
+                GrantRevoked,
+                "grant {grant_id} was revoked as soon as it committed"
+            );
+            Err(reject!(
+                UnknownGrant,
+                "grant {grant_id} expired, or an ancestor ended, as soon as it committed"
+            ))
         };
-        let build_receipt = |((event, verdict), grant_id): (
-            (&SignedControlEvent, Result<u64, Rejection>),
-            Option<GrantId>,
-        )| {
-            let (commit_number, evidence_id) =
-                (verdict?, grant_id.map(find_evidence_id).transpose()?);
+        let build_receipt = |(index, verdict): (usize, Result<u64, Rejection>)| {
             Ok(ControlReceipt {
-                event_id: event.compute_id(),
-                commit_number,
+                event_id: events[index].compute_id(),
+                commit_number: verdict?,
                 revocation_count,
-                evidence_id,
+                evidence_id: grant_ids[index].map(find_evidence_id).transpose()?,
+                revoked_agent: target_agents[index].as_ref().map(AgentLineage::get_agent),
             })
         };
-        Ok(events.iter().zip(verdicts).zip(grant_ids).map(build_receipt).collect())
+        Ok(verdicts.into_iter().enumerate().map(build_receipt).collect())
     }
 
     pub async fn commit_annotations(

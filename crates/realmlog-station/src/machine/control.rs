@@ -2,11 +2,13 @@
 
 use borsh::BorshSerialize;
 use realmlog_consensus::StateMachineError;
-use realmlog_core::{ControlCommit, SignaturePolicy, verify_control_events};
+use realmlog_core::{
+    AgentLineage, ControlCommit, SignaturePolicy, VerifiedControlEvent, verify_control_events,
+};
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    AuthorityCheckpoint, ControlAction, EvidenceObject, GrantId, PublicKey, Rejection,
-    RevocationEntry, SignedControlEvent, StationIdentity, Timestamp, encode,
+    AuthorityCheckpoint, EvidenceObject, GrantId, PublicKey, Rejection, RevocationEntry,
+    SignedControlEvent, StationIdentity, Timestamp, encode,
 };
 
 use super::records::write_revocation_history;
@@ -28,14 +30,33 @@ impl Machine {
         &self,
         batch: &mut LedgerBatch<'_>,
         time: Timestamp,
+        events: Vec<(SignedControlEvent, PublicKey, Option<AgentLineage>)>,
+    ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
+        let (events, lineages): (Vec<_>, Vec<_>) =
+            events.into_iter().map(|(event, key, lineage)| ((event, key), lineage)).unzip();
+        let events = trust_events(events)?.into_iter().zip(lineages);
+        let events = Vec::from_iter(events.map(|(event, lineage)| event.include_agent(lineage)));
+        self.build_control_commit(batch, time, &events)
+    }
+
+    pub(super) fn apply_legacy_control_events(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
         events: Vec<(SignedControlEvent, PublicKey)>,
     ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
-        let events = verify_control_events(events, SignaturePolicy::Trusted)
-            .into_iter()
-            .collect::<Result<Vec<_>, _>>()?;
+        self.build_control_commit(batch, time, &trust_events(events)?)
+    }
+
+    fn build_control_commit(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
+        events: &[VerifiedControlEvent],
+    ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
         let mut state = self.shared.state.write();
         state.check_operational()?;
-        let outcome = state.control.build_commit(time, &events).map_err(convert_history_error)?;
+        let outcome = state.control.build_commit(time, events).map_err(convert_history_error)?;
         if let Some(commit) = &outcome.commit {
             let committed = events
                 .iter()
@@ -88,7 +109,7 @@ impl Machine {
         } = state.control.get_checkpoint();
         let mut entries = Vec::new();
         for &grant in grants {
-            let original = state.control.find_original(&ControlAction::Revoke(grant));
+            let original = state.control.find_revocation_commit(&grant);
             if original.map_err(convert_history_error)?.is_none() {
                 count += 1;
                 let entry = RevocationEntry { organization, count, previous, grant };
@@ -122,6 +143,13 @@ impl Machine {
         write_revocation_history(batch, &revocations)?;
         self.load_checkpoint_evidence(&state.control.get_checkpoint())
     }
+}
+
+/// The leader has verified the signatures.
+fn trust_events(
+    events: Vec<(SignedControlEvent, PublicKey)>,
+) -> Result<Vec<VerifiedControlEvent>, Rejection> {
+    verify_control_events(events, SignaturePolicy::Trusted).into_iter().collect()
 }
 
 /// A failed read is this replica's own, so it must not become a verdict.

@@ -258,6 +258,9 @@ impl Machine {
     ) -> Result<(), Failure> {
         let time = applied.time;
         match command {
+            Command::LegacyControl(events) => {
+                applied.control_verdicts = self.apply_legacy_control_events(batch, time, events)?
+            }
             Command::Control(events) => {
                 applied.control_verdicts = self.apply_control_events(batch, time, events)?
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use realmlog_core::VerifiedEntry;
+use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
     Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey,
@@ -50,8 +50,8 @@ pub(crate) struct Proposal {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
-    /// Control events, each with the key under which its signatures hold.
-    Control(Vec<(SignedControlEvent, PublicKey)>),
+    /// Like `Control`, as builds before 0.2.0 wrote it: `Revoke` ends one grant of an agent.
+    LegacyControl(Vec<(SignedControlEvent, PublicKey)>),
     /// Stores each value unless its key has one.
     PutRecords(Vec<(RecordKey, Bytes)>),
     /// Starts a key epoch. In a halted station it also starts recovery.
@@ -78,6 +78,9 @@ pub(crate) enum Command {
         realm: RealmId,
         bodies: Vec<(Cursor, Body)>,
     },
+    /// Control events, each with the key under which its signatures hold and, for a `Revoke`, the
+    /// agent that the leader found for its grant.
+    Control(Vec<(SignedControlEvent, PublicKey, Option<AgentLineage>)>),
 }
 
 impl From<Command> for Proposal {

@@ -68,7 +68,8 @@ async fn a_wiped_replica_gets_the_whole_state_from_a_snapshot() {
         node.ledgers.governed.get_head(&genesis.realm).unwrap().state_digest,
         receipt.header.state_digest
     );
-    assert_eq!(authority.get_revocation_count(), 1);
+    // One entry for the grant, and one for the agent.
+    assert_eq!(authority.get_revocation_count(), 2);
     assert_eq!(node.station.find_credential_id(&owner.grant_id), Ok(Some(owner.evidence_id)));
 }
 

@@ -7,11 +7,12 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use realmlog_client::files::save_bundle;
 use realmlog_client::{
-    ControlCommit, Credential, GrantQuery, GrantRequest, GrantView, select_by_name,
+    Client, ClientError, ControlCommit, Credential, GrantQuery, GrantRequest, GrantView,
+    select_by_name,
 };
 use realmlog_protocol::{
-    CircleScope, EvidenceBundle, GrantId, GrantKind, Permission, PublicKey, Scope, Selection,
-    SigningKey, require,
+    CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
+    PublicKey, Rejection, Scope, Selection, SigningKey, require,
 };
 use serde_json::json;
 
@@ -22,7 +23,6 @@ use crate::offline_key::load_offline_key;
 use crate::output::{format_expiry, format_table, shorten_id};
 
 const DEFAULT_AGENT_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
-const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -34,18 +34,18 @@ pub enum Command {
         #[arg(long, value_parser = parse_kind)]
         kind: Option<GrantKind>,
     },
-    /// As its issuer, give a credential file a new key and expiry; its identity and scope stay
+    /// As its issuer, give a credential file a new key and expiry; its identity, scope and lifetime stay
     Renew {
         /// The credential file to replace
         file: PathBuf,
-        /// How long the new grant lasts
-        #[arg(long, default_value = "24h", value_name = "DURATION", value_parser = parse_duration)]
-        lifetime: Duration,
-        /// Keep running, and renew whenever half of the lifetime has passed
+        /// How long the new grant lasts [default: as long as the current one]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        lifetime: Option<Duration>,
+        /// Keep running, and renew an agent when half of its lifetime has passed or its issuer is renewed
         #[arg(long)]
         repeat: bool,
     },
-    /// Permanently end a grant, and the agents below a person or agent
+    /// Permanently end an agent or a key, and the agents below it
     Revoke(RevokeArguments),
 }
 
@@ -76,7 +76,7 @@ pub struct IssueArguments {
 }
 
 #[derive(Args)]
-#[command(next_help_heading = "Scope (the default is all that the issuer may do)")]
+#[command(next_help_heading = "Scope (never more than the issuer may do)")]
 struct ScopeArguments {
     /// Allow this whole realm; repeatable
     #[arg(long = "realm", value_name = "REALM")]
@@ -87,15 +87,20 @@ struct ScopeArguments {
     /// Also allow the descendants of each --circle
     #[arg(long, requires = "circles")]
     descendants: bool,
-    /// Allow only these, such as read,message.post,record.put
-    #[arg(long = "action", value_name = "ACTION", value_delimiter = ',')]
-    actions: Vec<Permission>,
+    /// Allow only these, such as read,message.post. `content` is read and the message and record
+    /// actions; `any` adds members, circles and realms [default: content for an agent, otherwise any]
+    #[arg(long = "action", value_name = "ACTION", value_delimiter = ',', value_parser = parse_actions)]
+    actions: Vec<Selection<Permission>>,
 }
 
 #[derive(Args)]
 pub struct RevokeArguments {
-    /// A grant's id or id prefix, or a subject's name for all of its grants
+    /// A subject's name, or a grant's id or id prefix. Any grant of an agent, even an expired one,
+    /// stands for the agent
     grant: String,
+    /// End only this grant; an agent keeps its other grants and can be renewed
+    #[arg(long)]
+    single_grant: bool,
     /// Also wait until the other organizations' stations have stored the revocation
     #[arg(long)]
     wait: bool,
@@ -106,6 +111,14 @@ pub struct RevokeArguments {
 
 fn parse_kind(text: &str) -> Result<GrantKind, serde_json::Error> {
     serde_json::from_value(text.into())
+}
+
+fn parse_actions(text: &str) -> Result<Selection<Permission>, Rejection> {
+    Ok(match text {
+        "any" => Selection::Any,
+        "content" => Scope::default().actions,
+        _ => Selection::Only(vec![text.parse()?]),
+    })
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
@@ -123,10 +136,20 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             renew_file(&file, lifetime, repeat, session).await
         }
         Command::Revoke(arguments) => {
-            let grant_ids = resolve_grants(&arguments.grant, session).await?;
+            let grant_ids = resolve_grants(&arguments, session).await?;
+            let create_action = match arguments.single_grant {
+                true => ControlAction::RevokeOnly,
+                false => ControlAction::Revoke,
+            };
             let root_key = load_root_key(arguments.root_key.as_deref())?;
-            let report =
-                revoke_grants(&grant_ids, root_key.as_ref(), arguments.wait, session).await?;
+            let report = revoke_grants(
+                &grant_ids,
+                create_action,
+                root_key.as_ref(),
+                arguments.wait,
+                session,
+            )
+            .await?;
             report.print_report(session)
         }
     }
@@ -144,21 +167,23 @@ async fn issue_grant(arguments: IssueArguments, session: &Session) -> Result<()>
     };
     let key = SigningKey::generate();
     let subject_key = arguments.public_key.unwrap_or(key.public_key());
-    let mut request = GrantRequest::new(kind, arguments.name, subject_key)
-        .with_scope(arguments.scope.resolve(session).await?);
+    let mut request = GrantRequest::new(kind, arguments.name, subject_key);
+    request.terms.scope = arguments.scope.resolve(request.terms.scope.actions, session).await?;
     request.terms.delegation_depth = arguments.depth;
-    if let Some(lifetime) =
-        arguments.lifetime.or((kind == GrantKind::Agent).then_some(DEFAULT_AGENT_LIFETIME))
-    {
+    let lifetime =
+        arguments.lifetime.or((kind == GrantKind::Agent).then_some(DEFAULT_AGENT_LIFETIME));
+    if let Some(lifetime) = lifetime {
         request = request.with_lifetime(lifetime);
     }
     let root_key = load_root_key(arguments.root_key.as_deref())?;
-    let (grant_id, bundle) = submit_grant(request.clone(), root_key.as_ref(), session).await?;
+    let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
     match arguments.public_key {
         Some(_) => save_bundle(&arguments.output, &bundle)?,
-        None => Credential::new(key, bundle)?.save(&arguments.output)?,
+        None => {
+            Credential::new(key, bundle.clone())?.with_lifetime(lifetime).save(&arguments.output)?
+        }
     }
-    print_issued(grant_id, request.terms.expires_at, &arguments.output, session)
+    print_issued(&bundle, &arguments.output, session)
 }
 
 /// Loads the file of `--root-key`, which asks for its passphrase.
@@ -179,12 +204,20 @@ pub async fn submit_grant(
         None => session.create_client()?.issue_grants(vec![request]).await?,
     };
     let bundle = bundles.swap_remove(0);
+    Ok((get_grant_id(&bundle)?, bundle))
+}
+
+fn get_grant_id(bundle: &EvidenceBundle) -> Result<GrantId> {
     let grant_id = bundle.list_grants().next_back().map(|grant| grant.compute_id());
-    Ok((grant_id.context("the server returned a bundle without a grant")?, bundle))
+    grant_id.context("the server returned a bundle without a grant")
 }
 
 impl ScopeArguments {
-    async fn resolve(self, session: &Session) -> Result<Scope> {
+    async fn resolve(
+        self,
+        default_actions: Selection<Permission>,
+        session: &Session,
+    ) -> Result<Scope> {
         let whole_realms = self.realms.iter().map(|path| (path, true));
         let (mut realms, mut circles) = (Vec::new(), Vec::new());
         for (path, include_descendants) in
@@ -197,8 +230,15 @@ impl ScopeArguments {
         Ok(Scope {
             realms: build_selection(realms),
             circles: build_selection(circles),
-            actions: build_selection(self.actions),
+            actions: self.actions.into_iter().reduce(merge_selections).unwrap_or(default_actions),
         })
+    }
+}
+
+fn merge_selections<T: Clone>(left: Selection<T>, right: Selection<T>) -> Selection<T> {
+    match (left, right) {
+        (Selection::Only(left), Selection::Only(right)) => Selection::Only([left, right].concat()),
+        _ => Selection::Any,
     }
 }
 
@@ -208,35 +248,44 @@ fn build_selection<T>(items: Vec<T>) -> Selection<T> {
 
 async fn renew_file(
     path: &Path,
-    lifetime: Duration,
+    lifetime: Option<Duration>,
     repeat: bool,
     session: &Session,
 ) -> Result<()> {
-    let (issuer, original) = (session.create_client()?, Credential::load(path)?);
+    let (issuer, mut credential) = (session.create_client()?, Credential::load(path)?);
+    let lifetime = lifetime.or(credential.find_lifetime());
+    let report_retry = |error: &ClientError| eprintln!("retrying the renewal: {}", error.code());
     loop {
-        let renewed = match issuer.renew_grant(original.grant(), lifetime).await {
-            Err(error) if repeat && error.is_retryable() => {
-                eprintln!("retrying the renewal: {}", error.code());
-                tokio::time::sleep(RENEWAL_RETRY_DELAY).await;
-                continue;
-            }
-            result => result?,
+        credential = if repeat {
+            issuer.renew_with_retries(&credential, lifetime, report_retry).await?
+        } else {
+            check_renewable(&issuer, &credential).await?;
+            issuer.renew_grant(credential.grant(), lifetime).await?
         };
-        renewed.save(path)?;
-        print_issued(renewed.grant_id(), renewed.grant().expires_at, path, session)?;
+        credential.save(path)?;
+        print_issued(credential.bundle(), path, session)?;
         if !repeat {
             return Ok(());
         }
-        tokio::time::sleep((lifetime / 2).max(RENEWAL_RETRY_DELAY)).await;
+        issuer.wait_until_renewal_is_due(&credential, lifetime).await;
     }
 }
 
-pub fn print_issued(
-    grant_id: GrantId,
-    expires_at: Option<u64>,
-    path: &Path,
-    session: &Session,
-) -> Result<()> {
+/// Fails if `credential` is a revoked person's. The station refuses only an agent's renewal,
+/// because `person rotate-key` must be able to restore a person.
+async fn check_renewable(issuer: &Client, credential: &Credential) -> Result<()> {
+    if credential.grant().kind == GrantKind::Agent {
+        return Ok(());
+    }
+    match Client::new(issuer.connection().clone(), credential.clone()).get_own_chain().await {
+        Err(error) if error.code() != ErrorCode::GrantExpired => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Prints the expiry of the whole chain, which can be earlier than that of the new grant.
+pub fn print_issued(bundle: &EvidenceBundle, path: &Path, session: &Session) -> Result<()> {
+    let (grant_id, expires_at) = (get_grant_id(bundle)?, bundle.find_expiry());
     let text = format!(
         "wrote {}: grant {grant_id}, expires {}",
         path.display(),
@@ -245,8 +294,9 @@ pub fn print_issued(
     session.output.print(&json!({ "grant_id": grant_id, "expires_at": expires_at }), text)
 }
 
-/// A name selects every live grant of one subject, because renewed grants overlap.
-async fn resolve_grants(reference: &str, session: &Session) -> Result<Vec<GrantId>> {
+/// A name selects every live grant of one subject, because a person can have several keys.
+async fn resolve_grants(arguments: &RevokeArguments, session: &Session) -> Result<Vec<GrantId>> {
+    let reference = arguments.grant.as_str();
     if let Ok(id) = reference.parse() {
         return Ok(vec![id]);
     }
@@ -257,26 +307,33 @@ async fn resolve_grants(reference: &str, session: &Session) -> Result<Vec<GrantI
     let is_id_prefix = grants.iter().any(|view| shorten_id(view.id) == reference);
     if !named.is_empty()
         && !is_id_prefix
+        && !arguments.single_grant
         && named.iter().all(|view| get_subject(view) == get_subject(named[0]))
     {
         return Ok(named.iter().map(|view| view.id).collect());
     }
-    Ok(vec![
-        select_by_name("grant", reference, &grants, |view| (view.id, view.name.as_deref()))?.id,
-    ])
+    match select_by_name("grant", reference, &grants, |view| (view.id, view.name.as_deref())) {
+        Err(error @ ClientError::NotFound(_)) => Err(error).context(
+            "an agent without a live grant is revoked by the whole id of any earlier grant",
+        ),
+        result => Ok(vec![result?.id]),
+    }
 }
 
 /// Revokes each grant and returns the last commit.
 pub async fn submit_revocations(
     grant_ids: &[GrantId],
+    create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<Option<ControlCommit>> {
     let mut last_commit = None;
-    for id in grant_ids {
+    for action in grant_ids.iter().copied().map(create_action) {
         last_commit = Some(match root_key {
-            Some(root_key) => session.create_connection()?.revoke_with_root(root_key, *id).await?,
-            None => session.create_client()?.revoke_grant(*id).await?,
+            Some(root_key) => {
+                session.create_connection()?.commit_root_action(root_key, action).await?
+            }
+            None => session.create_client()?.commit_control_action(action).await?,
         });
     }
     Ok(last_commit)
@@ -307,22 +364,30 @@ impl RevocationReport {
 /// Revokes each grant. With `wait`, also waits until the other stations have stored that.
 pub async fn revoke_grants(
     grant_ids: &[GrantId],
+    create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,
     wait: bool,
     session: &Session,
 ) -> Result<RevocationReport> {
-    let commit = submit_revocations(grant_ids, root_key, session)
+    let commit = submit_revocations(grant_ids, create_action, root_key, session)
         .await?
         .context("there is no grant to revoke")?;
-    let mut value = json!({ "revoked": grant_ids, "commit_number": commit.commit_number });
+    let mut value = json!({ "revoked": grant_ids, "revoked_agent": commit.revoked_agent, "commit_number": commit.commit_number });
     let mut lines = Vec::from_iter(grant_ids.iter().map(|id| format!("revoked grant {id}")));
+    lines.extend(commit.revoked_agent.map(|agent| {
+        format!(
+            "revoked agent {}: all of its grants have ended, and it cannot be renewed",
+            shorten_id(agent)
+        )
+    }));
     let mut unreachable_count = 0;
     if wait {
         let client = session.create_client()?;
         let (delivery, directory) = tokio::try_join!(
             client.wait_for_revocation(commit.revocation_count),
             client.list_organizations()
-        )?;
+        )
+        .context("the revocation is in force, but its delivery is not confirmed")?;
         for (label, stations) in
             [("stored by", &delivery.stored), ("could not reach", &delivery.unreachable)]
         {
@@ -338,13 +403,13 @@ pub async fn revoke_grants(
 }
 
 pub fn format_grants(grants: &[GrantView]) -> String {
-    let rows = grants.iter().map(|GrantView { id, name, grant }| {
+    let rows = grants.iter().map(|GrantView { id, name, grant, expires_at }| {
         let kind = format!("{:?}", grant.kind).to_lowercase();
         [
             name.clone().unwrap_or_default(),
             kind,
             shorten_id(id),
-            format_expiry(grant.expires_at),
+            format_expiry(expires_at.or(grant.expires_at)),
             format_scope(&grant.scope),
         ]
     });

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use realmlog_client::MAX_TOKEN_LIFETIME;
+use realmlog_client::{MAX_TOKEN_LIFETIME, get_time_after};
 use realmlog_protocol::{GrantKind, require};
 use serde_json::json;
 
 use super::Session;
 use super::grant::format_grants;
 use super::input::parse_duration;
+use crate::output::format_expiry;
 
 #[derive(Args)]
 pub struct ConsoleArguments {
@@ -43,8 +44,15 @@ pub fn print_console_link(
         "--lifetime must be below {MAX_TOKEN_LIFETIME:?}"
     );
     let context = session.resolve_context()?;
-    let token = context.load_credential()?.create_read_token(lifetime);
+    let credential = context.load_credential()?;
+    require!(!credential.is_expired(), GrantExpired, "grant {} has expired", credential.grant_id());
+    // A browser has no key, so the link ends with the grant that signed it.
+    let expires_at = get_time_after(lifetime).min(credential.find_expiry().unwrap_or(u64::MAX));
+    let token = credential.create_read_token(lifetime);
+    if !session.output.json {
+        eprintln!("the link expires {}", format_expiry(Some(expires_at)));
+    }
     // A browser does not send the fragment, so the token stays out of access logs.
     let url = format!("{}/console/#token={token}", context.endpoints[0].trim_end_matches('/'));
-    session.output.print(&json!({ "url": url, "token": token }), &url)
+    session.output.print(&json!({ "url": url, "token": token, "expires_at": expires_at }), &url)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use realmlog_client::{Client, Context, EventQuery};
+use realmlog_client::{Client, EventQuery};
 use realmlog_protocol::{ExpectedVersion, GrantKind, Role, require};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::CallToolResult;
@@ -110,12 +110,10 @@ struct ExplainParameters {
 
 struct AgentTools {
     client: Client,
-    context: Context,
 }
 
 pub async fn run(session: &Session) -> Result<()> {
-    let tools =
-        AgentTools { client: session.create_client()?, context: session.resolve_context()? };
+    let tools = AgentTools { client: session.create_client()? };
     tools.reload_credential()?;
     tools.serve(rmcp::transport::stdio()).await?.waiting().await?;
     Ok(())
@@ -250,15 +248,11 @@ impl AgentTools {
 impl AgentTools {
     /// Picks up a file that `realmlog grant renew` has replaced.
     fn reload_credential(&self) -> Result<()> {
-        let credential = self.context.load_credential()?;
         require!(
-            credential.grant().kind == GrantKind::Agent,
+            self.client.reload_credential().grant().kind == GrantKind::Agent,
             InvalidRequest,
             "`realmlog mcp` takes only an agent's credential; create one with `realmlog grant issue` and pass it as --credential"
         );
-        if credential.evidence_id() != self.client.credential().evidence_id() {
-            self.client.set_credential(credential);
-        }
         Ok(())
     }
 

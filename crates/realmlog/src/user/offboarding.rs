@@ -13,8 +13,8 @@ use futures::{StreamExt, stream};
 use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::{Client, Credential, GrantRequest, GrantView, get_home_directory};
 use realmlog_protocol::{
-    Action, ErrorCode, Identity, Permission, PersonId, RealmId, Rejection, Role, Scope, Selection,
-    SigningKey,
+    Action, ControlAction, ErrorCode, Identity, Permission, PersonId, RealmId, Rejection, Role,
+    Scope, Selection, SigningKey,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -71,7 +71,14 @@ pub async fn offboard_person(
     // Servers do not list revoked grants, and a repetition of this command needs them.
     let pending_path = get_pending_path(grant.person)?;
     let write_result = write_json_file(&pending_path, &grants);
-    let mut report = revoke_grants(&grant_ids, root_key.as_ref(), arguments.wait, session).await?;
+    let mut report = revoke_grants(
+        &grant_ids,
+        ControlAction::Revoke,
+        root_key.as_ref(),
+        arguments.wait,
+        session,
+    )
+    .await?;
     write_result.context("the keys are revoked, but no realm was left")?;
 
     let (key, mut is_complete) = (SigningKey::generate(), false);

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::files::{load_bundle, save_bundle};
 use realmlog_client::{Client, GrantQuery, GrantRequest, GrantView};
-use realmlog_protocol::{Grant, GrantKind, PublicKey, SigningKey, reject, require};
+use realmlog_protocol::{ControlAction, Grant, GrantKind, PublicKey, SigningKey, reject, require};
 use serde_json::json;
 
 use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
@@ -125,10 +125,11 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
         }
     };
     let request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
-    let (grant_id, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
+    let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
     save_bundle(&arguments.output, &bundle)?;
     if !arguments.keep_old_keys && !old_grant_ids.is_empty() {
-        submit_revocations(&old_grant_ids, root_key.as_ref(), session).await?;
+        submit_revocations(&old_grant_ids, ControlAction::Revoke, root_key.as_ref(), session)
+            .await?;
     }
-    print_issued(grant_id, current.expires_at, &arguments.output, session)
+    print_issued(&bundle, &arguments.output, session)
 }

@@ -76,6 +76,9 @@ impl Session {
     }
 
     pub fn create_client(&self) -> Result<Client> {
-        Ok(Client::new(self.create_connection()?, self.resolve_context()?.load_credential()?))
+        Ok(Client::from_file(
+            self.create_connection()?,
+            self.resolve_context()?.get_credential_path()?,
+        )?)
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use realmlog_client::Client;
 use realmlog_client::files::save_key;
-use realmlog_protocol::{ErrorCode, Outcome, Role};
+use realmlog_protocol::{ErrorCode, Outcome, Role, Scope};
 use realmlog_testkit::{Node, Organization, retry_until_ok};
 use serde_json::json;
 
@@ -31,11 +31,14 @@ async fn restored_station_recovers_later_commits_realms_and_revocations_before_i
     let leaver_post = [partners.sign_post(&leaver).await];
     let mut writer = BackgroundWriter::start(&partners.persons[1], realm);
     writer.wait_for_progress().await;
+    let agent = owner.delegate("agent", Scope::default(), TIMEOUT * 60).await.unwrap();
     partners.run_station_command(0, "backup backup.bin").await;
 
     writer.wait_for_progress().await;
     writer.finish_and_verify(&partners.persons[2]).await;
     let later_realm = create_shared_realm(owner, &partners.persons[1]).await;
+    let renewed_agent = owner.renew_credential(&agent).await.unwrap();
+    owner.revoke_grant(renewed_agent.grant_id()).await.unwrap();
     let revocation = leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
     assert_eq!(
         owner.wait_for_revocation(revocation.revocation_count).await.unwrap().stored.len(),
@@ -98,6 +101,7 @@ async fn restored_station_recovers_later_commits_realms_and_revocations_before_i
         matches!(&outcomes[..], [Outcome::Refused(rejection)] if rejection.code == ErrorCode::GrantRevoked),
         "{outcomes:?}"
     );
+    assert_eq!(owner.renew_credential(&agent).await.unwrap_err().code(), ErrorCode::GrantRevoked);
     partners.wait_for_equal_heads().await;
     assert_eq!(station.node(1).operator().count_bodies(realm).await.unwrap().unavailable, 0);
 }

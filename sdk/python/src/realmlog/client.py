@@ -1,6 +1,5 @@
 """One signer's entry point: finding circles, creating realms and delegating."""
 
-import asyncio
 import re
 import secrets
 from collections.abc import Sequence
@@ -9,17 +8,17 @@ from typing import NoReturn, Self
 
 from .circle import Circle, create_descriptor
 from .connection import Connection, Request
-from .credential import Credential, Signer
-from .errors import RealmlogError, UnknownOutcomeError
-from .grants import commit_control_action, derive_agent_id, issue_agent_grant
+from .credential import Credential
+from .errors import RealmlogError
+from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .protocol import RULES_VERSION, ZERO_HASH, Fields, hash_name
+from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
+from .signer import Signer
 from .submission import Draft, sign_draft, submit_events
-from .types import get_time_after
 from .writer import Writer
 
 DEFAULT_LIFETIME_SECONDS = 3600
-RENEWAL_RETRY_DELAY_SECONDS = 1
 
 
 def select_by_name(kind: str, reference: str, views: list[Fields]) -> Fields:
@@ -70,9 +69,9 @@ class Client:
     async def open_circle(self, path: str) -> Circle:
         """Find `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id."""
         realm_name, *circle_names = path.rstrip("/").split("/")
-        authorization = self._signer.get_authorization()
-        request = Request("/v1/realms", {"reference": realm_name}, authorization=authorization)
-        realm = select_by_name("realm", realm_name, await self.connection.fetch_json(request))
+        request = Request("/v1/realms", {"reference": realm_name})
+        realms = await self._signer.fetch_json(self.connection, request)
+        realm = select_by_name("realm", realm_name, realms)
         session, _ = self._get_realm(realm["id"])
         listing = await session.fetch_json("/circles", min_commit=realm["head"]["commit_number"])
         circle_id = realm["id"]
@@ -104,14 +103,14 @@ class Client:
         name: str,
         *,
         circles: Sequence[Circle],
-        actions: Sequence[str],
+        actions: Sequence[str] = CONTENT_ACTIONS,
         lifetime: float = DEFAULT_LIFETIME_SECONDS,
         include_descendants: bool = False,
     ) -> Credential:
         """Create an agent or sub-agent that may do `actions` in `circles` for `lifetime` seconds.
 
-        An action is `read` or an action type, such as `record.put`. The agent never has more
-        rights than this client.
+        An action is `read` or an action type, such as `record.put`. By default the agent reads and
+        writes messages and records only. It never has more rights than this client.
         """
         issuer = self.credential
         if issuer.grant["delegation_depth"] == 0:
@@ -129,42 +128,43 @@ class Client:
             "identity_nonce": secrets.token_hex(16),
             "name_hash": hash_name(salt, name),
             "scope": scope,
-            "expires_at": get_time_after(lifetime),
             "delegation_depth": issuer.grant["delegation_depth"] - 1,
         }
-        return await issue_agent_grant(self.connection, issuer, terms, {"salt": salt, "text": name})
+        salted_name = {"salt": salt, "text": name}
+        return await run_as_issuer(
+            self._signer,
+            lambda parent: issue_agent_grant(self.connection, parent, terms, lifetime, salted_name),
+        )
 
     async def renew_grant(
-        self, credential: Credential, lifetime: float = DEFAULT_LIFETIME_SECONDS
+        self, credential: Credential, lifetime: float | None = None
     ) -> Credential:
-        """As its issuer, give an agent a new key. It keeps its id, scope and holds."""
-        issuer, grant = self.credential, credential.grant
-        if derive_agent_id(issuer.grant, grant["identity_nonce"]) != grant["agent"]:
-            message = f"only the issuer of grant {credential.grant_id} can renew it"
-            raise RealmlogError("invalid_request", message)
-        terms = {**grant, "expires_at": get_time_after(lifetime)}
-        return await issue_agent_grant(self.connection, issuer, terms)
+        """As its issuer, give an agent a new key. It keeps its id, scope, holds and lifetime."""
+        return await renew_agent(self.connection, self._signer, credential, lifetime)
 
-    async def run_renewal(
-        self, issuer: "Client", lifetime: float = DEFAULT_LIFETIME_SECONDS
-    ) -> NoReturn:
-        """Have `issuer` renew this client's grant whenever under half of `lifetime` remains.
+    async def run_renewal(self, issuer: "Client", lifetime: float | None = None) -> NoReturn:
+        """Have `issuer` renew this agent at half of its lifetime, and after its own renewals.
 
-        Run it as a task. It raises only if a renewal is refused.
+        Run it as a task. It raises only if a renewal is refused, as after a revocation.
         """
-        while True:
-            remaining = ((self.credential.grant["expires_at"] or 0) - get_time_after(0)) / 1000
-            await asyncio.sleep(max(0, remaining - lifetime / 2))
-            try:
-                self.credential = await issuer.renew_grant(self.credential, lifetime)
-            except RealmlogError as error:
-                if not (error.retryable or isinstance(error, UnknownOutcomeError)):
-                    raise
-                await asyncio.sleep(RENEWAL_RETRY_DELAY_SECONDS)
+        await run_renewal(issuer.connection, self._signer, issuer._signer, lifetime)
 
     async def revoke_grant(self, grant_id: str) -> None:
-        """Revoke one grant and its descendants. Other grants of a renewed agent stay valid."""
-        await commit_control_action(self.connection, self.credential, {"revoke": grant_id})
+        """Revoke a grant and its descendants.
+
+        If the grant is or ever was an agent's, all grants of that agent end, and it cannot be
+        renewed.
+        """
+        await self._commit_control_action({"revoke": grant_id})
+
+    async def revoke_single_grant(self, grant_id: str) -> None:
+        """Revoke only this grant and its descendants. An agent can still be renewed."""
+        await self._commit_control_action({"revoke_only": grant_id})
+
+    async def _commit_control_action(self, action: Fields) -> None:
+        await run_as_issuer(
+            self._signer, lambda issuer: commit_control_action(self.connection, issuer, action)
+        )
 
     def _get_realm(self, realm_id: str) -> tuple[RealmSession, Writer]:
         if realm_id not in self._realms:

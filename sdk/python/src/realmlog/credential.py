@@ -4,8 +4,6 @@ import base64
 import json
 import os
 import tempfile
-import time
-from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -16,8 +14,6 @@ from .protocol import BUNDLE, GRANT, READ_TOKEN, Domain, Fields, compute_evidenc
 from .types import Identity, get_time_after
 
 FILE_VERSION = 1
-TOKEN_LIFETIME_SECONDS = 3600
-RELOAD_INTERVAL_SECONDS = 1
 
 
 def sign_object(key: SigningKey, domain: Domain, encoded: bytes) -> tuple[str, bytes]:
@@ -27,10 +23,15 @@ def sign_object(key: SigningKey, domain: Domain, encoded: bytes) -> tuple[str, b
 
 
 class Credential:
-    """The key of a person or agent, and the evidence that its organization authorized it."""
+    """The key of a person or agent, and the evidence that its organization authorized it.
 
-    def __init__(self, key: SigningKey, bundle: bytes) -> None:
-        last_object = BUNDLE.decode(bundle)[-1]
+    `expires_at` is the earliest expiry from the person downward. `lifetime` is that of the signer's
+    own grant in seconds; if it is not given, it is the time from the grant's commit to its expiry.
+    """
+
+    def __init__(self, key: SigningKey, bundle: bytes, lifetime: float | None = None) -> None:
+        objects = BUNDLE.decode(bundle)
+        last_object = objects[-1]
         self.key = key
         self.bundle = bundle
         self.grant: Fields = last_object["grant"]["grant"]["content"]
@@ -41,6 +42,16 @@ class Credential:
         )
         if self.grant["subject_key"] != bytes(key.verify_key).hex():
             raise ValueError(f"the key is not the subject of grant {self.grant_id}")
+        chain = [item["grant"]["grant"]["content"] for item in objects if "grant" in item]
+        links = [grant for grant in chain if grant["kind"] != "administrator"] or chain
+        self.expires_at: int | None = min(
+            (grant["expires_at"] for grant in links if grant["expires_at"] is not None),
+            default=None,
+        )
+        if lifetime is None and self.grant["expires_at"] is not None:
+            committed_at = last_object["grant"]["proof"]["summary"]["timestamp"]
+            lifetime = max(1, round((self.grant["expires_at"] - committed_at) / 1000))
+        self.lifetime = lifetime
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
@@ -50,7 +61,10 @@ class Credential:
             if document["version"] != FILE_VERSION:
                 raise ValueError(f"version is {document['version']}, expected {FILE_VERSION}")
             key = SigningKey(bytes.fromhex(document["secret_key"]))
-            return cls(key, base64.b64decode(document["bundle"]))
+            lifetime_ms = document.get("lifetime_ms")
+            return cls(
+                key, base64.b64decode(document["bundle"]), lifetime_ms and lifetime_ms / 1000
+            )
         except (OSError, ValueError, LookupError, TypeError) as error:
             message = f"cannot load credential file {path}: {type(error).__name__} {error}"
             raise RealmlogError("invalid_request", message) from error
@@ -61,6 +75,7 @@ class Credential:
             "version": FILE_VERSION,
             "secret_key": bytes(self.key).hex(),
             "bundle": base64.b64encode(self.bundle).decode(),
+            "lifetime_ms": None if self.lifetime is None else round(self.lifetime * 1000),
         }
         descriptor, temporary_path = tempfile.mkstemp(dir=Path(path).parent)
         try:
@@ -71,6 +86,14 @@ class Credential:
             os.replace(temporary_path, path)
         finally:
             Path(temporary_path).unlink(missing_ok=True)
+
+    def is_expired(self) -> bool:
+        """Return whether `expires_at` has passed, by the local clock."""
+        return self.expires_at is not None and get_time_after(0) >= self.expires_at
+
+    def has_same_actor(self, other: "Credential") -> bool:
+        """Return whether `other` is a key of the same person or agent."""
+        return (self.identity, self.grant["agent"]) == (other.identity, other.grant["agent"])
 
     def create_read_token(self, lifetime: float) -> str:
         """Return a bearer token that reads as this signer for `lifetime` seconds."""
@@ -83,37 +106,3 @@ class Credential:
         )
         _, signature = sign_object(self.key, Domain.READ_TOKEN, encoded)
         return base64.urlsafe_b64encode(encoded + signature).decode().rstrip("=")
-
-
-class Signer:
-    """A client's current credential and read token. It follows renewals of a credential file."""
-
-    def __init__(self, source: Credential | str | Path) -> None:
-        self._path = None if isinstance(source, Credential) else Path(source).absolute()
-        self._loaded_at = time.monotonic()
-        self._credential = source if isinstance(source, Credential) else Credential.load(source)
-        self._authorization = ""
-        self._token_evidence_id = ""
-        self._token_renewal_time = 0.0
-
-    def get_credential(self) -> Credential:
-        if self._path and time.monotonic() - self._loaded_at >= RELOAD_INTERVAL_SECONDS:
-            self._loaded_at = time.monotonic()
-            # A missing or partly written file does not invalidate the loaded grant.
-            with suppress(RealmlogError):
-                self._credential = Credential.load(self._path)
-        return self._credential
-
-    def set_credential(self, credential: Credential) -> None:
-        self._credential, self._path = credential, None
-
-    def get_authorization(self) -> str:
-        credential = self.get_credential()
-        if (
-            credential.evidence_id != self._token_evidence_id
-            or time.time() >= self._token_renewal_time
-        ):
-            self._authorization = f"Bearer {credential.create_read_token(TOKEN_LIFETIME_SECONDS)}"
-            self._token_evidence_id = credential.evidence_id
-            self._token_renewal_time = time.time() + TOKEN_LIFETIME_SECONDS / 2
-        return self._authorization

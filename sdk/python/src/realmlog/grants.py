@@ -2,6 +2,8 @@
 
 import base64
 import secrets
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from nacl.signing import SigningKey
 
@@ -9,12 +11,37 @@ from .connection import Connection, Request
 from .credential import Credential, sign_object
 from .errors import RealmlogError, UnknownOutcomeError, convert_parse_errors
 from .protocol import CONTROL_EVENT, GRANT, Domain, Fields, compute_hash
+from .signer import Signer
+from .types import get_time_after
+
+T = TypeVar("T")
+
+# What an agent may do by default. None of these gives anyone access that outlives the agent.
+CONTENT_ACTIONS = (
+    "read",
+    "message.post",
+    "message.edit",
+    "message.redact",
+    "record.put",
+    "record.delete",
+)
 
 
 def derive_agent_id(parent: Fields, identity_nonce: str) -> str:
     return compute_hash(
         Domain.AGENT, bytes.fromhex(parent["person"] + parent["agent"] + identity_nonce)
     )
+
+
+async def run_as_issuer(signer: Signer, submit: Callable[[Credential], Awaitable[T]]) -> T:
+    """Run `submit` again if it fails because the signer's grant has since been renewed."""
+    while True:
+        issuer = signer.get_credential()
+        try:
+            return await submit(issuer)
+        except RealmlogError as error:
+            if not await signer.wait_for_renewal(issuer, error.code):
+                raise
 
 
 async def commit_control_action(
@@ -53,13 +80,18 @@ async def commit_control_action(
 
 
 async def issue_agent_grant(
-    connection: Connection, issuer: Credential, terms: Fields, name: Fields | None = None
+    connection: Connection,
+    issuer: Credential,
+    terms: Fields,
+    lifetime: float | None,
+    name: Fields | None = None,
 ) -> Credential:
-    """Grant a new key `terms`: the identity nonce, name hash, scope, expiry and depth."""
+    """Grant a new key `terms`: the identity nonce, name hash, scope and depth."""
     key = SigningKey.generate()
     grant = {
         **terms,
         **issuer.identity,
+        "expires_at": None if lifetime is None else get_time_after(lifetime),
         "kind": "agent",
         "parent": issuer.grant_id,
         "subject_key": bytes(key.verify_key).hex(),
@@ -71,4 +103,4 @@ async def issue_agent_grant(
     action = {"grant": {"content": grant, "signature": signature.hex()}}
     outcome = await commit_control_action(connection, issuer, action, name)
     with convert_parse_errors("the bundle of the committed grant"):
-        return Credential(key, base64.b64decode(outcome["bundle"]))
+        return Credential(key, base64.b64decode(outcome["bundle"]), lifetime)

@@ -175,7 +175,7 @@ CONTROL_EVENT = define_struct(
     organization=HASH,
     signer=OPTIONAL_HASH,
     basis=BASIS,
-    action=define_enum(grant=define_signed(GRANT), revoke=HASH),
+    action=define_enum(grant=define_signed(GRANT), revoke=HASH, revoke_only=HASH),
 )
 READ_TOKEN = define_struct(evidence_id=HASH, audience=HASH, expires_at=U64)
 

@@ -4,10 +4,10 @@ import time
 from typing import Any
 
 from .connection import Connection, Request
-from .credential import Signer
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
 from .proofs import verify_commit_signature, verify_inclusion
 from .protocol import ZERO_HASH, Fields
+from .signer import Signer
 from .submission import Failure, Submission
 from .types import Committed, Head
 
@@ -39,7 +39,7 @@ class RealmSession:
         )
 
     async def fetch_json(self, path: str, **query: Any) -> Any:
-        response = await self.connection.fetch_json(self.create_request(path, **query))
+        response = await self.signer.fetch_json(self.connection, self.create_request(path, **query))
         head = response.get("head", response)
         self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
         return response

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from .errors import RealmlogError
 from .protocol import MAX_BODY_BYTES, Fields
 from .session import RealmSession
+from .signer import GRANT_ERROR_CODES
 from .submission import Draft, Failure, Submission, sign_draft, submit_events
 from .types import Committed
 
@@ -100,7 +101,9 @@ class Writer:
         if not signed:
             return []
         outcomes = await submit_events(session.connection, [item for _, item in signed])
-        was_renewed = session.signer.get_credential().grant_id != credential.grant_id
+        codes = {outcome.error.code for outcome in outcomes if isinstance(outcome, Failure)}
+        grant_error_code = max(codes & GRANT_ERROR_CODES, default="")
+        was_renewed = await session.signer.wait_for_renewal(credential, grant_error_code)
         replaced = []
         for (write, submission), outcome in zip(signed, outcomes, strict=True):
             if can_replace and needs_replacement(submission, outcome, was_renewed):
@@ -120,5 +123,5 @@ def needs_replacement(submission: Submission, outcome: Fields | Failure, was_ren
     if outcome.status == "expired":
         return True
     code = outcome.error.code
-    is_outdated = code == "role_newer_than_basis" or (code == "grant_expired" and was_renewed)
+    is_outdated = code == "role_newer_than_basis" or (code in GRANT_ERROR_CODES and was_renewed)
     return is_outdated and not submission.was_unknown

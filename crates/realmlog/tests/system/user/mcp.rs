@@ -67,7 +67,7 @@ async fn agent_works_through_every_tool() {
     assert_eq!(conflict["error"]["code"], "version_conflict");
     // The renewed credential is picked up, and it keeps the hold.
     cli.run_json("grant renew agent.json").await;
-    alice.revoke_grant(agent.credential().grant_id()).await.unwrap();
+    alice.revoke_single_grant(agent.credential().grant_id()).await.unwrap();
     call("put", json!({ "key": "task", "value": "done", "expected_version": version })).await;
     assert_eq!(call("get", json!({ "key": "task" })).await["record"]["value"]["text"], "done");
     call("post", json!({ "text": "finished" })).await;

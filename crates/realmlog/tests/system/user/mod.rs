@@ -1,5 +1,6 @@
 //! What people and agents use: the HTTP API, the Rust SDK, the commands, MCP and the console.
 
+mod agents;
 mod browser;
 mod commands;
 mod confidentiality;

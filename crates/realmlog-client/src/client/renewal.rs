@@ -1,0 +1,128 @@
+//! Renews grants, once or for as long as an agent runs.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use realmlog_protocol::{ErrorCode, Grant, GrantKind, PublicKey, SigningKey};
+
+use crate::{
+    Client, ClientError, Credential, GrantRequest, Result, get_current_time, get_time_after,
+};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Timers stop while the machine is suspended, so the wall clock is polled.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// As the issuer of `credential`, binds a new key to the same identity, with the same scope and
+    /// lifetime. The old grant stays valid until it expires, and the agent keeps its holds. Fails
+    /// with `grant_revoked` if the agent has been revoked.
+    pub async fn renew_credential(&self, credential: &Credential) -> Result<Credential> {
+        self.renew_grant(credential.grant(), credential.find_lifetime()).await
+    }
+
+    /// Like [`Self::renew_credential`], with another `lifetime`. `None` keeps the grant's expiry.
+    pub async fn renew_grant(
+        &self,
+        grant: &Grant,
+        lifetime: impl Into<Option<Duration>>,
+    ) -> Result<Credential> {
+        let (key, lifetime) = (SigningKey::generate(), lifetime.into());
+        let mut request = self.create_renewal(grant, key.public_key())?;
+        if let Some(lifetime) = lifetime {
+            request = request.with_lifetime(lifetime);
+        }
+        Ok(self.issue_credential(key, request).await?.with_lifetime(lifetime))
+    }
+
+    /// Like [`GrantRequest::renewal`], but fails if this client would create another identity
+    /// because it is not the issuer of `grant`.
+    pub fn create_renewal(&self, grant: &Grant, subject_key: PublicKey) -> Result<GrantRequest> {
+        let (issuer, request) = (self.credential(), GrantRequest::renewal(grant, subject_key));
+        let renewed =
+            Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
+        if renewed.get_actor() != grant.get_actor() {
+            let message = format!(
+                "only the issuer of grant {} can bind a new key to its identity",
+                grant.compute_id()
+            );
+            return Err(ClientError::InvalidInput(message));
+        }
+        Ok(request)
+    }
+
+    /// Has `issuer` renew this agent when half of its lifetime has passed, and whenever `issuer`
+    /// has been renewed. A `lifetime` of `None` keeps the current one. Returns only if a renewal is
+    /// refused, as after a revocation; spawn it as a task.
+    pub async fn run_renewal(
+        self,
+        issuer: Client,
+        lifetime: impl Into<Option<Duration>>,
+    ) -> Result<Infallible> {
+        let _renewer_handle = self.signer.lock().renewer_handle.clone();
+        let lifetime = lifetime.into().or(self.credential().find_lifetime());
+        loop {
+            issuer.wait_until_renewal_is_due(&self.credential(), lifetime).await;
+            self.set_credential(
+                issuer.renew_with_retries(&self.credential(), lifetime, |_| {}).await?,
+            );
+        }
+    }
+
+    /// As the issuer of `credential`, waits until under half of `lifetime` remains, or until this
+    /// client has a newer grant than the one with which `credential` would end.
+    pub async fn wait_until_renewal_is_due(
+        &self,
+        credential: &Credential,
+        lifetime: Option<Duration>,
+    ) {
+        let Grant { parent, expires_at, .. } = *credential.grant();
+        loop {
+            let expiry = credential.find_expiry().unwrap_or(u64::MAX);
+            let remaining = Duration::from_millis(expiry.saturating_sub(get_current_time()));
+            tokio::time::sleep((remaining / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+            if credential.is_expired()
+                || lifetime.is_some_and(|lifetime| expires_at < Some(get_time_after(lifetime / 2)))
+                || parent != Some(self.reload_credential().grant_id())
+            {
+                return;
+            }
+        }
+    }
+
+    /// Renews an agent for a process that runs unattended: an outage is retried without a limit.
+    /// `report_retry` receives each failure that is retried.
+    pub async fn renew_with_retries(
+        &self,
+        credential: &Credential,
+        lifetime: Option<Duration>,
+        mut report_retry: impl FnMut(&ClientError),
+    ) -> Result<Credential> {
+        if credential.grant().kind != GrantKind::Agent {
+            // The station lets an administrator give a new key to a revoked person.
+            let message = "only an agent's grant can be renewed automatically";
+            return Err(ClientError::InvalidInput(message.into()));
+        }
+        let mut backoff = None;
+        loop {
+            let error = match self.renew_grant(credential.grant(), lifetime).await {
+                Ok(renewed) => return Ok(renewed),
+                Err(error) => error,
+            };
+            match error.code() {
+                code if code.is_retryable() => backoff = None,
+                // A suspend has outdated the request, or the issuer awaits its own renewal.
+                ErrorCode::GrantExpired | ErrorCode::UnknownGrant | ErrorCode::StaleBasis => {
+                    let transport = self.connection.transport();
+                    if !backoff.get_or_insert_with(|| transport.start_backoff()).wait().await {
+                        return Err(error);
+                    }
+                }
+                _ => return Err(error),
+            }
+            report_retry(&error);
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
