@@ -25,6 +25,8 @@ class Signer:
 
     def __init__(self, source: Credential | str | Path) -> None:
         self.renewer_count = 0
+        self._authorization = ""
+        self._token_renewal_time = 0.0
         self._path: Path | None = None
         self._loaded_at = time.monotonic()
         if not isinstance(source, Credential):
@@ -94,8 +96,7 @@ class Signer:
         self._credential = credential
         self._was_valid_when_set = not credential.is_expired()
         self._renewal_deadline: float | None = None
-        self._authorization = ""
-        self._token_renewal_time: float = 0
+        self._token_renewal_time = 0.0
 
     def _expects_renewal(self) -> bool:
         """A file that had already expired when it was loaded shows that nothing renews it."""
