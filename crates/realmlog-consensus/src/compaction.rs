@@ -14,6 +14,7 @@ use crate::replica::Replica;
 const RETENTION_FACTOR: u64 = 2;
 const CATCH_UP_RETENTION_FACTOR: u64 = 32;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_URGENT_INTERVAL: Duration = Duration::from_secs(5);
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Bounds the log by size and by age for as long as the replica runs.
@@ -24,7 +25,9 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
         tokio::time::sleep(MAX_CHECK_INTERVAL.min(config.checkpoint_interval / 4)).await;
         let now = Instant::now();
         let is_due = now - checkpoint_current_at >= config.checkpoint_interval
-            || replica.uncheckpointed_bytes.load(Ordering::Relaxed) >= config.checkpoint_log_bytes;
+            || replica.uncheckpointed_bytes.load(Ordering::Relaxed) >= config.checkpoint_log_bytes
+            || (now - checkpoint_current_at >= MIN_URGENT_INTERVAL
+                && machine.is_checkpoint_urgent().await);
         if machine.get_applied().last == machine.get_checkpoint().last
             || (is_due && write_checkpoint(&replica).await.is_ok())
         {

@@ -58,6 +58,7 @@ trait ErasedMachine: Send {
         proposals: Vec<CommittedProposal<AnyValue>>,
     ) -> BoxFuture<'_, Result<Vec<AnyValue>>>;
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob>;
+    fn is_checkpoint_urgent(&self) -> bool;
     fn export_snapshot(&mut self) -> Result<Snapshot>;
     fn install_snapshot(&mut self, directory: &Path) -> Result<()>;
     fn reset(&mut self) -> Result<()>;
@@ -80,6 +81,10 @@ impl<M: StateMachine> ErasedMachine for M {
 
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob> {
         StateMachine::begin_checkpoint(self, metadata)
+    }
+
+    fn is_checkpoint_urgent(&self) -> bool {
+        StateMachine::is_checkpoint_urgent(self)
     }
 
     fn export_snapshot(&mut self) -> Result<Snapshot> {
@@ -163,6 +168,10 @@ impl MachineHost {
 
     pub fn get_checkpoint(&self) -> AppliedState {
         self.checkpoint.lock().clone()
+    }
+
+    pub async fn is_checkpoint_urgent(&self) -> bool {
+        self.machine.lock().await.machine.is_checkpoint_urgent()
     }
 
     /// Applies `proposals`, which lead to `next_state`.

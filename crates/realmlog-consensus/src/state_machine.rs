@@ -32,6 +32,11 @@ pub trait StateMachine: Send + 'static {
     /// another, `export_snapshot`, `install_snapshot` or `reset`.
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError>;
 
+    /// Returns whether a checkpoint should not wait for its interval. It is polled once per second.
+    fn is_checkpoint_urgent(&self) -> bool {
+        false
+    }
+
     /// Opens the files of the last durable checkpoint, to send them to another replica.
     fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError>;
 

@@ -21,8 +21,8 @@ pub enum FederationError {
     InvalidResponse(String),
     #[error("no reachable node supplied evidence {0}")]
     EvidenceUnavailable(EvidenceId),
-    #[error("no reachable node supplied {body_count} bodies of realm {realm}")]
-    BodiesUnavailable { realm: RealmId, body_count: u64 },
+    #[error("bodies of realm {realm} are missing: {cause}")]
+    BodiesUnavailable { realm: RealmId, cause: String },
     #[error("realm {0} is stopped on this node")]
     RealmStopped(RealmId),
     #[error("the commits are certified only by a retired station key")]

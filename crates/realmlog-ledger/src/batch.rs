@@ -26,7 +26,7 @@ pub struct LedgerBatch<'a> {
     pub(crate) copied_commits: Vec<CommitNotice>,
     pub(crate) copy_frame_bytes: usize,
     /// Whether the batch wrote something that cannot be fetched again.
-    needs_flush: bool,
+    pub(crate) needs_flush: bool,
 }
 
 impl Ledger {

@@ -1,13 +1,12 @@
-//! Bodies: storing them with or after their commit, reading them, and redacting them.
+//! Bodies: storing them after their commit, and reading them.
 
-use realmlog_protocol::{Action, Body, CircleId, Cursor, Event, MessageReference};
+use realmlog_protocol::{Body, Cursor};
 use realmlog_store::{BodyLocation, Result};
 
-use crate::commit_facts::{CommitFacts, EntryKind};
-use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::commit_record::{SALT_BYTES, select_body_log};
 use crate::content::Content;
-use crate::keys::{Key, hash_identity};
+use crate::keys::Key;
+use crate::ledger::LedgerKind;
 use crate::realm::Realm;
 use crate::realm_reader::{LocatedEntry, RealmReader};
 use crate::side_record::SideRecord;
@@ -17,8 +16,11 @@ use crate::side_record::SideRecord;
 pub enum BodyStatus {
     /// The body is stored.
     Present(Body),
-    /// The event has no body, or the body was not requested, has not been received or has expired.
+    /// The event has no body, or the body was not requested or has not been received.
     Unavailable,
+    /// The body has expired on this node, or the realm's station lacks it. In the second case it
+    /// becomes present if another member supplies it after all.
+    Gone,
     /// The event is a post or an edit of a redacted message.
     Redacted,
 }
@@ -39,8 +41,25 @@ impl RealmReader<'_> {
         Ok(match self.read_body(entry)? {
             Some(body) => BodyStatus::Present(body),
             None if self.is_redacted(&entry.stored.entry.event)? => BodyStatus::Redacted,
+            None if self.is_body_gone(entry)? => BodyStatus::Gone,
             None => BodyStatus::Unavailable,
         })
+    }
+
+    /// Judges an `entry` whose body is neither readable nor redacted.
+    fn is_body_gone(&self, entry: &LocatedEntry) -> Result<bool> {
+        let event = &entry.stored.entry.event;
+        if event.body.is_none() {
+            return Ok(false);
+        }
+        if let Some(location) = self.locate_body(entry)? {
+            // Otherwise a redaction after this reader's head has erased it.
+            return Ok(self.content.store.is_body_expired(&location));
+        }
+        let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));
+        Ok(self.content.kind == LedgerKind::Governed
+            || entry.position.commit_number
+                < self.content.missing_bodies.lock().get_gone_end(realm, &circle))
     }
 
     /// Returns where the body of `entry` was stored, even if it has been erased since.
@@ -68,133 +87,9 @@ impl RealmReader<'_> {
             && self.locate_body(entry)?.is_none()
             && !self.is_redacted(event)?)
     }
-
-    pub fn is_redacted(&mut self, event: &Event) -> Result<bool> {
-        match &event.action {
-            Action::MessagePost if self.view.has_redactions => {
-                let id = event.compute_id();
-                self.has_redaction(Key::RedactedPost(&id), |_, reference| reference.post == id)
-            }
-            Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference),
-            _ => Ok(false),
-        }
-    }
-
-    fn is_message_redacted(
-        &mut self,
-        circle: CircleId,
-        message: &MessageReference,
-    ) -> Result<bool> {
-        if !self.view.has_redactions {
-            return Ok(false);
-        }
-        let message_id = message.compute_message_id(self.view.head.realm, circle);
-        self.has_redaction(Key::Redaction(&message_id), |redacted_circle, reference| {
-            (redacted_circle, reference) == (circle, message)
-        })
-    }
-
-    fn has_redaction(
-        &mut self,
-        key: Key,
-        is_match: impl Fn(CircleId, &MessageReference) -> bool,
-    ) -> Result<bool> {
-        let redactions = self.list_matching_entries(key, 0,
-|stored| matches!(stored.entry.event.action, Action::MessageRedact(_)),
-|event| matches!(&event.action, Action::MessageRedact(target) if is_match(event.circle, target)))?;
-        Ok(!redactions.is_empty())
-    }
-
-    /// Indexes the redaction in the chunk at `location`, and lists the post and the edits that it
-    /// is the first to cover.
-    fn redact_message(
-        &mut self,
-        circle: CircleId,
-        message: &MessageReference,
-        location: u64,
-    ) -> Result<Vec<LocatedEntry>> {
-        let mut covered = Vec::new();
-        let author_fingerprint =
-            hash_identity(self.content.store.get_key_hasher(), &message.author) as u32;
-        // The reducer accepts a reference to any event, so the post must be matched here.
-        let mut posts = self.list_matching_entries(
-            Key::Event(&message.post),
-            0,
-            |stored| {
-                stored.entry.event.action == Action::MessagePost
-                    && stored.author_fingerprint == author_fingerprint
-            },
-            |event| event.circle == circle && event.compute_id() == message.post,
-        )?;
-        if let Some(post) = posts.pop()
-            && !self.is_redacted(&post.stored.entry.event)?
-        {
-            self.content.insert_key(Key::RedactedPost(&message.post), location);
-            covered.push(post);
-        }
-        if !self.is_message_redacted(circle, message)? {
-            let message_id = message.compute_message_id(self.view.head.realm, circle);
-            self.content.insert_key(Key::Redaction(&message_id), location);
-            covered.extend(self.list_matching_entries(
-                Key::Edit(&message_id),
-                0,
-                |stored| stored.entry.event.action == Action::MessageEdit(*message),
-                |event| event.circle == circle,
-            )?);
-        }
-        Ok(covered)
-    }
 }
 
 impl Content {
-    /// Hides and queues for erasure the bodies that `commit`, stored at `commit_location`, redacts,
-    /// and those of its edits of messages that are already redacted.
-    pub fn apply_redactions(
-        &self,
-        realm: &mut Realm,
-        commit: &CommitFacts,
-        commit_location: u64,
-    ) -> Result<()> {
-        for (entry_index, entry) in commit.entries.iter().enumerate() {
-            let (EntryKind::Redaction(target) | EntryKind::Edit(target)) = &entry.kind else {
-                continue;
-            };
-            let &(circle, ref message) = &**target;
-            let is_redaction = matches!(entry.kind, EntryKind::Redaction(_));
-            realm.summary.view.has_redactions |= is_redaction;
-            let mut reader = RealmReader::new(self, &realm.summary.view);
-            if !is_redaction && !reader.is_message_redacted(circle, message)? {
-                continue;
-            }
-            let find_stored = || {
-                let position =
-                    Cursor { commit_number: commit.header.number, entry_index: entry_index as u32 };
-                let stored = RealmReader::starting_at(self, realm, position.commit_number)
-                    .peek_entry(position, false)?;
-                stored.ok_or_else(|| {
-                    self.build_corruption_error(format!("event {} is not stored", entry.event_id))
-                })
-            };
-            let covered = if is_redaction {
-                let is_in_first_chunk = entry_index < MAX_CHUNK_ENTRIES;
-                let location =
-                    if is_in_first_chunk { commit_location } else { find_stored()?.chunk_location };
-                reader.redact_message(circle, message, location)?
-            } else {
-                vec![find_stored()?]
-            };
-            for entry in covered {
-                if let Some(body) = reader.locate_body(&entry)?
-                    && self.state.lock().erasures.queue_body(body)
-                {
-                    let body_bytes = &mut realm.summary.usage.body_bytes;
-                    *body_bytes = body_bytes.saturating_sub(body.length.into());
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Stores `body` for the entry at `position` and returns whether it was needed.
     pub fn store_late_body(
         &self,

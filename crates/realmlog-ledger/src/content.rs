@@ -21,6 +21,7 @@ use crate::erasure::{DroppedRealm, ErasureQueue};
 use crate::error::{LedgerError, Result};
 use crate::evidence::RecentIdSet;
 use crate::keys::{Key, REALM_STATE_NAMESPACE};
+use crate::ledger::LedgerKind;
 use crate::missing_bodies::MissingBodies;
 use crate::realm::{Realm, ResidentState, SharedRealm};
 
@@ -33,7 +34,18 @@ pub(crate) struct LedgerState {
     pub erasures: ErasureQueue,
 }
 
+impl LedgerState {
+    pub fn set_metadata(&mut self, realm: RealmId, name: String, value: Option<Bytes>) {
+        let values = self.metadata.entry(name).or_default();
+        match value {
+            Some(value) => values.insert(realm, value),
+            None => values.remove(&realm),
+        };
+    }
+}
+
 pub(crate) struct Content {
+    pub kind: LedgerKind,
     pub store: Store,
     /// The epoch of the change cursor, which identifies this content.
     pub epoch: u64,
@@ -167,6 +179,7 @@ impl Content {
         let Some(shared) = self.realms.write().remove(id) else { return };
         let mut realm = shared.write();
         realm.is_dropped = true;
+        self.set_early_redactions(&mut realm, None);
         self.changes.lock().remove_realm(&realm);
         let locations = realm.summary.view.start_location..end_location;
         self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));

@@ -9,6 +9,7 @@ use realmlog_store::{BodyLocation, Record, Result, StoreReader};
 
 use crate::commit_record::{ChunkHeader, decode_chunk};
 use crate::content::Content;
+use crate::ledger::Ledger;
 use crate::side_record::SideRecord;
 
 /// Bounds the record bytes that one maintenance pass scans for a dropped realm's bodies.
@@ -51,7 +52,25 @@ impl ErasureQueue {
     }
 }
 
+impl Ledger {
+    /// Returns whether the bodies of a dropped realm cannot be erased before the next checkpoint.
+    /// Later redactions do not reach them, so the owner of a governed ledger must make one soon.
+    pub fn is_erasure_awaiting_checkpoint(&self) -> bool {
+        self.shared.lock_content().is_erasure_awaiting_checkpoint()
+    }
+}
+
 impl Content {
+    pub fn is_erasure_awaiting_checkpoint(&self) -> bool {
+        let last = self.state.lock().erasures.dropped_realms.last().cloned();
+        last.is_some_and(|realm| !self.is_drop_durable(&realm))
+    }
+
+    /// Until the drop is in a checkpoint, a restart can bring the realm back.
+    fn is_drop_durable(&self, realm: &DroppedRealm) -> bool {
+        realm.unscanned_locations.end < self.store.get_checkpoint_ends().get_record_end()
+    }
+
     /// Erases all redacted bodies and a bounded part of those of dropped realms. One thread at a
     /// time may call it.
     pub fn erase_queued_bodies(&self) -> Result<()> {
@@ -67,13 +86,7 @@ impl Content {
         let mut remaining_bytes = MAX_SCANNED_BYTES;
         while remaining_bytes > 0 {
             let first = self.state.lock().erasures.dropped_realms.first().cloned();
-            // Until the drop is in a checkpoint, a restart can bring the realm back.
-            let checkpoint_end = self.store.get_checkpoint_ends().get_record_end();
-            let Some(mut realm) =
-                first.filter(|realm| realm.unscanned_locations.end < checkpoint_end)
-            else {
-                break;
-            };
+            let Some(mut realm) = first.filter(|realm| self.is_drop_durable(realm)) else { break };
             let bodies = self.scan_dropped_realm(&mut realm, &mut remaining_bytes)?;
             if !self.store.discard_bodies(bodies)? {
                 break;

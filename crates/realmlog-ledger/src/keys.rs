@@ -30,6 +30,8 @@ pub(crate) enum Key<'a> {
     ControlLookup(&'a Hash),
     /// The mountain range over this many commit hashes.
     CommitHashes(&'a RealmId, u64),
+    /// The chunks that hold redactions that named this post before it was in the log.
+    EarlyRedaction(&'a EventId),
 }
 
 impl Key<'_> {
@@ -51,6 +53,7 @@ impl Key<'_> {
             Self::CommitHashes(realm, count) => {
                 hasher.hash_sequence_number(12, realm.as_bytes(), count)
             }
+            Self::EarlyRedaction(id) => hasher.hash_id(13, id.as_bytes()),
         }
     }
 }

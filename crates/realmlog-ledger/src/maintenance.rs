@@ -90,14 +90,18 @@ impl Shared {
         let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
         let mut unloading = Schedule::new(self.options.idle_realm_timeout);
         while !is_stopping.load(Ordering::Acquire) {
-            if erasure.restart_if_due(false) {
+            let is_erasure_due = erasure.restart_if_due(false);
+            if is_erasure_due {
                 self.run_task("erasure", Content::erase_queued_bodies);
                 if let Some(retention) = self.options.message_retention {
                     self.run_task("retention", |content| content.expire_bodies(retention));
                 }
             }
             if self.kind == LedgerKind::Mirror
-                && checkpoint.restart_if_due(self.has_mirror_checkpoint_bytes())
+                && checkpoint.restart_if_due(
+                    self.has_mirror_checkpoint_bytes()
+                        || (is_erasure_due && self.lock_content().is_erasure_awaiting_checkpoint()),
+                )
                 && self.count_unsaved_record_bytes() > 0
                 && !self.lock_content().store.is_disk_full()
             {

@@ -3,8 +3,10 @@
 //! This is derived from each entry as it is indexed, also during the replay of a mirror's tail, and
 //! saved with each checkpoint. No crash can therefore keep a commit and lose the fact that it lacks
 //! a body.
+//!
+//! A missing body is *in transit* until its circle is marked through its commit, and *gone* after.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_set};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,14 +15,18 @@ use realmlog_core::RealmState;
 use realmlog_protocol::{CircleId, Cursor, RealmId, decode, encode};
 use realmlog_store::StoreError;
 
+use crate::batch::LedgerBatch;
 use crate::content::Content;
 use crate::error::Result;
 use crate::ledger::Ledger;
 use crate::realm::Realm;
 use crate::realm_reader::RealmReader;
+use crate::side_record::SideRecord;
 
 /// The checkpoint's realm metadata that lists each incomplete circle and its first incomplete commit.
 const METADATA_NAME: &str = "incomplete_circles";
+/// The same for [`IncompleteCircle::gone_end`].
+const GONE_METADATA_NAME: &str = "gone_bodies";
 /// Beyond these counts a circle's cursors are replaced by a range of the log to scan.
 const MAX_CURSORS_PER_CIRCLE: usize = 8_192;
 const MAX_CURSORS: usize = 1 << 19;
@@ -30,12 +36,21 @@ const MAX_CURSORS: usize = 1 << 19;
 struct IncompleteCircle {
     scan_range: Range<u64>,
     cursors: BTreeSet<Cursor>,
+    /// The missing bodies of the commits before this one are gone.
+    gone_end: u64,
 }
 
 impl IncompleteCircle {
     /// Returns `None` if the circle is complete.
     fn get_first_commit(&self) -> Option<u64> {
         self.scan_range.clone().next().or_else(|| Some(self.cursors.first()?.commit_number))
+    }
+
+    /// Returns the part of `cursors` and of `scan_range` that is in `scope`.
+    fn select_positions(&self, scope: RepairScope) -> (btree_set::Range<'_, Cursor>, Range<u64>) {
+        let commit_number = if scope == RepairScope::All { 0 } else { self.gone_end };
+        let cursors = self.cursors.range(Cursor { commit_number, entry_index: 0 }..);
+        (cursors, self.scan_range.start.max(commit_number)..self.scan_range.end)
     }
 }
 
@@ -64,6 +79,20 @@ impl MissingBodies {
         self.update_circles(realm, |_, circle| *circle = IncompleteCircle::default());
     }
 
+    pub fn get_gone_end(&self, realm: &RealmId, circle: &CircleId) -> u64 {
+        let circle = self.realms.get(realm).and_then(|circles| circles.get(circle));
+        circle.map_or(0, |circle| circle.gone_end)
+    }
+
+    pub fn mark_gone(&mut self, realm: &RealmId, ids: &[CircleId], commit_count: u64) {
+        let Some(circles) = self.realms.get_mut(realm) else { return };
+        for id in ids {
+            if let Some(circle) = circles.get_mut(id) {
+                circle.gone_end = circle.gone_end.max(commit_count);
+            }
+        }
+    }
+
     /// Calls `shrink` for each circle of `realm`, and forgets those that are then complete.
     fn update_circles(
         &mut self,
@@ -84,12 +113,18 @@ impl MissingBodies {
 
     /// Adds the incomplete circles to the `metadata` of a checkpoint.
     pub fn save_circles(&self, metadata: &mut BTreeMap<String, BTreeMap<RealmId, Bytes>>) {
-        let values = self.realms.iter().map(|(realm, circles)| {
-            let list =
-                circles.iter().flat_map(|(id, circle)| Some(id).zip(circle.get_first_commit()));
-            (*realm, encode(&list.collect::<Vec<_>>()).into())
-        });
-        metadata.insert(METADATA_NAME.to_owned(), values.collect());
+        let encode_circles = |get_number: fn(&IncompleteCircle) -> Option<u64>| {
+            let values = self.realms.iter().filter_map(|(realm, circles)| {
+                let list = circles.iter().flat_map(|(id, circle)| Some(id).zip(get_number(circle)));
+                let list: Vec<_> = list.collect();
+                (!list.is_empty()).then(|| (*realm, encode(&list).into()))
+            });
+            values.collect()
+        };
+        let get_gone_end = |circle: &IncompleteCircle| Some(circle.gone_end).filter(|end| *end > 0);
+        metadata
+            .insert(METADATA_NAME.to_owned(), encode_circles(IncompleteCircle::get_first_commit));
+        metadata.insert(GONE_METADATA_NAME.to_owned(), encode_circles(get_gone_end));
     }
 }
 
@@ -103,25 +138,44 @@ struct RealmGeneration {
 impl Content {
     /// Reverses [`MissingBodies::save_circles`], before the tail is replayed.
     pub fn load_missing_bodies(&self) -> Result<(), StoreError> {
-        let values = self.state.lock().metadata.remove(METADATA_NAME);
-        for (realm, value) in values.into_iter().flatten() {
-            let list: Vec<(CircleId, u64)> = decode(&value).map_err(|error| {
-                self.build_corruption_error(format!("{METADATA_NAME} of realm {realm}: {error}"))
-            })?;
+        for (realm, id, first_commit) in self.take_saved_circles(METADATA_NAME)? {
             let commit_count = self.inspect_realm(&realm, Realm::get_commit_count).unwrap_or(0);
-            let realms = &mut self.missing_bodies.lock().realms;
-            for (id, first_commit) in list.into_iter().filter(|(_, first)| *first < commit_count) {
+            if first_commit < commit_count {
+                let realms = &mut self.missing_bodies.lock().realms;
                 let circle = realms.entry(realm).or_default().entry(id).or_default();
                 circle.scan_range = first_commit..commit_count;
             }
         }
+        for (realm, id, gone_end) in self.take_saved_circles(GONE_METADATA_NAME)? {
+            self.missing_bodies.lock().mark_gone(&realm, &[id], gone_end);
+        }
         Ok(())
+    }
+
+    fn take_saved_circles(&self, name: &str) -> Result<Vec<(RealmId, CircleId, u64)>, StoreError> {
+        let (values, mut circles) = (self.state.lock().metadata.remove(name), Vec::new());
+        for (realm, value) in values.into_iter().flatten() {
+            let list: Vec<(CircleId, u64)> = decode(&value).map_err(|error| {
+                self.build_corruption_error(format!("{name} of realm {realm}: {error}"))
+            })?;
+            circles.extend(list.into_iter().map(|(id, number)| (realm, id, number)));
+        }
+        Ok(circles)
     }
 
     fn get_generation(&self, realm: &Realm) -> RealmGeneration {
         let ledger_epoch = self.changes.lock().cursor.epoch;
         RealmGeneration { ledger_epoch, start_location: realm.summary.view.start_location }
     }
+}
+
+/// Which missing bodies a [`RepairPlan`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairScope {
+    /// Those that are not marked as gone.
+    InTransit,
+    /// Also those that are.
+    All,
 }
 
 /// The missing bodies of some circles of one realm.
@@ -133,6 +187,9 @@ pub struct RepairPlan {
     pub cursors: Vec<Cursor>,
     /// The commits in which [`Ledger::list_missing_bodies`] finds all others. It may be empty.
     pub scan_range: Range<u64>,
+    /// The realm's commits when the plan was made.
+    pub commit_count: u64,
+    scope: RepairScope,
     generation: RealmGeneration,
 }
 
@@ -153,11 +210,12 @@ fn merge_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Range<u64> {
 }
 
 impl Ledger {
-    /// Returns `None` if every circle of `realm` for which `includes_circle` holds is complete.
-    /// It gets the state as in [`Ledger::read_membership`].
+    /// Returns `None` if no circle of `realm` for which `includes_circle` holds lacks a body in
+    /// `scope`. It gets the state as in [`Ledger::read_membership`].
     pub fn plan_body_repair(
         &self,
         realm: &RealmId,
+        scope: RepairScope,
         includes_circle: impl Fn(&RealmState, &CircleId) -> bool,
     ) -> Result<Option<RepairPlan>> {
         self.shared.read(|content| {
@@ -165,22 +223,26 @@ impl Ledger {
                 return Ok(None);
             }
             content.read_membership(realm, |stored, state| {
-                let generation = content.get_generation(stored);
-                let missing = content.missing_bodies.lock();
-                let circles = missing.realms.get(realm)?.iter();
-                let (ids, circles): (HashSet<CircleId>, Vec<&IncompleteCircle>) =
-                    circles.filter(|(id, _)| includes_circle(state, id)).unzip();
-                let mut cursors: Vec<_> =
-                    circles.iter().flat_map(|circle| &circle.cursors).copied().collect();
-                cursors.sort_unstable();
-                let scan_range =
-                    merge_ranges(circles.iter().map(|circle| circle.scan_range.clone()));
-                (!ids.is_empty()).then_some(RepairPlan {
-                    circles: ids,
-                    cursors,
-                    scan_range,
-                    generation,
-                })
+                let mut plan = RepairPlan {
+                    circles: HashSet::default(),
+                    cursors: Vec::new(),
+                    scan_range: 0..0,
+                    commit_count: stored.get_commit_count(),
+                    scope,
+                    generation: content.get_generation(stored),
+                };
+                for (id, circle) in content.missing_bodies.lock().realms.get(realm)? {
+                    let (cursors, range) = circle.select_positions(scope);
+                    if (cursors.clone().next().is_some() || !range.is_empty())
+                        && includes_circle(state, id)
+                    {
+                        plan.circles.insert(*id);
+                        plan.cursors.extend(cursors);
+                        plan.scan_range = merge_ranges([plan.scan_range, range].into_iter());
+                    }
+                }
+                plan.cursors.sort_unstable();
+                (!plan.circles.is_empty()).then_some(plan)
             })
         })
     }
@@ -218,9 +280,30 @@ impl Ledger {
             }
             content.missing_bodies.lock().update_circles(realm, |id, circle| {
                 if plan.circles.contains(id) && circle.scan_range.end <= plan.scan_range.end {
-                    circle.scan_range = 0..0;
+                    // The commits that the plan left out stay in the range.
+                    circle.scan_range.end =
+                        circle.select_positions(plan.scope).1.start.min(circle.scan_range.end);
                 }
             });
         });
+    }
+}
+
+impl LedgerBatch<'_> {
+    /// Marks the bodies of `plan` that are still missing as gone.
+    pub fn mark_bodies_gone(&mut self, realm: &RealmId, plan: &RepairPlan) -> Result<()> {
+        self.needs_flush = true;
+        self.ledger.shared.write(|content| {
+            content.inspect_realm(realm, |stored| {
+                if content.get_generation(stored) == plan.generation {
+                    content.write_side_record(SideRecord::GoneBodies {
+                        realm: *realm,
+                        circles: plan.circles.iter().copied().collect(),
+                        commit_count: plan.commit_count,
+                    });
+                }
+            });
+            Ok(())
+        })
     }
 }

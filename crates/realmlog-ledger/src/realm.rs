@@ -17,6 +17,7 @@ use crate::commit_facts::CommitFacts;
 use crate::error::{LedgerError, Result};
 use crate::keys::hash_identity;
 use crate::realm_reader::find_recent_index;
+use crate::redactions::EarlyRedactions;
 
 /// Commits within this much commit time of the head are summarized in memory, for rule V6.
 const RECENT_COMMIT_AGE_MS: u64 = 15_000;
@@ -123,6 +124,7 @@ pub(crate) struct Realm {
     /// Set by each use of the state and cleared by maintenance, which unloads idle realms.
     pub is_in_use: AtomicBool,
     pub is_dropped: bool,
+    pub early_redactions: Option<EarlyRedactions>,
 }
 
 impl Realm {
@@ -137,6 +139,7 @@ impl Realm {
             pending_captures: Vec::new(),
             is_in_use: AtomicBool::new(false),
             is_dropped: false,
+            early_redactions: None,
         }
     }
 

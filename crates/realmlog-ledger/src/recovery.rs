@@ -30,7 +30,8 @@ impl Content {
         options: &LedgerOptions,
     ) -> Result<Self> {
         let store = Store::open(directory, disk.clone(), options.segment_bytes)?;
-        let content = Self::load_checkpoint(store)?;
+        let content = Self::load_checkpoint(store, kind)?;
+        content.load_early_redactions()?;
         content.load_missing_bodies()?;
         let ends = match kind {
             LedgerKind::Governed => content.store.get_checkpoint_ends(),
@@ -41,7 +42,7 @@ impl Content {
     }
 
     /// Reads each realm's summary. States are loaded when they are first used.
-    fn load_checkpoint(store: Store) -> Result<Self> {
+    fn load_checkpoint(store: Store, kind: LedgerKind) -> Result<Self> {
         let mut changes = ChangeLog::new();
         let mut realms = HashMap::default();
         for id in store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
@@ -55,6 +56,7 @@ impl Content {
         changes.saved_sequence = changes.cursor.sequence;
         Ok(Self {
             state: Mutex::new(read_snapshot(&store, &LEDGER_STATE_KEY)?.unwrap_or_default()),
+            kind,
             store,
             epoch: changes.cursor.epoch,
             copy_encoder: Mutex::default(),

@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_crypto::MountainRange;
-use realmlog_protocol::{CommitCertificate, Cursor, EvidenceId, EvidenceObject, Hash, RealmId};
+use realmlog_protocol::{
+    CircleId, CommitCertificate, Cursor, EvidenceId, EvidenceObject, Hash, RealmId,
+};
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
 
@@ -22,6 +24,7 @@ pub(crate) enum SideRecord<'a> {
     DropRealm { realm: RealmId },
     Control { index: u64, lookup_keys: Vec<Hash>, content: Bytes },
     CommitHashes { realm: RealmId, range: MountainRange },
+    GoneBodies { realm: RealmId, circles: Vec<CircleId>, commit_count: u64 },
 }
 
 impl SideRecord<'_> {
@@ -63,15 +66,13 @@ impl Content {
                 self.update_realm(&realm, |realm| realm.summary.view.has_late_certificates = true);
             }
             SideRecord::Metadata { realm, name, value } => {
-                let mut state = self.state.lock();
-                let values = state.metadata.entry(name).or_default();
-                match value {
-                    Some(value) => values.insert(realm, value),
-                    None => values.remove(&realm),
-                };
+                self.state.lock().set_metadata(realm, name, value)
             }
             SideRecord::CommitHashes { realm, range } => {
                 insert_key(Key::CommitHashes(&realm, range.len()))
+            }
+            SideRecord::GoneBodies { realm, circles, commit_count } => {
+                self.missing_bodies.lock().mark_gone(&realm, &circles, commit_count)
             }
             SideRecord::DropRealm { realm } => self.remove_realm(&realm, location),
             SideRecord::Control { index, lookup_keys, .. } => {

@@ -78,8 +78,9 @@ async fn get_event(
     let create_error =
         || reject!(NotFound, "realm {realm} has no event {event_id} that the caller may read");
     let read = |source: &RealmSource<'_>| {
+        let initial_number = source.ledger.get_head(&realm).map(|head| head.number);
         let entry = source.ledger.read_event(&realm, &event_id)?;
-        let (entry, head) = source.read_state(|state| {
+        let (mut entry, head) = source.read_state(|state| {
             access::check_realm(state, &reader.bundle)?;
             let entry = entry.filter(|entry| {
                 state
@@ -88,6 +89,10 @@ async fn get_event(
             });
             Ok((entry.ok_or_else(create_error)?, build_head(state)?))
         })?;
+        if initial_number != Some(head.commit_number) {
+            // A commit up to `head` may have redacted the body since it was read.
+            entry = source.ledger.read_entry(&realm, entry.position)?.ok_or_else(create_error)?;
+        }
         let header = entry.entry.event.clone();
         let chain = state.build_chain_view(&*state.station.resolve_bundle(&header.evidence_id)?)?;
         Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })

@@ -82,7 +82,7 @@ impl RealmSource<'_> {
         let event = &entry.entry.event;
         let content = match &entry.body {
             _ if event.body.is_none() => return Ok(DecodedBody::from_status(BodyStatus::None)),
-            StoredBody::Unavailable => {
+            StoredBody::Unavailable | StoredBody::Gone => {
                 return Ok(DecodedBody::from_status(BodyStatus::Unavailable));
             }
             StoredBody::Redacted => return Ok(DecodedBody::from_status(BodyStatus::Redacted)),

@@ -9,7 +9,7 @@ use realmlog_protocol::{
 };
 
 use super::RealmPosition;
-use crate::{Client, Committed, Draft, Result};
+use crate::{Client, ClientError, Committed, Draft, Result};
 
 /// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
 const INITIAL_RULES_VERSION: u32 = 1;
@@ -84,13 +84,23 @@ impl Client {
         self.send(realm, circle, Action::MessageEdit(message), content).await
     }
 
-    /// Erases the content of a message and its edits.
+    /// Erases the content of a message and its edits, also if they commit later. Fails with
+    /// `invalid_request` if the post is in another circle.
     pub async fn redact_message(
         &self,
         realm: RealmId,
         circle: CircleId,
         message: MessageReference,
     ) -> Result<Committed> {
+        // The station checks this too, unless it runs version 0.1.
+        if let Ok(post) = self.get_event(realm, message.post).await
+            && post.event.circle != circle
+        {
+            return Err(ClientError::InvalidInput(format!(
+                "post {} is in circle {}, not {circle}",
+                message.post, post.event.circle
+            )));
+        }
         self.send(realm, circle, Action::MessageRedact(message), Bytes::new()).await
     }
 

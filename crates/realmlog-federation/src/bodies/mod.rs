@@ -5,11 +5,12 @@ mod repair;
 
 pub(crate) use early::EarlyBodies;
 use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
-use realmlog_ledger::BodyStatus;
+use realmlog_ledger::{BodyStatus, StoredEntry};
 use realmlog_protocol::{Body, CircleId, Cursor, Event, EventId, OrganizationId, RealmId};
 pub(crate) use repair::BodyRepairs;
 
 use crate::context::Context;
+use crate::error::{FederationError, Result};
 use crate::wire::{MAX_PAGE_BYTES, MAX_REQUEST_ITEMS};
 
 /// A circle's bodies go only to the station and to organizations with a member in the circle.
@@ -42,7 +43,8 @@ pub(crate) fn list_entries(
 }
 
 impl Context {
-    /// Returns one item for each of the first `cursors`, up to the page size.
+    /// Returns one item for each of the first `cursors`, up to the page size. The list ends at a
+    /// read error, because the caller takes a station's `None` to mean that the body is gone.
     pub fn serve_bodies(
         &self,
         caller: &OrganizationId,
@@ -52,7 +54,7 @@ impl Context {
         let mut bodies = Vec::new();
         let mut byte_count = 0;
         for cursor in cursors.iter().take(MAX_REQUEST_ITEMS) {
-            let body = self.read_entitled_body(caller, realm, *cursor);
+            let Ok(body) = self.read_entitled_body(caller, realm, *cursor) else { break };
             byte_count += body.as_ref().map_or(0, |body| body.content.len());
             bodies.push(body);
             if byte_count >= MAX_PAGE_BYTES as usize {
@@ -67,14 +69,18 @@ impl Context {
         caller: &OrganizationId,
         realm: &RealmId,
         cursor: Cursor,
-    ) -> Option<Body> {
-        let ledger = self.ledgers.select_ledger(realm)?;
-        let stored = ledger.read_entry(realm, cursor).ok()??;
-        let BodyStatus::Present(body) = stored.body else { return None };
-        let circle = stored.entry.event.get_body_circle(stored.event_id);
+    ) -> Result<Option<Body>> {
+        let Some(ledger) = self.ledgers.select_ledger(realm) else { return Ok(None) };
+        let Some(StoredEntry { body: BodyStatus::Present(body), entry, event_id, .. }) =
+            ledger.read_entry(realm, cursor)?
+        else {
+            return Ok(None);
+        };
+        let circle = entry.event.get_body_circle(event_id);
         let is_entitled = *caller == self.organization
             || ledger
-                .read_membership(realm, |state| is_entitled_to_circle(state, caller, &circle))?;
-        is_entitled.then_some(body)
+                .read_membership(realm, |state| is_entitled_to_circle(state, caller, &circle))
+                .ok_or(FederationError::Unavailable)?;
+        Ok(is_entitled.then_some(body))
     }
 }

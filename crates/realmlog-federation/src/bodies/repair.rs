@@ -1,32 +1,44 @@
 //! Fetches missing bodies: a circle's history after joining it, and bodies that a relay lacked.
+//! Those that the realm's station lacks too are marked as gone, so that nothing waits for them.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_ledger::{AppliedBatch, AppliedRun, RepairPlan};
-use realmlog_protocol::{Body, Cursor, RealmId, encode};
+use realmlog_ledger::{AppliedBatch, AppliedRun, RepairPlan, RepairScope};
+use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, encode};
 use realmlog_transport::{Link, Priority};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::is_entitled_to_circle;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::wire::{MAX_REQUEST_ITEMS, Message, Request, Response, STREAM_CHANNEL};
+use crate::wire::{MAX_REQUEST_ITEMS, Message, PageRequest, Request, Response, STREAM_CHANNEL};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The delay between the first `MAX_FAST_RETRIES` attempts doubles up to this.
 const MAX_FAST_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_FAST_RETRIES: u32 = 20;
-const SLOW_RETRY_DELAY: Duration = Duration::from_secs(600);
+const SLOW_RETRY_DELAY: Duration = Duration::from_secs(20);
+/// Bodies that are gone are requested again after this delay, which quadruples up to the maximum.
+const MIN_GONE_RETRY_DELAY: Duration = Duration::from_secs(15);
+const MAX_GONE_RETRY_DELAY: Duration = Duration::from_secs(6 * 3_600);
 const MAX_INLINE_BODIES: usize = 16;
 
-/// The realms with a repair task, which is notified of new work.
-pub(crate) type BodyRepairs = Mutex<HashMap<RealmId, Arc<Notify>>>;
+/// The task of a realm that lacks bodies.
+#[derive(Default)]
+pub(crate) struct BodyRepair {
+    /// Notified of new work.
+    wake_up: Arc<Notify>,
+    /// When the attempts began to fail, and the last error.
+    failure: Option<(Instant, String)>,
+}
+
+pub(crate) type BodyRepairs = Mutex<HashMap<RealmId, BodyRepair>>;
 
 impl Context {
     /// The mirror's listener. A change of membership may entitle the node to earlier bodies.
@@ -46,25 +58,24 @@ impl Context {
             }) == Some(true)
     }
 
-    /// Returns `None` if every circle to which the own organization is entitled is complete.
-    fn plan_body_repair(&self, realm: &RealmId) -> Result<Option<RepairPlan>> {
-        Ok(self.ledgers.mirror.plan_body_repair(realm, |state, circle| {
+    /// Returns `None` if no circle to which the own organization is entitled lacks a body in `scope`.
+    fn plan_body_repair(&self, realm: &RealmId, scope: RepairScope) -> Result<Option<RepairPlan>> {
+        Ok(self.ledgers.mirror.plan_body_repair(realm, scope, |state, circle| {
             is_entitled_to_circle(state, &self.organization, circle)
         })?)
     }
 
-    fn needs_body_repair(&self, realm: &RealmId) -> bool {
-        !matches!(self.plan_body_repair(realm), Ok(None))
+    fn needs_body_repair(&self, realm: &RealmId, scope: RepairScope) -> bool {
+        !matches!(self.plan_body_repair(realm, scope), Ok(None))
     }
 
     /// Starts a repair if the mirror lacks bodies of `realm` to which it is entitled.
     pub fn schedule_body_repair(self: &Arc<Self>, realm: RealmId) {
         match self.body_repairs.lock().entry(realm) {
-            Entry::Occupied(entry) => entry.get().notify_one(),
-            Entry::Vacant(entry) if self.needs_body_repair(&realm) => {
-                self.spawn_task(
-                    self.clone().run_body_repair(realm, entry.insert(Arc::default()).clone()),
-                );
+            Entry::Occupied(entry) => entry.get().wake_up.notify_one(),
+            Entry::Vacant(entry) if self.needs_body_repair(&realm, RepairScope::All) => {
+                let wake_up = entry.insert(BodyRepair::default()).wake_up.clone();
+                self.spawn_task(self.clone().run_body_repair(realm, wake_up));
             }
             Entry::Vacant(_) => {}
         }
@@ -72,28 +83,83 @@ impl Context {
 
     /// Ends the backoff of the repairs for which `link` is the first source.
     pub fn retry_body_repairs(&self, link: Link) {
-        for (realm, wake_up) in self.body_repairs.lock().iter() {
+        for (realm, repair) in self.body_repairs.lock().iter() {
             if matches!(link, Link::Sibling(_))
                 || self.get_mirrored_station(realm).map(Link::Organization) == Some(link)
             {
-                wake_up.notify_one();
+                repair.wake_up.notify_one();
             }
         }
     }
 
-    /// Makes one attempt to fetch, from `sources`, every missing body to which the node is entitled.
-    pub async fn repair_bodies(
+    /// Makes one attempt to fetch, from `sources`, the bodies in transit to which the node is
+    /// entitled. Succeeds if each is then stored, redacted or gone.
+    pub async fn repair_bodies(self: &Arc<Self>, realm: RealmId, sources: Vec<Link>) -> Result<()> {
+        let Some(plan) = self.plan_body_repair(&realm, RepairScope::InTransit)? else {
+            return Ok(());
+        };
+        let count_missing =
+            || self.ledgers.mirror.get_realm_usage(&realm).map(|usage| usage.missing_body_count);
+        let initial_count = count_missing();
+        if self.fetch_planned_bodies(realm, &plan, &mut sources.clone()).await? == 0 {
+            return Ok(());
+        }
+        let build_error = |cause| FederationError::BodiesUnavailable { realm, cause };
+        if !self.is_gateway() && count_missing() < initial_count {
+            return Err(build_error("the gateway is still fetching them".to_owned()));
+        }
+        // A realm that is behind may have another station by now.
+        if self.catch_up.is_lagging(&realm) {
+            return Err(build_error("the realm is catching up".to_owned()));
+        }
+        let Some(plan) = self.plan_body_repair(&realm, RepairScope::InTransit)? else {
+            return Ok(());
+        };
+        let last_number = plan.commit_count - 1;
+        let station = self.find_body_authority(&realm, last_number);
+        let station = station.ok_or(FederationError::RealmStopped(realm))?;
+        self.settle_bodies(realm, &plan, station).await.map_err(|error| {
+            build_error(format!("organization {station} has not supplied them: {error}"))
+        })
+    }
+
+    /// Returns the station of commit `number`, which holds every body through it that is not gone.
+    /// Its successor does only once it has certified a commit.
+    fn find_body_authority(&self, realm: &RealmId, number: u64) -> Option<OrganizationId> {
+        self.ledgers.mirror.read_membership(realm, |state| state.find_station_at(number))?
+    }
+
+    /// Fetches the bodies of `plan` from `station`, and marks those that it lacks as gone.
+    ///
+    /// A node that is behind or has lost data lacks bodies too. So its answers count only on a
+    /// session on which it has first served the plan's last commit, which it must certify to do.
+    async fn settle_bodies(
         self: &Arc<Self>,
         realm: RealmId,
-        mut sources: Vec<Link>,
+        plan: &RepairPlan,
+        station: OrganizationId,
     ) -> Result<()> {
-        let Some(plan) = self.plan_body_repair(&realm)? else { return Ok(()) };
-        let mut body_count = self.fetch_bodies(realm, plan.cursors.clone(), &mut sources).await?;
-        body_count += self.scan_and_fetch(realm, &plan, &mut sources).await?;
-        if body_count > 0 {
-            return Err(FederationError::BodiesUnavailable { realm, body_count });
+        let number = plan.commit_count - 1;
+        let page = PageRequest { realm, first_number: number, last_number: number, max_bytes: 1 };
+        let settle = async |link| -> Result<()> {
+            let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
+            self.call_peer(link, &Request::History(page), REQUEST_TIMEOUT).await?;
+            let mut sources = vec![link];
+            self.fetch_planned_bodies(realm, plan, &mut sources).await?;
+            if sources.is_empty() || session.is_closed() {
+                return Err(FederationError::Unavailable);
+            }
+            let mut batch = self.ledgers.mirror.begin_batch();
+            batch.mark_bodies_gone(&realm, plan)?;
+            Ok(batch.finish().map(drop)?)
+        };
+        let mut result = settle(Link::Organization(station)).await;
+        for link in self.list_bulk_links(station) {
+            if result.is_err() {
+                result = settle(link).await;
+            }
         }
-        Ok(())
+        result
     }
 
     /// Returns the station, other members, the former station and the siblings.
@@ -146,32 +212,65 @@ impl Context {
     }
 
     async fn run_body_repair(self: Arc<Self>, realm: RealmId, wake_up: Arc<Notify>) {
-        let mut failure_count = 0;
         if !self.is_gateway() {
             // The gateway fetches the same bodies and copies them here.
             sleep(3 * MIN_RETRY_DELAY).await;
         }
+        let mut gone_delay = MIN_GONE_RETRY_DELAY;
+        let mut gone_retry_time = Instant::now() + gone_delay;
         loop {
-            if let Err(error) = self.repair_bodies(realm, self.list_body_sources(&realm)).await {
-                tracing::debug!(%realm, %error, "bodies are still missing");
-                sleep(MAX_FAST_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8))))
-                    .await;
-                // No event reports the end of a local failure, so it never starts the slow retries.
-                let is_local = matches!(error, FederationError::Ledger(_));
-                failure_count += u32::from(!is_local || failure_count < MAX_FAST_RETRIES);
-                if failure_count > MAX_FAST_RETRIES {
-                    let _ = timeout(SLOW_RETRY_DELAY, wake_up.notified()).await;
+            self.repair_bodies_in_transit(realm, &wake_up).await;
+            if Instant::now() >= gone_retry_time {
+                if let Ok(Some(plan)) = self.plan_body_repair(&realm, RepairScope::All) {
+                    let sources = &mut self.list_body_sources(&realm);
+                    let _ = self.fetch_planned_bodies(realm, &plan, sources).await;
+                }
+                gone_delay = MAX_GONE_RETRY_DELAY.min(4 * gone_delay);
+                gone_retry_time = Instant::now() + gone_delay;
+            }
+            {
+                let mut repairs = self.body_repairs.lock();
+                if !self.needs_body_repair(&realm, RepairScope::All) {
+                    repairs.remove(&realm);
+                    return;
                 }
             }
-            let mut repairs = self.body_repairs.lock();
-            if !self.needs_body_repair(&realm) {
-                repairs.remove(&realm);
-                return;
+            if !self.needs_body_repair(&realm, RepairScope::InTransit) {
+                let _ = timeout_at(gone_retry_time.into(), wake_up.notified()).await;
             }
         }
     }
 
-    /// Returns the number of bodies in `range` that are still missing.
+    /// Repeats [`Self::repair_bodies`] until it succeeds.
+    async fn repair_bodies_in_transit(self: &Arc<Self>, realm: RealmId, wake_up: &Notify) {
+        for failure_count in 0.. {
+            let result = self.repair_bodies(realm, self.list_body_sources(&realm)).await;
+            if let Some(repair) = self.body_repairs.lock().get_mut(&realm) {
+                let failing_since = repair.failure.take().map_or_else(Instant::now, |(at, _)| at);
+                repair.failure =
+                    result.as_ref().err().map(|error| (failing_since, error.to_string()));
+            }
+            let Err(error) = result else { return };
+            tracing::debug!(%realm, %error, "bodies are still missing");
+            sleep(MAX_FAST_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))).await;
+            if failure_count >= MAX_FAST_RETRIES {
+                let _ = timeout(SLOW_RETRY_DELAY, wake_up.notified()).await;
+            }
+        }
+    }
+
+    /// Returns the number of bodies of `plan` that are still missing. Removes the `sources` that fail.
+    async fn fetch_planned_bodies(
+        self: &Arc<Self>,
+        realm: RealmId,
+        plan: &RepairPlan,
+        sources: &mut Vec<Link>,
+    ) -> Result<u64> {
+        let body_count = self.fetch_bodies(realm, plan.cursors.clone(), sources).await?;
+        Ok(body_count + self.scan_and_fetch(realm, plan, sources).await?)
+    }
+
+    /// Returns the number of bodies in the `scan_range` of `plan` that are still missing.
     async fn scan_and_fetch(
         self: &Arc<Self>,
         realm: RealmId,

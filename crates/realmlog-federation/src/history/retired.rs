@@ -2,13 +2,15 @@
 //! since rotated its key.
 //!
 //! Such commits never extend the mirror by themselves. A dry run first reduces the source's log in
-//! memory until it reaches a valid commit under a current key, which hashes all earlier ones. Only
-//! then are the same pages fetched again and applied.
+//! memory, from the mirror's head, until it reaches a valid commit under a current key, which hashes
+//! all earlier ones. Only then are the same pages fetched again and applied.
 
 use std::sync::Arc;
 
-use realmlog_core::{RealmState, VerifiedCommit, WindowHistory};
-use realmlog_protocol::{Hash, RealmId};
+use realmlog_core::{
+    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
+};
+use realmlog_protocol::{EventId, Hash, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::Context;
@@ -16,21 +18,56 @@ use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 
+/// The mirror's commits before `first_number`, followed by commits that are only in memory.
 struct DryRun {
-    state: RealmState,
+    context: Arc<Context>,
+    realm: RealmId,
+    first_number: u64,
+    /// Numbers its commits from 0.
     window: WindowHistory,
 }
 
 impl DryRun {
-    fn apply_commits(mut self, commits: &[VerifiedCommit]) -> Result<Self> {
-        for commit in commits {
-            let verdict = self.state.apply_commit(commit, &self.window);
-            verdict.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
-            if let Some(head) = self.state.get_head() {
-                self.window.append_commit(commit, head);
+    fn read_mirror<T>(
+        &self,
+        read: impl FnOnce(&dyn History) -> Result<T, Pending>,
+    ) -> Result<T, Pending> {
+        let mirror = &self.context.ledgers.mirror;
+        let result = mirror.read_state_with_history(&self.realm, |_, history| read(history));
+        result.map_err(|error| Pending::HistoryUnavailable(error.to_string()))?
+    }
+
+    fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
+        let mut loaded_ids = Vec::new();
+        while let Err(error) = state.apply_commit(commit, &*self) {
+            match error {
+                // A frontier's revocation log, which a restart has dropped from the cache.
+                CommitError::Pending(Pending::MissingEvidence(id)) if !loaded_ids.contains(&id) => {
+                    self.context.load_local_evidence(&id)?;
+                    loaded_ids.push(id);
+                }
+                _ => return Err(FederationError::InvalidResponse(error.to_string())),
             }
         }
-        Ok(self)
+        if let Some(head) = state.get_head() {
+            self.window.append_commit(commit, head);
+        }
+        Ok(())
+    }
+}
+
+impl History for DryRun {
+    fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
+        match commit_number.checked_sub(self.first_number) {
+            Some(index) => self.window.get_commit_summary(index),
+            None => self.read_mirror(|history| history.get_commit_summary(commit_number)),
+        }
+    }
+
+    fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending> {
+        Ok(self.window.contains_event(event_id, basis_number)?
+            || (basis_number < self.first_number
+                && self.read_mirror(|history| history.contains_event(event_id, basis_number))?))
     }
 }
 
@@ -44,9 +81,6 @@ impl Context {
     ) -> Result<()> {
         let origin = Origin { link: source, route: Route::CoveredHistory };
         for (request, expected_hash) in self.find_covered_pages(realm, source, last_number).await? {
-            if request.last_number < self.get_next_number(&realm) {
-                continue;
-            }
             let page = self.clone().fetch_page(origin, request).await?.delivery;
             if page.run.commits.last().map(VerifiedCommit::get_hash) != Some(expected_hash) {
                 let message = format!("the page at commit {} has changed", request.first_number);
@@ -57,17 +91,23 @@ impl Context {
         Ok(())
     }
 
-    /// Returns the request and last commit hash of each page through the first under a current key.
+    /// Returns the request and last commit hash of each page from the mirror's head through the
+    /// first page under a current key.
     async fn find_covered_pages(
         self: &Arc<Self>,
         realm: RealmId,
         source: Link,
         last_number: u64,
     ) -> Result<Vec<(PageRequest, Hash)>> {
+        let mirror = self.ledgers.mirror.clone();
+        let copy_state = move || mirror.read_state(&realm, RealmState::clone);
+        let state = self.workers.run_job(true, copy_state).await;
+        let mut state = state.unwrap_or_else(|| RealmState::new(realm));
+        let first_number = state.get_head().map_or(0, |head| head.header.number + 1);
         let mut dry_run =
-            DryRun { state: RealmState::new(realm), window: WindowHistory::default() };
+            DryRun { context: self.clone(), realm, first_number, window: WindowHistory::default() };
         let mut request =
-            PageRequest { realm, first_number: 0, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
+            PageRequest { realm, first_number, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
         let mut pages = Vec::new();
         while request.first_number <= last_number {
             let page = self.clone().fetch_page(source.into(), request).await?.delivery;
@@ -76,7 +116,11 @@ impl Context {
             let repeat =
                 PageRequest { last_number: end_number, max_bytes: MAX_PAGE_BYTES, ..request };
             pages.push((repeat, commits[commits.len() - 1].get_hash()));
-            dry_run = self.workers.run_job(true, move || dry_run.apply_commits(&commits)).await?;
+            let apply_commits = move || -> Result<_> {
+                commits.iter().try_for_each(|commit| dry_run.apply_commit(&mut state, commit))?;
+                Ok((dry_run, state))
+            };
+            (dry_run, state) = self.workers.run_job(true, apply_commits).await?;
             if !self.key_epochs.is_retired(&page.run.certifier) {
                 return Ok(pages);
             }

@@ -110,10 +110,13 @@ impl Node {
         self.federation.get_counters()
     }
 
+    pub fn read_body(&self, realm: &TestRealm, commit_number: u64) -> BodyStatus {
+        let position = Cursor { commit_number, entry_index: 0 };
+        self.ledgers.mirror.read_entry(&realm.id, position).unwrap().unwrap().body
+    }
+
     pub fn has_body(&self, realm: &TestRealm, commit_number: u64) -> bool {
-        let entry =
-            self.ledgers.mirror.read_entry(&realm.id, Cursor { commit_number, entry_index: 0 });
-        entry.unwrap().unwrap().body == BodyStatus::Present(TestRealm::build_default_body())
+        self.read_body(realm, commit_number) == BodyStatus::Present(TestRealm::build_default_body())
     }
 
     pub fn store_evidence(&self, objects: &[EvidenceObject]) {

@@ -3,9 +3,10 @@
 use realmlog_core::testing::TestRealm;
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_federation::wire::{PageRequest, Request, Response, decode_page};
-use realmlog_protocol::{Action, CertifiedRun, CircleId, Transfer};
+use realmlog_ledger::BodyStatus;
+use realmlog_protocol::{Action, CertifiedRun, CircleId, Signable, Transfer};
 
-use crate::support::{Consortium, wait_until};
+use crate::support::{Consortium, Organization, build_large_body, wait_until};
 
 fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>) {
     let node = consortium.get_gateway(station);
@@ -26,6 +27,56 @@ fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>)
     batch.finish().unwrap();
 }
 
+/// Appends a transfer to organization `to`, signed by the person of organization 0.
+fn append_transfer(consortium: &Consortium, realm: &mut TestRealm, to: usize, tenure: u32) {
+    let (station, root) = (consortium.get_keys(to).id, realm.get_root_circle());
+    let hash = Transfer::hash_acceptance(realm.id, station, tenure);
+    let transfer =
+        Transfer { station, tenure, acceptance: consortium.get_keys(to).sign_leaf(hash) };
+    consortium.append_action(realm, 0, root, Action::RealmTransfer(Box::new(transfer)));
+}
+
+/// Rotates the key of organization `index`, and waits until organization `observer` knows that.
+async fn rotate_key(consortium: &mut Consortium, index: usize, observer: usize) {
+    let Organization { keys, nodes, .. } = &mut consortium.organizations[index];
+    keys.rotate_station_key();
+    nodes[0].transport.replace_identity(keys.identity.clone(), keys.station_key.clone()).unwrap();
+    let (id, key_epoch) = (keys.id, keys.identity.certificate.key_epoch);
+    consortium
+        .wait_for_nodes(&[observer], "knows the new key epoch", |node| {
+            node.transport.directory().get_organization(&id).unwrap().key_epoch == key_epoch
+        })
+        .await;
+}
+
+#[tokio::test]
+async fn a_retired_tenure_between_two_current_ones_is_replayed() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    let root = realm.get_root_circle();
+    // The first tenure fills more than one page.
+    for _ in 0..3 {
+        let Organization { keys, person, .. } = &consortium.organizations[0];
+        let mut event = realm.build_event(person, root, Action::MessagePost);
+        event.body = Some(build_large_body().compute_digest());
+        realm.commit_entry(keys.admit_event(event.sign(&person.key))).unwrap();
+    }
+    append_transfer(&consortium, &mut realm, 1, 1);
+    realm.handoff = Some(consortium.commit_at_station(&mut realm, 0).certificate);
+    consortium.append_posts(&mut realm, 0, 1);
+    append_transfer(&consortium, &mut realm, 0, 2);
+    let second_tenure = realm.take_run(consortium.get_keys(1));
+    realm.handoff = Some(second_tenure.certificate.clone());
+    import_runs(&consortium, 0, vec![second_tenure]);
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[2]).await;
+
+    rotate_key(&mut consortium, 1, 2).await;
+    consortium.get_gateway(2).ledgers.mirror.reset().unwrap();
+
+    consortium.wait_for_head(&realm, &[2]).await;
+}
+
 #[tokio::test]
 async fn after_a_transfer_only_the_new_station_counts() {
     let mut consortium = Consortium::start(&[1, 1, 1, 1]);
@@ -36,15 +87,7 @@ async fn after_a_transfer_only_the_new_station_counts() {
     let circle = CircleId(consortium.append_action(&mut realm, 0, root, Action::CircleCreate));
     consortium.append_action(&mut realm, 0, circle, Action::MessagePost);
     let mut fork = realm.clone();
-    let station = consortium.get_keys(1).id;
-    let acceptance =
-        consortium.get_keys(1).sign_leaf(Transfer::hash_acceptance(realm.id, station, 1));
-    consortium.append_action(
-        &mut realm,
-        0,
-        root,
-        Action::RealmTransfer(Box::new(Transfer { station, tenure: 1, acceptance })),
-    );
+    append_transfer(&consortium, &mut realm, 1, 1);
     let first_tenure = consortium.commit_at_station(&mut realm, 0);
     consortium.wait_for_head(&realm, &[1, 2]).await;
     consortium.get_gateway(1).federation.complete_bodies(realm.id).await.unwrap();
@@ -75,18 +118,7 @@ async fn after_a_transfer_only_the_new_station_counts() {
 
     // A member that lost its disk replays both tenures from the new station alone, even though the
     // former station has retired the key that certified the first one.
-    let former = &mut consortium.organizations[0];
-    former.keys.rotate_station_key();
-    former.nodes[0]
-        .transport
-        .replace_identity(former.keys.identity.clone(), former.keys.station_key.clone())
-        .unwrap();
-    let (former_id, key_epoch) = (former.keys.id, former.keys.identity.certificate.key_epoch);
-    consortium
-        .wait_for_nodes(&[3], "knows the new key epoch", |node| {
-            node.transport.directory().get_organization(&former_id).unwrap().key_epoch == key_epoch
-        })
-        .await;
+    rotate_key(&mut consortium, 0, 3).await;
     consortium.block_links(3, &[0, 2]);
     consortium.get_gateway(3).ledgers.mirror.reset().unwrap();
     consortium.wait_for_head(&realm, &[3]).await;
@@ -130,4 +162,41 @@ async fn an_imported_tenure_is_served_with_its_own_stations_certificate() {
         panic!("no page")
     };
     assert_eq!(decode_page(&page).unwrap().certified, certified);
+}
+
+#[tokio::test]
+async fn a_body_is_gone_once_its_station_has_denied_it_and_then_delays_no_transfer() {
+    let consortium = Consortium::start(&[1, 2, 1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let root = realm.get_root_circle();
+    [1, 2].into_iter().for_each(|member| consortium.add_member(&mut realm, 0, root, member));
+    consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.block_links(0, &[1, 2]);
+    // The station holds a post and the transfer without their bodies, as after a restore.
+    consortium.append_posts(&mut realm, 0, 1);
+    append_transfer(&consortium, &mut realm, 1, 1);
+    let certified = realm.take_run(consortium.get_keys(0));
+    let station = consortium.get_gateway(0);
+    let verifier = Verifier::new(&station.cache, SignaturePolicy::Trusted);
+    let run = verifier.verify_runs(vec![certified.clone()]).remove(0).unwrap();
+    let mut batch = station.ledgers.governed.begin_batch();
+    batch.apply_commits(&realm.id, run.commits, Vec::new(), None).unwrap();
+    batch.finish().unwrap();
+    consortium.organizations[1].nodes[0].store_evidence(&consortium.get_keys(1).evidence);
+    consortium.send_run(2, 1, &certified).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+
+    let new_station = consortium.get_gateway(1);
+    assert!(new_station.federation.complete_bodies(realm.id).await.is_err());
+    assert_eq!(new_station.read_body(&realm, 3), BodyStatus::Unavailable);
+
+    consortium.block_links(0, &[]);
+    consortium
+        .wait_for_nodes(&[1, 2], "knows that the body is gone", |node| {
+            node.get_head_number(&realm) == Some(4) && node.read_body(&realm, 3) == BodyStatus::Gone
+        })
+        .await;
+    new_station.federation.complete_bodies(realm.id).await.unwrap();
 }

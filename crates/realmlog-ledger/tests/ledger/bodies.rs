@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use realmlog_ledger::{BodyStatus, StoredEntry};
-use realmlog_protocol::{Action, Body, Cursor, MessageReference};
+use realmlog_protocol::{Action, Body, CircleId, Cursor, MessageReference};
 
 use crate::fixture::{Fixture, TestLedger, wait_until};
 
@@ -42,6 +42,70 @@ fn redaction_hides_a_post_and_its_edits_at_once_and_erases_them_after_a_restart(
     fixture.governed.write_checkpoint("");
     fixture.governed.reopen().unwrap();
     assert_statuses(&fixture.governed);
+}
+
+#[test]
+fn redaction_before_its_post_covers_it_after_any_restart() {
+    let mut fixture = Fixture::new();
+    let mut mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    let (owner, guest) = (fixture.owner.clone(), fixture.guest.clone());
+    let mut posts = Vec::new();
+    for (redactor, text) in [(&owner, "withdrawn post"), (&guest, "kept post")] {
+        let post = fixture.build_entry(&owner, Action::MessagePost, text);
+        let author = redactor.get_identity();
+        let message = MessageReference { author, post: post.0.event.compute_id() };
+        fixture.commit_action_as(redactor.clone(), Action::MessageRedact(message), "");
+        posts.push(post);
+    }
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    mirror.reopen().unwrap();
+
+    assert_eq!(fixture.commit_entries(posts), [None, None]);
+    fixture.synchronize(&mirror, true);
+    mirror.reopen().unwrap();
+
+    let [withdrawn, kept] = fixture.expected_entries.last_chunk().unwrap();
+    for ledger in [&fixture.governed, &mirror] {
+        assert_eq!(ledger.read_body(withdrawn), BodyStatus::Redacted);
+        assert_eq!(ledger.read_body(kept), kept.body);
+    }
+    assert!(mirror.has_text_on_disk("kept post"));
+    wait_until("the post is erased", || !mirror.has_text_on_disk("withdrawn post"));
+}
+
+#[test]
+fn redaction_is_misdirected_if_its_post_is_known_and_it_would_cover_nothing() {
+    let mut fixture = Fixture::new();
+    let (root, other_circle) = (fixture.realm.get_root_circle(), CircleId::default());
+    let post = fixture.commit_action(Action::MessagePost, "post").event_id;
+    let message = MessageReference { author: fixture.owner.get_identity(), post };
+    let other_author = MessageReference { author: fixture.guest.get_identity(), post };
+    let is_misdirected = |fixture: &Fixture, circle, message| {
+        fixture.governed.is_redaction_misdirected(&fixture.realm.id, circle, &message).unwrap()
+    };
+
+    assert!(!is_misdirected(&fixture, root, message));
+    assert!(is_misdirected(&fixture, other_circle, message));
+    assert!(is_misdirected(&fixture, root, other_author));
+    let unknown_post = MessageReference { post: Default::default(), ..message };
+    assert!(!is_misdirected(&fixture, other_circle, unknown_post));
+    fixture.commit_action_as(fixture.guest.clone(), Action::MessageEdit(other_author), "edit");
+    assert!(!is_misdirected(&fixture, root, other_author));
+}
+
+#[test]
+fn dropped_realm_of_a_mirror_is_erased_before_the_checkpoint_interval_ends() {
+    let mut fixture = Fixture::new();
+    fixture.commit_action(Action::MessagePost, "dropped body");
+    let mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    fixture.synchronize(&mirror, true);
+    mirror.sync().unwrap();
+    assert!(mirror.has_text_on_disk("dropped body"));
+
+    mirror.write_batch(|batch| batch.drop_realm(&fixture.realm.id));
+
+    wait_until("the body is erased", || !mirror.has_text_on_disk("dropped body"));
 }
 
 #[test]
@@ -163,7 +227,7 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
     let new_post = fixture.commit_action(Action::MessagePost, "not checkpointed, so not aging");
     fixture.synchronize(&mirror, true);
     mirror.reopen().unwrap();
-    assert!(posts.iter().all(|post| mirror.read_body(post) == BodyStatus::Unavailable));
+    assert!(posts.iter().all(|post| mirror.read_body(post) == BodyStatus::Gone));
     assert!(!put_original_body(&mirror, &posts[0]));
     assert_eq!(mirror.read_body(&circle), circle.body);
     assert_eq!(mirror.read_body(&new_post), new_post.body);

@@ -189,7 +189,10 @@ fn a_body_that_the_gateway_lacks_is_missing_at_the_follower() {
     siblings.copy_commits();
     let post = siblings.fixture.commit_action(Action::MessagePost, "text");
     siblings.apply_frame(&siblings.take_frame(false));
-    let plan = siblings.follower.plan_body_repair(&siblings.fixture.realm.id, |_, _| true);
+    let plan =
+        siblings
+            .follower
+            .plan_body_repair(&siblings.fixture.realm.id, RepairScope::All, |_, _| true);
     assert_eq!(plan.unwrap().unwrap().cursors, [post.position]);
 }
 

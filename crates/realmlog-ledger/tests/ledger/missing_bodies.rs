@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use realmlog_ledger::{BodyStatus, RepairPlan};
-use realmlog_protocol::Cursor;
+use realmlog_ledger::{BodyStatus, RepairPlan, RepairScope};
+use realmlog_protocol::{Action, Cursor};
 
 use crate::fixture::{Fixture, TestLedger};
 
 fn plan_repair(fixture: &Fixture, mirror: &TestLedger) -> Option<RepairPlan> {
-    mirror.plan_body_repair(&fixture.realm.id, |_, _| true).unwrap()
+    mirror.plan_body_repair(&fixture.realm.id, RepairScope::All, |_, _| true).unwrap()
 }
 
 /// Stores exactly the bodies that the mirror's plan leads to, and checks that none is missing then.
@@ -96,5 +96,37 @@ fn scan_of_a_discarded_copy_does_not_complete_the_next_copy() {
 
     mirror.finish_body_scan(&fixture.realm.id, &plans[0]);
 
+    repair_bodies(&fixture, &mirror);
+}
+
+#[test]
+fn bodies_that_are_marked_as_gone_stay_so_and_later_ones_are_in_transit() {
+    let mut fixture = Fixture::new();
+    let realm = fixture.realm.id;
+    let mut mirror = fixture.create_mirror(|_| {});
+    fixture.synchronize(&mirror, true);
+    let plan_transit = |mirror: &TestLedger| {
+        mirror.plan_body_repair(&realm, RepairScope::InTransit, |_, _| true).unwrap()
+    };
+    let lost = fixture.commit_action(Action::MessagePost, "lost");
+    fixture.synchronize(&mirror, false);
+    let plan = plan_transit(&mirror).unwrap();
+    let late = fixture.commit_action(Action::MessagePost, "late");
+    fixture.synchronize(&mirror, false);
+
+    mirror.write_batch(|batch| batch.mark_bodies_gone(&realm, &plan));
+
+    for _ in 0..2 {
+        mirror.reopen().unwrap();
+        assert_eq!(mirror.read_body(&lost), BodyStatus::Gone);
+        assert_eq!(mirror.read_body(&late), BodyStatus::Unavailable);
+        assert_eq!(plan_transit(&mirror).unwrap().get_commit_range(), 3..4);
+        mirror.write_checkpoint("");
+    }
+    let BodyStatus::Present(body) = late.body else { unreachable!() };
+    assert!(mirror.write_batch(|batch| batch.put_body(&realm, late.position, body)));
+    mirror.finish_body_scan(&realm, &plan_transit(&mirror).unwrap());
+    assert!(plan_transit(&mirror).is_none());
+    assert_eq!(mirror.read_body(&lost), BodyStatus::Gone);
     repair_bodies(&fixture, &mirror);
 }

@@ -187,8 +187,8 @@ fn count_bodies(ledger: &Ledger, realm: &RealmId) -> anyhow::Result<BodyCounts> 
         for entry in &page.entries {
             match entry.body {
                 BodyStatus::Present(_) => counts.present += 1,
-                BodyStatus::Unavailable => counts.unavailable += 1,
-                _ => counts.redacted += 1,
+                BodyStatus::Unavailable | BodyStatus::Gone => counts.unavailable += 1,
+                BodyStatus::Redacted => counts.redacted += 1,
             }
         }
         if page.next.commit_number > page.head.number {

@@ -2,7 +2,7 @@
 //! its circle, so every peer is asked for the bodies that the governed ledger still lacks.
 
 use realmlog_consensus::Priority;
-use realmlog_ledger::MissingBody;
+use realmlog_ledger::{MissingBody, RepairScope};
 use realmlog_protocol::{Cursor, OrganizationId, RealmId, Rejection, reject};
 
 use crate::errors::convert_ledger_error;
@@ -14,8 +14,9 @@ impl Node {
     pub(super) async fn recover_bodies(&self, peer: OrganizationId) -> Result<(), Rejection> {
         let ledger = &self.ledgers.governed;
         for realm in ledger.list_realms_of_organization(&peer) {
-            let plan =
-                ledger.plan_body_repair(&realm, |_, _| true).map_err(convert_ledger_error)?;
+            let plan = ledger
+                .plan_body_repair(&realm, RepairScope::All, |_, _| true)
+                .map_err(convert_ledger_error)?;
             let Some(commits) = plan.map(|plan| plan.get_commit_range()) else { continue };
             let mut start = Cursor { commit_number: commits.start, entry_index: 0 };
             while start.commit_number < commits.end {

@@ -50,6 +50,10 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
     let realm = mirror_head.realm;
     if mirror_head.station != node.organization {
         // The next station has certified a commit, so it holds the log and the bodies.
+        // The mirror is synced first, because it becomes this node's only copy.
+        let mirror = node.ledgers.mirror.clone();
+        let synced = tokio::task::spawn_blocking(move || mirror.sync()).await;
+        synced.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
         let _import_guard = node.maintenance.import_lock.lock().await;
         return node
             .replicate_command(Command::ReleaseRealm(realm), Priority::Normal)

@@ -1,10 +1,11 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{EvidenceId, Rejection, reject};
+use realmlog_protocol::{Action, Event, EvidenceId, Rejection, reject, require};
 
 use super::Lookup;
 use super::receipts::{EventKey, WaitingEvents};
+use crate::errors::convert_ledger_error;
 use crate::machine::{Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
@@ -22,7 +23,7 @@ pub(super) struct Sequence {
 pub(super) fn build_sequence(
     node: &Node,
     jobs: Vec<Job<VerifiedEntry>>,
-    lookups: Vec<Job<Lookup>>,
+    mut lookups: Vec<Job<Lookup>>,
 ) -> Option<Sequence> {
     if jobs.is_empty() && lookups.is_empty() {
         return None;
@@ -39,12 +40,32 @@ pub(super) fn build_sequence(
             slot.send_rejection(rejection);
             continue;
         }
+        if let Err(rejection) = check_redaction_target(node, entry.get_event()) {
+            let item = Lookup::new(entry.get_event(), entry.get_event_id(), rejection);
+            lookups.push(Job { item, body, slot });
+            continue;
+        }
         slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
         entries.push((entry, body));
     }
     let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
     Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups } })
+}
+
+/// Refuses a redaction that the rules accept, although it would erase nothing.
+fn check_redaction_target(node: &Node, event: &Event) -> Result<(), Rejection> {
+    let Action::MessageRedact(message) = &event.action else { return Ok(()) };
+    let is_misdirected =
+        node.ledgers.governed.is_redaction_misdirected(&event.realm, event.circle, message);
+    require!(
+        !is_misdirected.map_err(convert_ledger_error)?,
+        InvalidRequest,
+        "event {} is not a message.post of that author in circle {}",
+        message.post,
+        event.circle
+    );
+    Ok(())
 }
 
 fn add_evidence(

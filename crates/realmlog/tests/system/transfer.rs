@@ -13,7 +13,7 @@ use realmlog_testkit::{
 use crate::partners::*;
 use crate::support::*;
 
-async fn transfer_realm(partners: &Partners, new_station: usize) {
+pub async fn transfer_realm(partners: &Partners, new_station: usize) {
     partners
         .run_station_command(
             new_station,

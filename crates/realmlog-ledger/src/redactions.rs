@@ -1,0 +1,270 @@
+//! Redactions: which bodies they cover, in whichever order a message's events commit.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
+use realmlog_protocol::{
+    Action, CircleId, Cursor, Event, EventId, MessageReference, RealmId, Timestamp, decode, encode,
+};
+use realmlog_store::Result;
+
+use crate::commit_facts::{CommitFacts, EntryKind};
+use crate::commit_record::MAX_CHUNK_ENTRIES;
+use crate::content::Content;
+use crate::keys::{Key, hash_identity};
+use crate::ledger::Ledger;
+use crate::realm::Realm;
+use crate::realm_reader::{LocatedEntry, RealmReader};
+
+/// The realm metadata that holds [`EarlyRedactions`].
+const METADATA_NAME: &str = "early_redactions";
+
+/// A realm's recent redactions of posts that were not in its log.
+///
+/// A redaction hashes the id of its post, so the post's basis is an earlier commit, and rule V6
+/// ends the post's validity within the basis window. Only until then does a post need a lookup.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EarlyRedactions {
+    /// The location of the first one.
+    min_location: u64,
+    /// The last commit time at which one of their posts is valid.
+    deadline: Timestamp,
+}
+
+impl Ledger {
+    /// Returns whether the post of `message` is in the log of `realm`, and a redaction of `message`
+    /// in `circle` would cover neither it nor an edit.
+    pub fn is_redaction_misdirected(
+        &self,
+        realm: &RealmId,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> crate::Result<bool> {
+        let is_misdirected = self.read_log(realm, u64::MAX, |reader| {
+            Ok(Some(
+                reader.find_post(circle, message)?.is_none()
+                    && reader.find_event(&message.post, 0)?.is_some()
+                    && reader.list_edits(circle, message)?.is_empty(),
+            ))
+        })?;
+        Ok(is_misdirected == Some(true))
+    }
+}
+
+impl RealmReader<'_> {
+    pub fn is_redacted(&mut self, event: &Event) -> Result<bool> {
+        match &event.action {
+            Action::MessagePost if self.view.has_redactions => {
+                let id = event.compute_id();
+                let is_match = |_, reference: &MessageReference| reference.post == id;
+                Ok(!self.list_redactions(Key::RedactedPost(&id), 0, is_match)?.is_empty())
+            }
+            Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference),
+            _ => Ok(false),
+        }
+    }
+
+    fn is_message_redacted(
+        &mut self,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<bool> {
+        if !self.view.has_redactions {
+            return Ok(false);
+        }
+        let message_id = message.compute_message_id(self.view.head.realm, circle);
+        let is_match = |other_circle, other: &_| (other_circle, other) == (circle, message);
+        Ok(!self.list_redactions(Key::Redaction(&message_id), 0, is_match)?.is_empty())
+    }
+
+    fn list_redactions(
+        &mut self,
+        key: Key,
+        min_location: u64,
+        is_match: impl Fn(CircleId, &MessageReference) -> bool,
+    ) -> Result<Vec<LocatedEntry>> {
+        self.list_matching_entries(
+            key,
+            min_location,
+            |stored| matches!(stored.entry.event.action, Action::MessageRedact(_)),
+            |event| match &event.action {
+                Action::MessageRedact(message) => is_match(event.circle, message),
+                _ => false,
+            },
+        )
+    }
+
+    /// The reducer accepts a reference to any event, so the post must be matched here.
+    fn find_post(
+        &mut self,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<Option<LocatedEntry>> {
+        let author_fingerprint =
+            hash_identity(self.content.store.get_key_hasher(), &message.author) as u32;
+        let mut posts = self.list_matching_entries(
+            Key::Event(&message.post),
+            0,
+            |stored| {
+                stored.entry.event.action == Action::MessagePost
+                    && stored.author_fingerprint == author_fingerprint
+            },
+            |event| event.circle == circle && event.compute_id() == message.post,
+        )?;
+        Ok(posts.pop())
+    }
+
+    fn list_edits(
+        &mut self,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<Vec<LocatedEntry>> {
+        self.list_matching_entries(
+            Key::Edit(&message.compute_message_id(self.view.head.realm, circle)),
+            0,
+            |stored| stored.entry.event.action == Action::MessageEdit(*message),
+            |event| event.circle == circle,
+        )
+    }
+}
+
+impl Content {
+    /// Hides and queues for erasure the bodies that `commit`, stored at `commit_location`, redacts,
+    /// and those of its posts and edits that are already redacted.
+    pub fn apply_redactions(
+        &self,
+        realm: &mut Realm,
+        commit: &CommitFacts,
+        commit_location: u64,
+    ) -> Result<()> {
+        if realm.early_redactions.is_some_and(|early| early.deadline < commit.header.timestamp) {
+            self.set_early_redactions(realm, None);
+        }
+        for (entry_index, entry) in commit.entries.iter().enumerate() {
+            let read_stored = |realm: &Realm| {
+                let position =
+                    Cursor { commit_number: commit.header.number, entry_index: entry_index as u32 };
+                let stored = RealmReader::starting_at(self, realm, position.commit_number)
+                    .peek_entry(position, false)?;
+                stored.ok_or_else(|| {
+                    self.build_corruption_error(format!("event {} is not stored", entry.event_id))
+                })
+            };
+            match &entry.kind {
+                EntryKind::Redaction(target) => {
+                    realm.summary.view.has_redactions = true;
+                    let location = match entry_index < MAX_CHUNK_ENTRIES {
+                        true => commit_location,
+                        false => read_stored(realm)?.chunk_location,
+                    };
+                    self.redact_message(realm, target.0, &target.1, location)?;
+                }
+                EntryKind::Edit(target) => {
+                    let mut reader = RealmReader::new(self, &realm.summary.view);
+                    if reader.is_message_redacted(target.0, &target.1)? {
+                        self.erase_body(realm, &read_stored(realm)?)?;
+                    }
+                }
+                EntryKind::Post { .. } if let Some(early) = realm.early_redactions => {
+                    self.apply_early_redactions(realm, &entry.event_id, early.min_location)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Reverses [`Self::set_early_redactions`], before the tail is replayed.
+    pub fn load_early_redactions(&self) -> Result<()> {
+        let values = self.state.lock().metadata.get(METADATA_NAME).cloned();
+        for (id, value) in values.into_iter().flatten() {
+            let early = decode(&value).map_err(|error| {
+                self.build_corruption_error(format!("{METADATA_NAME} of realm {id}: {error}"))
+            })?;
+            if let Some(realm) = self.get_realm(&id) {
+                realm.write().early_redactions = Some(early);
+            }
+        }
+        Ok(())
+    }
+
+    /// Also records `early` for the next checkpoint.
+    pub fn set_early_redactions(&self, realm: &mut Realm, early: Option<EarlyRedactions>) {
+        realm.early_redactions = early;
+        let value = early.map(|early| encode(&early).into());
+        self.state.lock().set_metadata(realm.get_head().realm, METADATA_NAME.to_owned(), value);
+    }
+
+    /// Indexes the redaction in the chunk at `location`, and erases the post and the edits that it
+    /// is the first to cover.
+    fn redact_message(
+        &self,
+        realm: &mut Realm,
+        circle: CircleId,
+        message: &MessageReference,
+        location: u64,
+    ) -> Result<()> {
+        if !self.redact_post(realm, circle, message, location)? {
+            self.insert_key(Key::EarlyRedaction(&message.post), location);
+            let early = EarlyRedactions {
+                min_location: realm.early_redactions.map_or(location, |early| early.min_location),
+                deadline: realm.get_head().timestamp.saturating_add(BASIS_WINDOW_MILLISECONDS),
+            };
+            self.set_early_redactions(realm, Some(early));
+        }
+        let mut reader = RealmReader::new(self, &realm.summary.view);
+        if !reader.is_message_redacted(circle, message)? {
+            let message_id = message.compute_message_id(realm.get_head().realm, circle);
+            self.insert_key(Key::Redaction(&message_id), location);
+            for edit in reader.list_edits(circle, message)? {
+                self.erase_body(realm, &edit)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Covers the post of `message` with the redaction at `location`. Returns whether it is in the log.
+    fn redact_post(
+        &self,
+        realm: &mut Realm,
+        circle: CircleId,
+        message: &MessageReference,
+        location: u64,
+    ) -> Result<bool> {
+        let mut reader = RealmReader::new(self, &realm.summary.view);
+        let Some(post) = reader.find_post(circle, message)? else { return Ok(false) };
+        if !reader.is_redacted(&post.stored.entry.event)? {
+            self.insert_key(Key::RedactedPost(&message.post), location);
+            self.erase_body(realm, &post)?;
+        }
+        Ok(true)
+    }
+
+    fn apply_early_redactions(
+        &self,
+        realm: &mut Realm,
+        post: &EventId,
+        min_location: u64,
+    ) -> Result<()> {
+        let redactions = RealmReader::new(self, &realm.summary.view).list_redactions(
+            Key::EarlyRedaction(post),
+            min_location,
+            |_, message| message.post == *post,
+        )?;
+        for LocatedEntry { stored, chunk_location, .. } in redactions {
+            if let Action::MessageRedact(message) = &stored.entry.event.action {
+                self.redact_post(realm, stored.entry.event.circle, message, chunk_location)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn erase_body(&self, realm: &mut Realm, entry: &LocatedEntry) -> Result<()> {
+        if let Some(body) = RealmReader::new(self, &realm.summary.view).locate_body(entry)?
+            && self.state.lock().erasures.queue_body(body)
+        {
+            let body_bytes = &mut realm.summary.usage.body_bytes;
+            *body_bytes = body_bytes.saturating_sub(body.length.into());
+        }
+        Ok(())
+    }
+}
