@@ -141,10 +141,7 @@ impl Federation {
 
     /// Verifies and stores the pushed evidence that may include `ids`, which the station lacks.
     pub fn store_pushed_evidence(&self, ids: &[EvidenceId]) {
-        self.0.store_urgent_evidence();
-        if !ids.iter().all(|id| self.0.evidence_cache.contains(id)) {
-            self.0.store_pooled_evidence();
-        }
+        self.0.store_pushes_of(ids);
     }
 
     /// Returns once the evidence cache has a verdict on each of `ids`, fetching from `peer` what

@@ -78,6 +78,15 @@ impl<'a, Reader: EvidenceReader> EvidenceClosure<'a, Reader> {
         Ok(Self { reader, parts: walk.parts.into_iter() })
     }
 
+    /// Returns the number of objects that are not revocation entries.
+    pub fn count_keys_and_grants(&self) -> usize {
+        let objects = self.parts.as_slice().iter().flat_map(|part| match part {
+            Part::Objects(objects) => objects.as_slice(),
+            Part::Revocations { .. } => &[],
+        });
+        objects.filter(|(_, object)| !matches!(object, EvidenceObject::Revocation(_))).count()
+    }
+
     /// Reads all batches into one list, each object once.
     pub fn collect_objects(self) -> Result<Batch> {
         let (mut objects, mut ids) = (Vec::new(), HashSet::default());

@@ -7,7 +7,8 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use realmlog_consensus::{PendingProposal, Priority};
 use realmlog_ledger::{EvidenceClosure, Ledgers};
-use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection};
+use realmlog_protocol::limits::{MAX_CHAIN_LENGTH, MAX_ROOT_GENERATION};
+use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection, require};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -17,6 +18,9 @@ use crate::node::Node;
 
 /// Evidence beyond this size is replicated in proposals of its own.
 const MAX_EVIDENCE_BYTES_PER_PROPOSAL: usize = 1 << 20;
+/// The longest lineage, and the longest chain with a station certificate for each grant. A bundle
+/// has more objects only if its grants are certified under conflicting lineages.
+const MAX_NEW_OBJECTS_PER_EVENT_ID: usize = MAX_ROOT_GENERATION as usize + 1 + 2 * MAX_CHAIN_LENGTH;
 
 const MAX_DEFERRED_BYTES: usize = 32 << 10;
 /// How long a deferred proposal waits beyond the time at which the next cycle can start.
@@ -32,9 +36,16 @@ pub(crate) struct EvidenceCollector {
     covered_ids: HashSet<EvidenceId>,
     objects: Vec<EvidenceObject>,
     large_closure_roots: Vec<EvidenceId>,
+    /// The most keys and grants that one id may add.
+    max_new_object_count: Option<usize>,
 }
 
 impl EvidenceCollector {
+    /// Creates a collector for new events, which refuses evidence that would burden the members.
+    pub fn for_new_events() -> Self {
+        Self { max_new_object_count: Some(MAX_NEW_OBJECTS_PER_EVENT_ID), ..Self::default() }
+    }
+
     /// Adds `ids` and their dependencies. Fails if neither ledger holds one of them.
     pub fn add_closures(
         &mut self,
@@ -67,6 +78,14 @@ impl EvidenceCollector {
         root: EvidenceId,
         closure: EvidenceClosure<'_, Ledgers>,
     ) -> Result<(), Rejection> {
+        if let Some(max_count) = self.max_new_object_count {
+            let count = closure.count_keys_and_grants();
+            require!(
+                count <= max_count,
+                LimitExceeded,
+                "evidence {root} has {count} new keys and grants, expected at most {max_count}"
+            );
+        }
         if closure.len() > 1 {
             self.large_closure_roots.push(root);
             return Ok(());

@@ -1,7 +1,7 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, Event, EvidenceId, Rejection, reject, require};
+use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, Rejection, reject, require};
 
 use super::Lookup;
 use super::receipts::{EventKey, WaitingEvents};
@@ -29,7 +29,7 @@ pub(super) fn build_sequence(
         return None;
     }
     let byte_count = estimate_job_bytes(&jobs);
-    let mut evidence = EvidenceCollector::default();
+    let mut evidence = EvidenceCollector::for_new_events();
     let checkpoints = node.collect_pending_checkpoints(&mut evidence);
     let ids = list_entry_evidence(jobs.iter().map(|job| job.item.get_entry()));
     let missing_ids = node.ledgers.governed.list_missing_evidence(&ids).unwrap_or(ids);
@@ -78,7 +78,7 @@ fn add_evidence(
         |id: EvidenceId| node.evidence.contains(&id) && !node.evidence.contains_valid(&id);
     let list_ids = || entry.get_entry().list_evidence_ids();
     evidence.add_closures(&node.ledgers, list_ids()).map_err(|rejection| {
-        match list_ids().any(is_invalid) {
+        match rejection.code == ErrorCode::LimitExceeded || list_ids().any(is_invalid) {
             true => rejection,
             false => reject!(StorageUnavailable, "{}", rejection.message),
         }
