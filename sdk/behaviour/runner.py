@@ -20,7 +20,7 @@ ADAPTER_COMMANDS = {
     "typescript": ["node", "--import", str(TSX_LOADER), str(DIRECTORY / "adapters/typescript.mts")],
 }
 RETRY_TIMEOUT_SECONDS = 30
-CONTROL_FIELDS = {"call", "as", "expect", "error", "save", "retry"}
+CONTROL_FIELDS = {"call", "as", "endpoint", "expect", "error", "save", "retry"}
 
 Fields = dict[str, Any]
 
@@ -85,12 +85,11 @@ class Adapter:
 class CaseRun:
     """The clients and variables of one run of a case. `endpoints` replaces Alice's."""
 
-    def __init__(
-        self, adapter: Adapter, directory: Path, endpoints: list[str] | None = None
-    ) -> None:
+    def __init__(self, adapter: Adapter, directory: Path, endpoints: list[str]) -> None:
         self._adapter, self._directory, self._endpoints = adapter, directory, endpoints
         name = f"case-{secrets.token_hex(6)}"
         self.variables: Fields = {"name": name, "directory": str(directory), "null": None}
+        self.variables["port"] = endpoints[0].rpartition(":")[2]
         self.run_step({"call": "create_realm", "name": "$name", "save": "root"})
         self.run_step({"call": "get_identity", "save": "alice"})
         self.run_step({"call": "get_identity", "as": "bob@beta", "save": "bob"})
@@ -140,6 +139,8 @@ class CaseRun:
             endpoints = ",".join(client["endpoints"])
             options = ["--endpoint", endpoints, "--credential", client["credential_path"]]
             return run_cli([*map(str, step["arguments"]), *options])
+        if "endpoint" in step:
+            client |= {"id": secrets.token_hex(), "endpoints": [step["endpoint"]]}
         arguments = {name: value for name, value in step.items() if name not in CONTROL_FIELDS}
         request = {"client": client, "call": step["call"], "arguments": arguments}
         return self._adapter.send_request(request)
@@ -148,9 +149,10 @@ class CaseRun:
         context_name = reference.partition("#")[0]
         name, organization = context_name.split("@")
         default = {"credential_path": str(self._directory / f"{name}.json")}
-        replacement = self._endpoints if organization == "alpha" else None
         return {
             "id": f"{self.variables['name']}/{reference}",
-            "endpoints": replacement or list_endpoints(organization),
+            "endpoints": self._endpoints
+            if organization == "alpha"
+            else list_endpoints(organization),
             "credential_path": load_contexts().get(context_name, default)["credential_path"],
         }

@@ -1,26 +1,36 @@
-"""Runs each case of cases/*.toml against each SDK."""
+"""Runs each case of cases/*.toml against each SDK, directly or through its proxies."""
 
 import tomllib
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from runner import ADAPTER_COMMANDS, DIRECTORY, Adapter, CaseRun, Fields
+from proxies import run_proxy
+from runner import ADAPTER_COMMANDS, DIRECTORY, Adapter, CaseRun, Fields, list_endpoints
 
 
 def list_parameters() -> Iterator[Any]:
     for path in sorted(DIRECTORY.glob("cases/*.toml")):
         for case in tomllib.loads(path.read_text("utf-8"))["case"]:
             for sdk in case.get("sdks", ADAPTER_COMMANDS):
-                yield pytest.param(sdk, case, id=f"{path.stem}: {case['name']}: {sdk}")
+                for proxy in case.get("proxies", ["direct"]):
+                    name = f"{path.stem}: {case['name']}: {sdk}, {proxy}"
+                    yield pytest.param(sdk, proxy, case, id=name)
 
 
-@pytest.mark.parametrize(("sdk", "case"), list(list_parameters()))
-def test_case(adapters: dict[str, Adapter], sdk: str, case: Fields, tmp_path: Path) -> None:
-    run = CaseRun(adapters[sdk], tmp_path)
-    for item in case.get("each", [None]):
-        run.variables["each"] = run.substitute_variables(item)
-        for step in case["steps"]:
-            run.run_step(step)
+@pytest.mark.parametrize(("sdk", "proxy", "case"), list(list_parameters()))
+def test_case(
+    adapters: dict[str, Adapter], sdk: str, proxy: str, case: Fields, tmp_path: Path
+) -> None:
+    with ExitStack() as stack:
+        endpoints = list_endpoints("alpha")
+        if proxy != "direct":
+            endpoints = [stack.enter_context(run_proxy(proxy, endpoints[0], tmp_path))]
+        run = CaseRun(adapters[sdk], tmp_path, endpoints)
+        for item in case.get("each", [None]):
+            run.variables["each"] = run.substitute_variables(item)
+            for step in case["steps"]:
+                run.run_step(step)

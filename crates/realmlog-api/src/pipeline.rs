@@ -12,8 +12,8 @@ use std::task::{Context, Poll, ready};
 
 use axum::http::StatusCode;
 use realmlog_client::pipelining::{
-    MAX_HEAD_BYTES, MAX_HEADERS, MAX_PIPELINED_BODY_BYTES, PipelineSocket, REQUEST_ID_HEADER,
-    parse_decimal,
+    MAX_HEAD_BYTES, MAX_HEADERS, MAX_PIPELINED_BODY_BYTES, PIPELINE_PATH, PIPELINE_PROTOCOL,
+    PipelineSocket, REQUEST_ID_HEADER, parse_decimal,
 };
 use realmlog_client::{BATCH_PATH, LEADER_HEADER, Problem};
 use realmlog_protocol::Rejection;
@@ -47,6 +47,8 @@ struct RequestHead {
 enum Parsed {
     Incomplete,
     Submission(RequestHead),
+    /// A request for [`PIPELINE_PROTOCOL`], with its length.
+    Upgrade(usize),
     OtherRequest,
 }
 
@@ -76,6 +78,8 @@ struct Connection<'a, S> {
     in_flight_bytes: usize,
     /// The last request had no id, so it runs alone and its response is in order.
     is_ordered: bool,
+    /// A proxy may now be a tunnel, so other routes would escape its access rules.
+    is_upgraded: bool,
     ending: Option<Ending>,
     has_recent_request: bool,
 }
@@ -100,6 +104,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
         in_flight: Slab::new(),
         in_flight_bytes: 0,
         is_ordered: false,
+        is_upgraded: false,
         ending: None,
         has_recent_request: false,
     };
@@ -144,7 +149,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         {
             match parse_request(self.socket.get_input()) {
                 Parsed::Incomplete => return true,
-                Parsed::OtherRequest => self.ending = Some(Ending::PassToHyper),
+                Parsed::Upgrade(_) | Parsed::OtherRequest if self.is_upgraded => {
+                    self.ending = Some(Ending::Close)
+                }
+                Parsed::Upgrade(length) if self.in_flight.is_empty() => self.accept_upgrade(length),
+                Parsed::Upgrade(_) | Parsed::OtherRequest => {
+                    self.ending = Some(Ending::PassToHyper)
+                }
                 Parsed::Submission(head)
                     if (self.is_ordered || head.id.is_none()) && !self.in_flight.is_empty() =>
                 {
@@ -154,6 +165,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             }
         }
         false
+    }
+
+    fn accept_upgrade(&mut self, request_length: usize) {
+        self.socket.consume_input(request_length);
+        self.socket.queue_head(&format!(
+            "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: {PIPELINE_PROTOCOL}\r\n"
+        ));
+        self.is_upgraded = true;
     }
 
     fn start_request(&mut self, RequestHead { id, head_length, body_length }: RequestHead) {
@@ -225,6 +244,9 @@ fn parse_request(input: &[u8]) -> Parsed {
     let mut request = httparse::Request::new(&mut headers);
     let head = match request.parse(input) {
         Ok(httparse::Status::Partial) if input.len() < MAX_HEAD_BYTES => return Parsed::Incomplete,
+        Ok(httparse::Status::Complete(head_length)) if is_upgrade(&request) => {
+            return Parsed::Upgrade(head_length);
+        }
         Ok(httparse::Status::Complete(head_length)) => read_submission_head(&request, head_length),
         _ => None,
     };
@@ -233,6 +255,14 @@ fn parse_request(input: &[u8]) -> Parsed {
         Some(head) if input.len() < head.head_length + head.body_length => Parsed::Incomplete,
         Some(head) => Parsed::Submission(head),
     }
+}
+
+fn is_upgrade(request: &httparse::Request<'_, '_>) -> bool {
+    let is_token = |header: &httparse::Header<'_>| {
+        header.name.eq_ignore_ascii_case("upgrade") && header.value == PIPELINE_PROTOCOL.as_bytes()
+    };
+    (request.method, request.path, request.version) == (Some("GET"), Some(PIPELINE_PATH), Some(1))
+        && request.headers.iter().any(is_token)
 }
 
 /// Returns `None` for any header that could change the framing or the connection's lifetime.

@@ -15,6 +15,10 @@ use tokio::time::{Instant, Sleep, sleep};
 /// A request with this header, a decimal number, may be answered out of order. The response
 /// repeats it.
 pub const REQUEST_ID_HEADER: &str = "realmlog-request-id";
+/// The target of the request for [`PIPELINE_PROTOCOL`].
+pub const PIPELINE_PATH: &str = "/v1/pipeline";
+/// The `Upgrade` token with which a client learns that no HTTP proxy will serialize its requests.
+pub const PIPELINE_PROTOCOL: &str = "realmlog-pipeline";
 /// Larger submissions use the general HTTP stack, where they do not hold up small ones.
 pub const MAX_PIPELINED_BODY_BYTES: usize = 128 << 10;
 /// Bytes in the start line and headers of one message.
@@ -103,6 +107,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PipelineSocket<S> {
         };
         result.expect("writing to a Vec succeeds");
         self.output.extend_from_slice(body);
+        self.unwritten_message_count += 1;
+    }
+
+    /// Like [`Self::queue_message`], for a message that cannot have a body.
+    pub fn queue_head(&mut self, head: &str) {
+        self.output.extend([head, "\r\n"].concat().as_bytes());
         self.unwritten_message_count += 1;
     }
 

@@ -74,6 +74,24 @@ async def post_message(_: Client, circle: Circle, text: str) -> Any:
 
 
 @register_operation
+async def post_concurrently(_: Client, circle: Circle, text: str, count: int) -> Any:
+    await asyncio.gather(*(circle.post_message(text) for _ in range(count)))
+
+
+@register_operation
+async def post_to_subscribers(_: Client, circle: Circle, count: int) -> Any:
+    """Deliver two messages to each of `count` subscriptions that are open at the same time."""
+    start = await circle.post_message("start")
+    subscriptions = [circle.subscribe(start.cursor) for _ in range(count)]
+    for text in ("first", "second"):
+        await circle.post_message(text)
+        events = await asyncio.gather(*map(anext, subscriptions))
+        assert {event.text for event in events} == {text}
+    for subscription in subscriptions:
+        await subscription.aclose()
+
+
+@register_operation
 async def read_events(_: Client, circle: Circle, count: int, after: str | None = None) -> Any:
     async with aclosing(circle.subscribe(after)) as subscription:
         events = [await anext(subscription) for _ in range(count)]

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
 
+use futures::future::try_join_all;
 use realmlog_client::{
     Client, ClientError, Committed, Content, Context, EventQuery, RecordView, Result,
 };
@@ -106,6 +107,16 @@ async fn call_circle(
         "post_message" => {
             describe_commit(client.post_message(realm, circle, arguments.get_text("text")?).await?)
         }
+        "post_concurrently" => {
+            let (text, count) = (arguments.get_text("text")?, arguments.parse::<usize>("count")?);
+            try_join_all((0..count).map(|_| client.post_message(realm, circle, text.clone())))
+                .await?;
+            Value::Null
+        }
+        "post_to_subscribers" => {
+            post_to_subscribers(client, realm, circle, arguments.parse("count")?).await?;
+            Value::Null
+        }
         "read_events" => {
             let query = json!({ "circle": circle, "after": arguments.0["after"] });
             let query: EventQuery = serde_json::from_value(query).expect("`after` is a cursor");
@@ -133,6 +144,25 @@ async fn call_circle(
         }
         _ => panic!("the adapter has no operation {call}"),
     })
+}
+
+/// Delivers two messages to each of `count` subscriptions that are open at the same time.
+async fn post_to_subscribers(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    count: usize,
+) -> Result<()> {
+    let after = Some(client.post_message(realm, circle, "start").await?.get_cursor());
+    let subscribe = |_| client.subscribe(realm, EventQuery { after, ..EventQuery::default() });
+    let mut subscriptions = Vec::from_iter((0..count).map(subscribe));
+    for text in ["first", "second"] {
+        let event_id = client.post_message(realm, circle, text).await?.event_id;
+        for subscription in &mut subscriptions {
+            assert_eq!(subscription.next_event().await?.event_id, event_id);
+        }
+    }
+    Ok(())
 }
 
 async fn answer_request(clients: &mut HashMap<String, Client>, request: Request) -> Result<Value> {

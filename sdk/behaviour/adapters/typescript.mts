@@ -1,5 +1,6 @@
 /** Makes the calls of the behaviour cases with the TypeScript SDK. */
 
+import assert from "node:assert/strict";
 import { createInterface } from "node:readline";
 import {
   type Circle,
@@ -43,6 +44,22 @@ const OPERATIONS: Record<string, Operation> = {
   wait_for_commit: async ({ circle, commit_number }) => void (await circle.getHead(commit_number)),
 
   post_message: async ({ circle, text }) => describeCommit(await circle.postMessage(text)),
+
+  post_concurrently: async ({ circle, text, count }) => {
+    await Promise.all(Array.from({ length: count }, () => circle.postMessage(text)));
+  },
+
+  /** Delivers two messages to each of `count` subscriptions that are open at the same time. */
+  post_to_subscribers: async ({ circle, count }) => {
+    const after = (await circle.postMessage("start")).cursor;
+    const subscriptions = Array.from({ length: count }, () => circle.subscribe({ after }));
+    for (const text of ["first", "second"]) {
+      await circle.postMessage(text);
+      const items = await Promise.all(subscriptions.map((subscription) => subscription.next()));
+      for (const item of items) assert.equal(item.value.text, text);
+    }
+    for (const subscription of subscriptions) await subscription.return(null);
+  },
 
   read_events: async ({ circle, count, after }) => {
     const events = [];

@@ -3,6 +3,7 @@
 import { readFileSync } from "node:fs";
 import { Agent, type Dispatcher } from "undici";
 import { Backoff } from "./backoff.js";
+import { parseEndpoint } from "./endpoints.js";
 import {
   ApiError,
   convertParseErrors,
@@ -17,6 +18,7 @@ import { parseJson } from "./types.js";
 const FAILED_NODE_AVOIDANCE_MS = 10_000;
 const MAX_RESPONSE_BYTES = 256 * 1024 * 1024;
 const MAX_CACHED_STATIONS = 4096;
+const SIZE_LIMIT_STATUSES = [413, 414, 431];
 
 export type Query = Record<string, string | number | null | undefined>;
 
@@ -38,12 +40,25 @@ export interface ConnectionOptions {
   retryTimeoutMs?: number;
 }
 
-function parseEndpoint(endpoint: string): string {
-  const url = URL.canParse(endpoint) ? new URL(endpoint) : null;
-  const isLoopback = /^(localhost|127(\.\d+){3}|\[::1])$/.test(url?.hostname ?? "");
-  if (url?.protocol === "https:" || (url?.protocol === "http:" && isLoopback)) return url.origin;
-  const message = `endpoint "${endpoint}" must use https, or http on a loopback address`;
-  throw new RealmlogError("invalid_request", message);
+function readCertificates(path: string): Buffer {
+  try {
+    return readFileSync(path);
+  } catch (error) {
+    throw new RealmlogError("invalid_request", `cannot load ${path}: ${error}`);
+  }
+}
+
+/** A proxy's error page throws, like an I/O error, unless it reports a size limit. */
+function parseProblem(document: string, status: number): ApiError {
+  try {
+    return new ApiError(document);
+  } catch (error) {
+    if (!SIZE_LIMIT_STATUSES.includes(status)) throw error;
+    const detail = `the endpoint or its proxy answered ${status}; nginx limits a body to client_max_body_size`;
+    return new ApiError(
+      JSON.stringify({ code: "request_too_large", detail, retryable: false, status }),
+    );
+  }
 }
 
 async function readBody(chunks: AsyncIterable<Buffer>): Promise<Buffer> {
@@ -75,7 +90,7 @@ export class Connection {
     this.endpoints = endpoints.map(parseEndpoint);
     this.#avoidedUntil = endpoints.map(() => 0);
     this.#retryTimeoutMs = retryTimeoutMs;
-    const connect = { ca: caCertificate ? readFileSync(caCertificate) : undefined, timeout };
+    const connect = { ca: caCertificate ? readCertificates(caCertificate) : undefined, timeout };
     this.#agent = new Agent({ connect, headersTimeout: timeout, bodyTimeout: timeout });
   }
 
@@ -162,7 +177,9 @@ export class Connection {
       headers: { authorization, "content-type": isJson ? "application/json" : undefined },
       body: isJson ? JSON.stringify(body) : body,
     });
-    if (response.statusCode !== 200) throw new ApiError((await readBody(response.body)).toString());
+    if (response.statusCode !== 200) {
+      throw parseProblem((await readBody(response.body)).toString(), response.statusCode);
+    }
     if (body) this.#followLeaderHint(String(response.headers["realmlog-leader"]));
     return response;
   }

@@ -15,7 +15,9 @@ import {
 import type { Committed } from "./types.js";
 
 const MAX_BATCH_EVENTS = 256;
-const MAX_BATCH_BYTES = 4 * 1024 * 1024;
+/** Batches stay below nginx's default `client_max_body_size` of 1 MiB. */
+const MAX_BATCH_BYTES = 1_000_000;
+const EVENT_OVERHEAD_BYTES = 512;
 const MAX_CONCURRENT_BATCHES = 8;
 const MAX_QUEUED_WRITES = 100_000;
 
@@ -71,8 +73,9 @@ export class Writer {
   #takeBatch(): Write[] {
     const maxCount = Math.min(this.#queue.length, MAX_BATCH_EVENTS);
     let count = 0;
-    for (let byteCount = 0; count < maxCount && byteCount < MAX_BATCH_BYTES; count++) {
-      byteCount += this.#queue[count].draft.content?.length ?? 0;
+    for (let byteCount = 0; count < maxCount; count++) {
+      byteCount += (this.#queue[count].draft.content?.length ?? 0) + EVENT_OVERHEAD_BYTES;
+      if (count > 0 && byteCount > MAX_BATCH_BYTES) break;
     }
     return this.#queue.splice(0, count);
   }

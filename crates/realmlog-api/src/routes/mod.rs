@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
@@ -83,7 +83,11 @@ fn render_document(mut document: utoipa::openapi::OpenApi) -> Bytes {
     document.to_json().expect("the OpenAPI document serializes to JSON").into()
 }
 
-async fn add_common_headers(response: Response) -> impl IntoResponse {
+async fn add_common_headers(mut response: Response) -> impl IntoResponse {
+    if response.headers().get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+        // Without it, nginx forwards a stream only when its buffer is full.
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+    }
     ([(CACHE_CONTROL, "no-store"), (X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
 }
 

@@ -5,12 +5,13 @@ use realmlog_protocol::{
     SignedControlEvent, SigningKey,
 };
 
+use super::submit::take_chunk;
 use crate::transport::Request;
 use crate::{
     ClientError, Connection, ControlCommit, ControlOutcome, ControlSubmission, GrantRequest, Result,
 };
 
-/// Control events in one request. A grant with the largest scope takes 23 KiB.
+/// Control events in one request.
 const MAX_CHUNK_EVENTS: usize = 256;
 
 /// The signer of control events: the root, or the subject of `grant`.
@@ -58,7 +59,9 @@ impl Connection {
         submissions: &[ControlSubmission],
     ) -> Result<Vec<ControlOutcome>> {
         let mut outcomes = Vec::with_capacity(submissions.len());
-        for chunk in submissions.chunks(MAX_CHUNK_EVENTS) {
+        let measure = |item: &_| serde_json::to_vec(item).map_or(0, |json| json.len() + 1);
+        while outcomes.len() < submissions.len() {
+            let chunk = take_chunk(&submissions[outcomes.len()..], MAX_CHUNK_EVENTS, measure);
             outcomes.extend(self.submit_control_chunk(chunk).await?);
         }
         Ok(outcomes)

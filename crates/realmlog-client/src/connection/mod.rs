@@ -28,9 +28,9 @@ pub struct ConnectionOptions {
     pub request_timeout: Duration,
     /// No attempt starts later than this after the first. Zero disables retries.
     pub retry_timeout: Duration,
-    /// Sends submissions as HTTP/2 streams instead of pipelining them over HTTP/1.1. It is off
-    /// because a stream costs the node 5 to 9 us more CPU. Turn it on behind an HTTP proxy,
-    /// which serves pipelined requests one at a time. See `journal/client-api.md`.
+    /// Never pipelines submissions, as already happens behind a proxy that declines the upgrade.
+    /// It is off because an HTTP/2 stream costs the node 5 to 9 us more CPU. Turn it on if a proxy
+    /// must see each request. See `journal/client-api.md`.
     pub submit_over_http2: bool,
 }
 
@@ -47,7 +47,7 @@ impl ConnectionOptions {
     }
 }
 
-/// Reaches one organization, for any number of signers. Clones share at most two sockets per
+/// Reaches one organization, for any number of signers. Clones share its sockets, two per
 /// node. Writes move to the leader, and a failed request moves to the next node.
 #[derive(Clone)]
 pub struct Connection(Arc<ConnectionState>);

@@ -5,12 +5,11 @@ use std::sync::atomic::Ordering;
 
 use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, Submission, decode, encode};
 
-use crate::{ClientError, Connection, MAX_REQUEST_BYTES, Result};
+use crate::transport::MAX_BATCH_BYTES;
+use crate::{ClientError, Connection, Result};
 
 /// Events in one request of [`Connection::submit`].
 const MAX_CHUNK_EVENTS: usize = 1_024;
-/// Body bytes in one request of [`Connection::submit`].
-const MAX_CHUNK_BYTES: usize = MAX_REQUEST_BYTES / 2;
 
 impl Connection {
     /// Sends exactly one request and returns one outcome per submission. Verifies no receipt.
@@ -43,8 +42,9 @@ impl Connection {
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Outcome> {
         let mut outcomes = Vec::with_capacity(submissions.len());
         while outcomes.len() < submissions.len() {
-            let chunk_outcomes =
-                self.submit_chunk(take_chunk(&submissions[outcomes.len()..])).await;
+            let measure = |item: &_| borsh::object_length(item).unwrap_or(MAX_BATCH_BYTES);
+            let chunk = take_chunk(&submissions[outcomes.len()..], MAX_CHUNK_EVENTS, measure);
+            let chunk_outcomes = self.submit_chunk(chunk).await;
             let failure = chunk_outcomes.iter().find_map(|outcome| match outcome {
                 Outcome::Unknown(reason) | Outcome::Refused(reason)
                     if reason.code.is_retryable() =>
@@ -97,14 +97,14 @@ impl Connection {
     }
 }
 
-/// Returns the longest prefix that fits one request, and at least one submission.
-fn take_chunk(submissions: &[Submission]) -> &[Submission] {
+/// Returns the longest prefix that fits one request, and at least one item.
+pub(super) fn take_chunk<T>(items: &[T], max_count: usize, measure: impl Fn(&T) -> usize) -> &[T] {
     let mut byte_count = 0;
-    let fits = |submission: &&Submission| {
-        byte_count += submission.body.as_ref().map_or(0, |body| body.content.len());
-        byte_count <= MAX_CHUNK_BYTES
+    let fits = |item: &&T| {
+        byte_count += measure(item);
+        byte_count <= MAX_BATCH_BYTES
     };
-    &submissions[..submissions.iter().take(MAX_CHUNK_EVENTS).take_while(fits).count().max(1)]
+    &items[..items.iter().take(max_count).take_while(fits).count().max(1)]
 }
 
 fn needs_retry(outcome: &Outcome) -> bool {

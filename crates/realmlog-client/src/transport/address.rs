@@ -1,6 +1,7 @@
-//! Endpoint URLs and their TLS settings.
+//! Endpoint URLs, their TLS settings, and sockets to them.
 
-use std::net::IpAddr;
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use http::Uri;
@@ -8,19 +9,32 @@ use http::uri::{Authority, PathAndQuery, Scheme};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
+use crate::pipelining::parse_decimal;
 use crate::{ClientError, Result};
+
+pub(super) const HTTP1_ALPN: &[u8] = b"http/1.1";
+pub(super) const HTTP2_ALPN: &[u8] = b"h2";
+
+pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
+
+/// A TCP or TLS stream.
+pub(super) type Socket = Box<dyn Stream>;
 
 /// A parsed endpoint URL.
 pub(super) struct Address {
-    /// `scheme://authority`.
+    /// `scheme://authority` in lowercase.
     pub url: String,
-    pub host: String,
-    pub port: u16,
-    pub tls: Option<(TlsConnector, ServerName<'static>)>,
-    scheme: Scheme,
     pub authority: Authority,
+    host: String,
+    port: u16,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    scheme: Scheme,
 }
 
 impl Address {
@@ -33,30 +47,62 @@ impl Address {
         url: &str,
         ca_certificate_pem: Option<&str>,
     ) -> Result<Self, Box<dyn std::error::Error>> {
-        let parts = url.parse::<Uri>()?.into_parts();
-        let has_path = parts.path_and_query.is_some_and(|path| path != "/");
-        let (Some(scheme), Some(authority), false) = (parts.scheme, parts.authority, has_path)
-        else {
-            return Err("expected a URL of the form https://HOST:PORT".into());
-        };
-        let host = authority.host().trim_matches(['[', ']']).to_owned();
-        let is_loopback =
-            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        let (default_port, tls) = match scheme.as_str() {
+        let url = url.trim().to_ascii_lowercase();
+        let url = url.strip_suffix('/').unwrap_or(&url);
+        let (scheme, authority, host, port) =
+            split_url(url).ok_or("expected https://HOST or https://HOST:PORT, with no path")?;
+        let is_loopback = ["localhost", "::1"].contains(&host)
+            || host.parse().is_ok_and(|ip: Ipv4Addr| ip.is_loopback());
+        let (default_port, tls) = match scheme {
             "https" => {
-                (443, Some((create_connector(ca_certificate_pem)?, host.clone().try_into()?)))
+                (443, Some((create_connector(ca_certificate_pem)?, host.to_owned().try_into()?)))
             }
             "http" if is_loopback => (80, None),
             _ => return Err("the scheme must be https, or http for a loopback address".into()),
         };
-        let port = authority.port_u16().unwrap_or(default_port);
-        Ok(Self { url: format!("{scheme}://{authority}"), host, port, tls, scheme, authority })
+        Ok(Self {
+            url: url.to_owned(),
+            authority: authority.parse()?,
+            host: host.to_owned(),
+            port: port.unwrap_or(default_port),
+            tls,
+            scheme: scheme.parse()?,
+        })
     }
 
     pub fn build_uri(&self, path: PathAndQuery) -> Uri {
         let builder = Uri::builder().scheme(self.scheme.clone()).authority(self.authority.clone());
         builder.path_and_query(path).build().expect("scheme, authority and path form a URI")
     }
+
+    /// Connects, and offers `protocols` if the endpoint has TLS. The flag is false if the server
+    /// has ruled out HTTP/2.
+    pub async fn open_socket(&self, protocols: &[&[u8]]) -> io::Result<(Socket, bool)> {
+        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        socket.set_nodelay(true)?;
+        let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), true)) };
+        let protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
+        let socket = connector.with_alpn(protocols).connect(name.clone(), socket).await?;
+        let is_http2 = socket.get_ref().1.alpn_protocol() == Some(HTTP2_ALPN);
+        Ok((Box::new(socket), is_http2))
+    }
+}
+
+/// Returns the scheme, authority, host and port of a URL that has no other part.
+fn split_url(url: &str) -> Option<(&str, &str, &str, Option<u16>)> {
+    let (scheme, authority) = url.split_once("://")?;
+    let (host, port) = match authority.rsplit_once(':').filter(|_| !authority.ends_with(']')) {
+        Some((host, port)) => {
+            (host, Some(parse_decimal(port.as_bytes()).filter(|port| *port != 0)?))
+        }
+        None => (authority, None),
+    };
+    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    let host = match host.strip_prefix('[') {
+        Some(rest) => rest.strip_suffix(']').filter(|ip| ip.parse::<Ipv6Addr>().is_ok())?,
+        None => Some(host).filter(|host| !host.is_empty() && host.bytes().all(is_host_byte))?,
+    };
+    Some((scheme, authority, host, port))
 }
 
 /// Trusts only `ca_certificate_pem` if it is given, and otherwise the system's certificates.

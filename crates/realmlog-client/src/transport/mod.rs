@@ -1,34 +1,34 @@
 //! HTTP requests to the nodes of one organization: node selection, failover and retries.
 
 mod address;
-mod channel;
 mod event_stream;
+mod http1;
 mod http2;
+mod node;
 mod pipeline;
+mod pool;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use h2::RecvStream;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Method, StatusCode};
-use parking_lot::Mutex;
+use realmlog_protocol::reject;
 use serde::Serialize;
 
 use self::address::Address;
-use self::channel::Channel;
 pub(crate) use self::event_stream::{Message, MessageDecoder};
-pub(crate) use self::http2::read_chunk;
-use self::http2::{Http2, read_body};
-use self::pipeline::Pipeline;
-use crate::pipelining::MAX_PIPELINED_BODY_BYTES;
-use crate::types::{BATCH_PATH, Problem};
+use self::node::Node;
+use self::pool::ResponseBody;
+pub(crate) use self::pool::read_chunk;
+use crate::types::Problem;
 use crate::{ClientError, ConnectionOptions, Result};
 
+/// Batches stay below nginx's default `client_max_body_size` of 1 MiB.
+pub(crate) const MAX_BATCH_BYTES: usize = 1_000_000;
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
 /// How long a leader hint is ignored after a request to that node failed.
 const FAILED_NODE_AVOIDANCE: Duration = Duration::from_secs(10);
@@ -59,7 +59,7 @@ impl Request {
         Ok(Self { method: Method::GET, path, content_type: None, authorization: None, body })
     }
 
-    pub fn post(path: &'static str, body: Vec<u8>) -> Self {
+    pub fn post(path: &'static str, body: impl Into<Bytes>) -> Self {
         let (path, body) = (PathAndQuery::from_static(path), body.into());
         Self { method: Method::POST, path, content_type: None, authorization: None, body }
     }
@@ -70,18 +70,18 @@ impl Request {
         Self { content_type, ..Self::post(path, body) }
     }
 
-    fn build_head(&self, address: &Address) -> http::Request<()> {
-        let mut head = http::Request::new(());
-        *head.method_mut() = self.method.clone();
-        *head.uri_mut() = address.build_uri(self.path.clone());
+    fn build_http_request(&self, address: &Address) -> http::Request<Bytes> {
+        let mut request = http::Request::new(self.body.clone());
+        *request.method_mut() = self.method.clone();
+        *request.uri_mut() = address.build_uri(self.path.clone());
         for (name, value) in
             [(CONTENT_TYPE, &self.content_type), (AUTHORIZATION, &self.authorization)]
         {
             if let Some(value) = value {
-                head.headers_mut().insert(name, value.clone());
+                request.headers_mut().insert(name, value.clone());
             }
         }
-        head
+        request
     }
 }
 
@@ -91,23 +91,17 @@ struct Response<T> {
     body: Result<T, (StatusCode, Bytes)>,
 }
 
-struct Node {
-    address: Address,
-    http2: Channel<Http2>,
-    pipeline: Channel<Pipeline>,
-    last_failure: Mutex<Option<Instant>>,
-}
-
 pub(crate) struct Transport {
     nodes: Vec<Node>,
     preferred_index: AtomicUsize,
-    submit_over_http2: bool,
+    may_pipeline: bool,
+    request_timeout: Duration,
     retry_timeout: Duration,
 }
 
 /// The body of a response that is still arriving.
 pub(crate) struct OpenStream {
-    pub body: RecvStream,
+    pub body: ResponseBody,
     node_index: usize,
 }
 
@@ -117,43 +111,35 @@ impl Transport {
             return Err(ClientError::InvalidInput("endpoints is empty".into()));
         }
         let create_node = |url: &String| {
-            let address = Address::parse(url, options.ca_certificate_pem.as_deref())?;
-            Ok(Node {
-                address,
-                http2: Channel::new(options.request_timeout),
-                pipeline: Channel::new(options.request_timeout),
-                last_failure: Mutex::new(None),
-            })
+            Address::parse(url, options.ca_certificate_pem.as_deref()).map(Node::new)
         };
         Ok(Self {
             nodes: options.endpoints.iter().map(create_node).collect::<Result<_>>()?,
             preferred_index: AtomicUsize::new(0),
-            submit_over_http2: options.submit_over_http2,
+            may_pipeline: !options.submit_over_http2,
+            request_timeout: options.request_timeout,
             retry_timeout: options.retry_timeout,
         })
     }
 
     /// Makes one attempt to submit the encoded batch `body`, and returns the response body.
     pub async fn submit_once(&self, body: Vec<u8>) -> Result<Bytes> {
-        if self.submit_over_http2 || body.len() > MAX_PIPELINED_BODY_BYTES {
-            return Box::pin(async { self.send_once(&Request::post(BATCH_PATH, body)).await })
-                .await;
-        }
-        let node_index = self.get_preferred_index();
-        let Node { address, pipeline, .. } = &self.nodes[node_index];
-        let exchange =
-            |connection: Arc<Pipeline>| async move { connection.send_request(body).await };
-        self.accept_response(node_index, pipeline.run_exchange(address, exchange).await)
+        let index = self.get_preferred_index();
+        self.run_attempt(index, self.nodes[index].submit_batch(body.into(), self.may_pipeline))
+            .await
     }
 
     /// Makes one attempt and returns the whole response body.
     pub async fn send_once(&self, request: &Request) -> Result<Bytes> {
-        self.send_over_http2(request, |stream| read_body(stream.body, MAX_RESPONSE_BYTES)).await
+        let index = self.get_preferred_index();
+        self.run_attempt(index, self.nodes[index].fetch_response(request)).await
     }
 
     /// Makes one attempt and returns once the response's headers have arrived.
     pub async fn open_stream(&self, request: &Request) -> Result<OpenStream> {
-        self.send_over_http2(request, |stream| std::future::ready(Ok(stream))).await
+        let node_index = self.get_preferred_index();
+        let body = self.run_attempt(node_index, self.nodes[node_index].open_response(request));
+        Ok(OpenStream { body: body.await?, node_index })
     }
 
     /// Sends an idempotent request until it succeeds, fails permanently or `retry_timeout` passes.
@@ -176,23 +162,13 @@ impl Transport {
         self.report_unreachable_node(stream.node_index, cause)
     }
 
-    async fn send_over_http2<T, F: Future<Output = io::Result<T>>>(
+    async fn run_attempt<T>(
         &self,
-        request: &Request,
-        read_response: impl FnOnce(OpenStream) -> F,
+        node_index: usize,
+        exchange: impl Future<Output = io::Result<Response<T>>>,
     ) -> Result<T> {
-        let node_index = self.get_preferred_index();
-        let Node { address, http2, .. } = &self.nodes[node_index];
-        let exchange = |connection: Arc<Http2>| async move {
-            let Response { leader_url, body } =
-                connection.send_request(request.build_head(address), request.body.clone()).await?;
-            let body = match body {
-                Ok(body) => Ok(read_response(OpenStream { body, node_index }).await?),
-                Err(failure) => Err(failure),
-            };
-            Ok(Response { leader_url, body })
-        };
-        self.accept_response(node_index, http2.run_exchange(address, exchange).await)
+        let response = self.nodes[node_index].limit_exchange(self.request_timeout, exchange).await;
+        self.accept_response(node_index, response)
     }
 
     /// Chooses the node for the next request, and converts a failure to an error.
@@ -209,11 +185,7 @@ impl Transport {
                 return Ok(body);
             }
         };
-        let problem: Box<Problem> = serde_json::from_slice(&body).map_err(|_| {
-            report_failure(io::Error::other(format!(
-                "HTTP status {status} without a problem document"
-            )))
-        })?;
+        let problem = parse_problem(status, &body).map_err(report_failure)?;
         if problem.retryable {
             self.prefer_next_node(node_index);
         }
@@ -247,6 +219,22 @@ impl Transport {
             self.preferred_index.store(index, Ordering::Relaxed);
         }
     }
+}
+
+/// Another kind of body, such as a proxy's error page, is an I/O error unless it reports a size limit.
+fn parse_problem(status: StatusCode, body: &[u8]) -> io::Result<Box<Problem>> {
+    serde_json::from_slice(body).or_else(|_| match status {
+        StatusCode::PAYLOAD_TOO_LARGE
+        | StatusCode::URI_TOO_LONG
+        | StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE => {
+            let rejection = reject!(
+                RequestTooLarge,
+                "the endpoint or its proxy answered {status}; nginx limits a body to client_max_body_size"
+            );
+            Ok(Box::new(rejection.into()))
+        }
+        _ => Err(io::Error::other(format!("HTTP status {status} without a problem document"))),
+    })
 }
 
 /// Exponential backoff with jitter, limited by `retry_timeout`.

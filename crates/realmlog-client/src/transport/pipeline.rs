@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::{HeaderValue, StatusCode};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::address::Address;
-use super::channel::{Protocol, Socket};
+use super::address::{Address, HTTP1_ALPN, Socket};
 use super::{MAX_RESPONSE_BYTES, Response};
 use crate::pipelining::{
-    MAX_HEAD_BYTES, MAX_HEADERS, PipelineSocket, REQUEST_ID_HEADER, parse_decimal,
+    MAX_HEAD_BYTES, MAX_HEADERS, PIPELINE_PATH, PIPELINE_PROTOCOL, PipelineSocket,
+    REQUEST_ID_HEADER, parse_decimal,
 };
 use crate::{BATCH_PATH, LEADER_HEADER};
 
@@ -22,35 +24,78 @@ use crate::{BATCH_PATH, LEADER_HEADER};
 const MAX_QUEUED_REQUESTS: usize = 8_192;
 /// Requests that the task takes from that queue at a time.
 const REQUESTS_PER_POLL: usize = 64;
+/// An endpoint that has declined the upgrade is asked again after this time.
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(60);
 
 type ResponseSender = oneshot::Sender<Response<Bytes>>;
 
-pub(super) struct Pipeline(mpsc::Sender<(Vec<u8>, ResponseSender)>);
+/// The pipelined connection to one endpoint. It opens on first use, and again after a failure.
+#[derive(Default)]
+pub(super) struct PipelineSlot {
+    open: Mutex<Option<Pipeline>>,
+    connect_lock: tokio::sync::Mutex<()>,
+    /// When the endpoint last declined the upgrade.
+    declined_at: Mutex<Option<Instant>>,
+}
 
-impl Protocol for Pipeline {
-    const ALPN_NAME: &[u8] = b"http/1.1";
-
-    async fn start(socket: impl Socket, address: &Address) -> io::Result<Self> {
-        let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let head = format!("POST {BATCH_PATH} HTTP/1.1\r\nhost: {}\r\n", address.authority);
-        let mut driver = Driver {
-            socket: PipelineSocket::new(socket),
-            head,
-            requests,
-            in_flight: BTreeMap::new(),
-            next_id: 0,
-        };
-        tokio::spawn(poll_fn(move |context| driver.poll_connection(context)));
-        Ok(Self(sender))
+impl PipelineSlot {
+    /// Returns `None` if the endpoint is a proxy, which would serve the requests one at a time.
+    pub async fn get_pipeline(&self, address: &Address) -> io::Result<Option<Pipeline>> {
+        match self.get_open_pipeline() {
+            None => Box::pin(self.connect(address)).await,
+            pipeline => Ok(pipeline),
+        }
     }
 
-    fn is_closed(&self) -> bool {
-        self.0.is_closed()
+    /// Makes later requests connect again.
+    pub fn discard_connection(&self) {
+        self.open.lock().take();
+    }
+
+    fn get_open_pipeline(&self) -> Option<Pipeline> {
+        self.open.lock().clone().filter(|pipeline| !pipeline.0.is_closed())
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Option<Pipeline>> {
+        let _guard = self.connect_lock.lock().await;
+        let pipeline = self.get_open_pipeline();
+        let declined_at = *self.declined_at.lock();
+        if pipeline.is_some() || declined_at.is_some_and(|time| time.elapsed() < UPGRADE_INTERVAL) {
+            return Ok(pipeline);
+        }
+        let pipeline = Pipeline::start(address).await?;
+        *self.declined_at.lock() = pipeline.is_none().then(Instant::now);
+        self.open.lock().clone_from(&pipeline);
+        Ok(pipeline)
     }
 }
 
+#[derive(Clone)]
+pub(super) struct Pipeline(mpsc::Sender<(Bytes, ResponseSender)>);
+
 impl Pipeline {
-    pub async fn send_request(&self, body: Vec<u8>) -> io::Result<Response<Bytes>> {
+    async fn start(address: &Address) -> io::Result<Option<Self>> {
+        let mut socket = match address.open_socket(&[HTTP1_ALPN]).await {
+            Ok((socket, _)) => PipelineSocket::new(socket),
+            // A TLS failure: the endpoint may offer only HTTP/2. The pool reports any other cause.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let head_end = format!("HTTP/1.1\r\nhost: {}\r\n", address.authority);
+        if !request_upgrade(&mut socket, &head_end).await? {
+            return Ok(None);
+        }
+        let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let head = format!("POST {BATCH_PATH} {head_end}");
+        let mut driver = Driver { socket, head, requests, in_flight: BTreeMap::new(), next_id: 0 };
+        tokio::spawn(poll_fn(move |context| driver.poll_connection(context)));
+        let pipeline = Self(sender);
+        // A proxy can pass on the status 101 and then close the connection. A node refuses an
+        // empty body at once, even without a leader, which shows that requests get through.
+        Ok(pipeline.send_request(Bytes::new()).await.is_ok().then_some(pipeline))
+    }
+
+    pub async fn send_request(&self, body: Bytes) -> io::Result<Response<Bytes>> {
         let (sender, receiver) = oneshot::channel();
         // A failure drops `sender`, which the next line reports.
         let _ = self.0.send((body, sender)).await;
@@ -58,15 +103,42 @@ impl Pipeline {
     }
 }
 
-struct Driver<S> {
-    socket: PipelineSocket<S>,
+/// Returns whether the server switched protocols. A proxy either declines or becomes a tunnel.
+async fn request_upgrade(socket: &mut PipelineSocket<Socket>, head_end: &str) -> io::Result<bool> {
+    let head = format!(
+        "GET {PIPELINE_PATH} {head_end}connection: upgrade\r\nupgrade: {PIPELINE_PROTOCOL}\r\n"
+    );
+    socket.queue_head(&head);
+    poll_fn(|context| socket.poll_flush(context, 0)).await?;
+    while socket.get_input().len() < MAX_HEAD_BYTES {
+        if poll_fn(|context| socket.poll_read(context)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+        let mut response = httparse::Response::new(&mut headers);
+        match response.parse(socket.get_input()) {
+            Ok(httparse::Status::Partial) => {}
+            Ok(httparse::Status::Complete(length))
+                if response.code == Some(StatusCode::SWITCHING_PROTOCOLS.as_u16()) =>
+            {
+                socket.consume_input(length);
+                return Ok(true);
+            }
+            _ => break,
+        }
+    }
+    Ok(false)
+}
+
+struct Driver {
+    socket: PipelineSocket<Socket>,
     head: String,
-    requests: mpsc::Receiver<(Vec<u8>, ResponseSender)>,
+    requests: mpsc::Receiver<(Bytes, ResponseSender)>,
     in_flight: BTreeMap<u64, ResponseSender>,
     next_id: u64,
 }
 
-impl<S: Socket> Driver<S> {
+impl Driver {
     /// Returns `Ready` when the connection fails or its [`Pipeline`] is dropped.
     fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {
@@ -120,11 +192,8 @@ impl<S: Socket> Driver<S> {
             StatusCode::from_u16(head.code.unwrap_or_default()).map_err(io::Error::other)?;
         let leader_url =
             find_header(LEADER_HEADER).and_then(|url| HeaderValue::from_bytes(url).ok());
-        let sender = match find_header(REQUEST_ID_HEADER) {
-            Some(id) => parse_decimal(id).and_then(|id| self.in_flight.remove(&id)),
-            // A proxy that does not repeat the id answers in order.
-            None => self.in_flight.pop_first().map(|(_, sender)| sender),
-        };
+        let id = find_header(REQUEST_ID_HEADER).and_then(parse_decimal);
+        let sender = id.and_then(|id| self.in_flight.remove(&id));
         let body = if status.is_success() { Ok(body) } else { Err((status, body)) };
         // The caller may have timed out.
         let _ = sender.ok_or(io::ErrorKind::InvalidData)?.send(Response { leader_url, body });

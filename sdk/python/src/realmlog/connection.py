@@ -2,7 +2,6 @@
 
 import asyncio
 import io
-import ipaddress
 import json
 import ssl
 import time
@@ -11,11 +10,11 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
 
 import aiohttp
 
 from .backoff import Backoff
+from .endpoints import parse_endpoint
 from .errors import (
     ApiError,
     InvalidResponseError,
@@ -25,10 +24,12 @@ from .errors import (
 )
 from .proofs import Station, verify_station_identity
 from .protocol import Fields
+from .sockets import SocketPool
 
 FAILED_NODE_AVOIDANCE_SECONDS = 10
 MAX_RESPONSE_BYTES = 256 * 1024 * 1024
 MAX_CACHED_STATIONS = 4096
+SIZE_LIMIT_STATUSES = (413, 414, 431)
 
 
 @dataclass
@@ -41,20 +42,8 @@ class Request:
     authorization: str | None = None
 
 
-def validate_endpoint(url: str) -> str:
-    parts = urlsplit(url)
-    try:
-        is_loopback = ipaddress.ip_address(parts.hostname or "").is_loopback
-    except ValueError:
-        is_loopback = parts.hostname == "localhost"
-    if parts.scheme != "https" and not (parts.scheme == "http" and is_loopback):
-        message = f"endpoint {url!r} must use https, or http on a loopback address"
-        raise RealmlogError("invalid_request", message)
-    return url.rstrip("/")
-
-
-def parse_problem(document: bytes) -> ApiError:
-    """Parse a problem document. Anything else, such as a proxy's error page, is an I/O error."""
+def parse_problem(document: bytes, status: int = 0) -> ApiError:
+    """Parse a problem document. A proxy's error page is an I/O error, unless about a size limit."""
     try:
         problem = json.loads(document)
         return ApiError(
@@ -64,6 +53,12 @@ def parse_problem(document: bytes) -> ApiError:
             status=problem["status"],
         )
     except (ValueError, KeyError, TypeError) as error:
+        if status in SIZE_LIMIT_STATUSES:
+            message = (
+                f"the endpoint or its proxy answered {status}; "
+                "nginx limits a body to client_max_body_size"
+            )
+            return ApiError("request_too_large", message, retryable=False, status=status)
         raise ConnectionError(f"expected a problem document, got {document[:80]!r}") from error
 
 
@@ -79,6 +74,7 @@ async def read_body(response: aiohttp.ClientResponse) -> bytes:
 class Connection:
     """The nodes of one organization. Any number of clients on one event loop can share it.
 
+    After its first use, it fails with `closed` in a forked process or another event loop.
     One attempt may take `request_timeout` seconds, and attempts start for `retry_timeout` seconds.
     `ca_certificate` is a PEM file of the certificates to trust instead of the system's.
     """
@@ -93,21 +89,23 @@ class Connection:
     ) -> None:
         if not endpoints:
             raise RealmlogError("invalid_request", "endpoints is empty")
-        self.endpoints = [validate_endpoint(url) for url in endpoints]
+        self.endpoints = [parse_endpoint(url) for url in endpoints]
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
         self.preferred_index = 0
         self._avoided_until = dict.fromkeys(self.endpoints, 0.0)
         self._stations: dict[str, Station] = {}
-        self._tls = ssl.create_default_context(cafile=ca_certificate) if ca_certificate else None
-        self._session: aiohttp.ClientSession | None = None
-        self._is_closed = False
+        try:
+            tls = ssl.create_default_context(cafile=ca_certificate) if ca_certificate else None
+        except OSError as error:
+            raise RealmlogError(
+                "invalid_request", f"cannot load {ca_certificate}: {error}"
+            ) from error
+        self.sockets = SocketPool(tls)
 
     async def close(self) -> None:
         """Close all sockets. Later requests fail with the code `closed`."""
-        self._is_closed = True
-        if self._session:
-            await self._session.close()
+        await self.sockets.close()
 
     def start_backoff(self) -> Backoff:
         return Backoff(self.retry_timeout)
@@ -164,21 +162,10 @@ class Connection:
                 self._stations[certificate_id] = verify_station_identity(identity, certificate_id)
         return self._stations[certificate_id]
 
-    def _get_session(self) -> aiohttp.ClientSession:
-        if self._is_closed:
-            raise RealmlogError("closed", "the connection is closed")
-        if self._session is None:
-            # Each subscription occupies a socket, so a socket limit would block writes.
-            connector = aiohttp.TCPConnector(limit=0, ssl=self._tls or True)
-            self._session = aiohttp.ClientSession(
-                connector=connector, timeout=aiohttp.ClientTimeout()
-            )
-        return self._session
-
     async def open_response(self, url: str, request: Request) -> aiohttp.ClientResponse:
         """Return once a successful response's headers arrive. The caller sets the timeout."""
         is_binary = isinstance(request.body, bytes)
-        response = await self._get_session().request(
+        response = await self.sockets.get_session().request(
             "GET" if request.body is None else "POST",
             url + request.path,
             params={name: value for name, value in request.query.items() if value is not None},
@@ -189,7 +176,7 @@ class Connection:
         )
         if response.status != 200:
             async with response:
-                raise parse_problem(await read_body(response))
+                raise parse_problem(await read_body(response), response.status)
         if request.body is not None:
             self._follow_leader_hint(response.headers.get("realmlog-leader", ""))
         return response

@@ -114,6 +114,7 @@ async def submit_events(
     connection: Connection, submissions: list[Submission]
 ) -> list[Fields | Failure]:
     """Return each event's unverified receipt, or its latest failure within `retry_timeout`."""
+    connection.sockets.check_usable()
     outcomes: dict[int, Fields | Failure] = {}
     pending = dict(enumerate(submissions))
     backoff = connection.start_backoff()

@@ -12,7 +12,9 @@ from .submission import Draft, Failure, Submission, sign_draft, submit_events
 from .types import Committed
 
 MAX_BATCH_EVENTS = 256
-MAX_BATCH_BYTES = 4 * 1024 * 1024
+# Batches stay below nginx's default client_max_body_size of 1 MiB.
+MAX_BATCH_BYTES = 1_000_000
+EVENT_OVERHEAD_BYTES = 512
 MAX_CONCURRENT_BATCHES = 8
 MAX_QUEUED_WRITES = 100_000
 
@@ -42,6 +44,7 @@ class Writer:
         self._workers: set[asyncio.Task[None] | None] = set()
 
     def enqueue_draft(self, draft: Draft) -> asyncio.Future[Committed]:
+        self._session.connection.sockets.check_usable()
         length = len(draft.content or b"")
         if length > MAX_BODY_BYTES:
             raise RealmlogError(
@@ -71,9 +74,11 @@ class Writer:
     def _take_batch(self) -> list[Write]:
         batch: list[Write] = []
         byte_count = 0
-        while self._queue and len(batch) < MAX_BATCH_EVENTS and byte_count < MAX_BATCH_BYTES:
+        while self._queue and len(batch) < MAX_BATCH_EVENTS:
+            byte_count += len(self._queue[0].draft.content or b"") + EVENT_OVERHEAD_BYTES
+            if batch and byte_count > MAX_BATCH_BYTES:
+                break
             batch.append(self._queue.popleft())
-            byte_count += len(batch[-1].draft.content or b"")
         return batch
 
     async def _commit_batch(self, batch: list[Write]) -> None:

@@ -71,3 +71,18 @@ async fn stalled_station_does_not_hold_up_other_realms() {
         }
     }
 }
+
+#[tokio::test]
+async fn upgraded_connection_serves_no_other_route() {
+    let project = Project::start(1).await;
+    let endpoint = &project.list_endpoints(&project.alice)[0];
+    let mut socket = TcpStream::connect(endpoint.trim_start_matches("http://")).await.unwrap();
+    let requests = "GET /v1/pipeline HTTP/1.1\r\nconnection: upgrade\r\nupgrade: realmlog-pipeline\r\n\r\n\
+        POST /v1/batch HTTP/1.1\r\ncontent-length: 4\r\n\r\n\0\0\0\0\
+        GET /v1/node HTTP/1.1\r\nconnection: close\r\n\r\n";
+    socket.write_all(requests.as_bytes()).await.unwrap();
+    let mut responses = String::new();
+    tokio::time::timeout(TIMEOUT, socket.read_to_string(&mut responses)).await.unwrap().unwrap();
+    let statuses = responses.split("HTTP/1.1 ").skip(1).map(|response| &response[..3]);
+    assert_eq!(Vec::from_iter(statuses), ["101", "200"]);
+}
