@@ -7,10 +7,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from typing import Any
 
-from realmlog import Circle, Client, Committed, Connection, RealmlogError, Record
+from realmlog import Circle, Client, Committed, Connection, Credential, RealmlogError, Record
 
 Fields = dict[str, Any]
 OPERATIONS: dict[str, Callable[..., Awaitable[Any]]] = {}
+RENEWALS: dict[Client, asyncio.Task[Any]] = {}
 
 
 def register_operation(function: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
@@ -51,6 +52,53 @@ async def create_realm(client: Client, name: str) -> Any:
 @register_operation
 async def open_circle(client: Client, path: str) -> Any:
     return describe_circle(await client.open_circle(path))
+
+
+def save_credential(credential: Credential, path: str) -> Fields:
+    credential.save(path)
+    return {
+        "grant_id": credential.grant_id,
+        "expires_at": credential.expires_at,
+        "lifetime": credential.lifetime,
+    }
+
+
+@register_operation
+async def delegate_agent(client: Client, circle: Circle, path: str, lifetime: int) -> Any:
+    credential = await client.delegate_agent("agent", circles=[circle], lifetime=lifetime)
+    return save_credential(credential, path)
+
+
+@register_operation
+async def renew_grant(client: Client, path: str) -> Any:
+    return save_credential(await client.renew_grant(Credential.load(path)), path)
+
+
+@register_operation
+async def start_renewal(client: Client, issuer_path: str) -> Any:
+    issuer = Client(client.connection, issuer_path)
+    RENEWALS[client] = asyncio.create_task(client.run_renewal(issuer))
+
+
+@register_operation
+async def join_renewal(client: Client) -> Any:
+    await RENEWALS.pop(client)
+
+
+@register_operation
+async def revoke_grant(client: Client, grant_id: str) -> Any:
+    await client.revoke_grant(grant_id)
+
+
+@register_operation
+async def revoke_single_grant(client: Client, grant_id: str) -> Any:
+    await client.revoke_single_grant(grant_id)
+
+
+@register_operation
+async def invite_member(client: Client, circles: list[Fields], member: Any) -> Any:
+    listed = [client.get_circle(circle["realm"], circle["circle"]) for circle in circles]
+    return await client.invite_member(member, listed)
 
 
 @register_operation

@@ -2,16 +2,23 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::convert::Infallible;
 use std::io;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use realmlog_client::{
-    Client, ClientError, Committed, Content, Context, EventQuery, RecordView, Result,
+    Client, ClientError, Committed, Content, Context, Credential, EventQuery, RecordView, Result,
 };
-use realmlog_protocol::{CircleId, ExpectedVersion, RealmId};
+use realmlog_protocol::{CircleId, CircleScope, ExpectedVersion, RealmId, Role, Scope, Selection};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::task::JoinHandle;
+
+/// The task of the last `start_renewal`.
+static RENEWAL: Mutex<Option<JoinHandle<Result<Infallible>>>> = Mutex::new(None);
 
 #[derive(Deserialize)]
 struct Request {
@@ -70,6 +77,15 @@ fn describe_record(view: RecordView) -> Value {
     })
 }
 
+fn save_credential(credential: Credential, path: &str) -> Result<Value> {
+    credential.save(path)?;
+    Ok(json!({
+        "grant_id": credential.grant_id(),
+        "expires_at": credential.find_expiry(),
+        "lifetime": credential.find_lifetime().map(|lifetime| lifetime.as_secs_f64()),
+    }))
+}
+
 async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Result<Value> {
     Ok(match call {
         "get_identity" => json!(client.credential().identity()),
@@ -80,6 +96,32 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
         }
         "open_circle" => {
             describe_circle(client.resolve_circle(&arguments.get_text("path")?).await?)
+        }
+        "renew_grant" => {
+            let path = arguments.get_text("path")?;
+            save_credential(client.renew_credential(&Credential::load(&path)?).await?, &path)?
+        }
+        "start_renewal" => {
+            let issuer =
+                Client::from_file(client.connection().clone(), arguments.get_text("issuer_path")?)?;
+            *RENEWAL.lock().unwrap() = Some(tokio::spawn(client.clone().run_renewal(issuer, None)));
+            Value::Null
+        }
+        "join_renewal" => {
+            let task = RENEWAL.lock().unwrap().take().expect("a renewal has started");
+            match task.await.expect("a renewal does not panic")? {}
+        }
+        "revoke_grant" => json!(client.revoke_grant(arguments.parse("grant_id")?).await?),
+        "revoke_single_grant" => {
+            json!(client.revoke_single_grant(arguments.parse("grant_id")?).await?)
+        }
+        "invite_member" => {
+            let listed: Vec<CircleReference> = arguments.parse("circles")?;
+            let circles = Vec::from_iter(listed.iter().map(|reference| reference.circle));
+            let member = arguments.parse("member")?;
+            let added =
+                client.invite_member(listed[0].realm, &circles, member, Role::Writer, Role::Reader);
+            added.await?.into_iter().map(|(circle, _)| json!(circle)).collect()
         }
         _ => call_circle(client, arguments.parse("circle")?, call, arguments).await?,
     })
@@ -92,6 +134,15 @@ async fn call_circle(
     arguments: &Arguments,
 ) -> Result<Value> {
     Ok(match call {
+        "delegate_agent" => {
+            let circles = vec![CircleScope { circle, include_descendants: false }];
+            let scope = Scope { circles: Selection::Only(circles), ..Scope::default() };
+            let lifetime = Duration::from_secs(arguments.parse("lifetime")?);
+            save_credential(
+                client.delegate("agent", scope, lifetime).await?,
+                &arguments.get_text("path")?,
+            )?
+        }
         "create_circle" => {
             let name = arguments.get_text("name")?;
             describe_circle((realm, client.create_circle(realm, circle, &name).await?))

@@ -7,6 +7,7 @@ import {
   Client,
   type Committed,
   Connection,
+  Credential,
   RealmlogError,
   type RealmRecord,
 } from "../../typescript/dist/index.js";
@@ -29,12 +30,47 @@ function describeRecord(record: RealmRecord | null): Fields | null {
   return { key, value: text, version, hold_until };
 }
 
+function saveCredential(credential: Credential, path: string): Fields {
+  credential.save(path);
+  const { grantId, expiresAt, lifetimeMs } = credential;
+  return { grant_id: grantId, expires_at: expiresAt, lifetime: Number(lifetimeMs) / 1000 };
+}
+
+const renewals = new Map<Client, Promise<void>>();
+
 const OPERATIONS: Record<string, Operation> = {
   get_identity: async ({ client }) => client.credential.identity,
 
   create_realm: async ({ client, name }) => describeCircle(await client.createRealm(name)),
 
   open_circle: async ({ client, path }) => describeCircle(await client.openCircle(path)),
+
+  delegate_agent: async ({ client, circle, path, lifetime }) => {
+    const options = { circles: [circle], lifetimeMs: lifetime * 1000 };
+    return saveCredential(await client.delegateAgent("agent", options), path);
+  },
+
+  renew_grant: async ({ client, path }) =>
+    saveCredential(await client.renewGrant(Credential.load(path)), path),
+
+  start_renewal: async ({ client, issuer_path }) => {
+    const renewal = client.runRenewal(new Client(client.connection, issuer_path));
+    // `join_renewal` reports the failure.
+    renewal.catch(() => {});
+    renewals.set(client, renewal);
+  },
+
+  join_renewal: async ({ client }) => renewals.get(client),
+
+  revoke_grant: ({ client, grant_id }) => client.revokeGrant(grant_id),
+
+  revoke_single_grant: ({ client, grant_id }) => client.revokeSingleGrant(grant_id),
+
+  invite_member: ({ client, circles, member }) =>
+    client.inviteMember(
+      member,
+      circles.map(({ realm, circle }: Fields) => client.getCircle(realm, circle)),
+    ),
 
   create_circle: async ({ circle, name }) => describeCircle(await circle.createCircle(name)),
 

@@ -5,11 +5,13 @@ import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
 import { RealmlogError } from "./errors.js";
 import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
+import { type InvitationOptions, inviteMember } from "./invitations.js";
 import { generateHex } from "./keys.js";
 import {
   type Action,
   type ControlAction,
   computeHash,
+  type Identity,
   NAME,
   type Permission,
   RULES_VERSION,
@@ -114,6 +116,25 @@ export class Client {
     const [outcome] = await submitEvents(this.connection, [submission]);
     await this.#getWriter(submission.eventId).session.acceptOutcome(submission, outcome, station);
     return this.getCircle(submission.eventId);
+  }
+
+  /**
+   * Adds `member` to `circles` of one realm, and as `ancestorRole` to the circles above them. Fails,
+   * and adds nothing, if that would open a circle that holds messages or records and is not in
+   * `circles`. Returns the ids of the circles to which `member` was added.
+   */
+  async inviteMember(
+    member: Identity,
+    circles: Circle[],
+    options: InvitationOptions = {},
+  ): Promise<string[]> {
+    if (new Set(circles.map((circle) => circle.realmId)).size !== 1) {
+      throw new RealmlogError("invalid_request", "circles must be of exactly one realm");
+    }
+    const { session } = this.#getWriter(circles[0].realmId);
+    const getCircle = (circleId: string) => this.getCircle(session.realmId, circleId);
+    const listedIds = circles.map((circle) => circle.id);
+    return inviteMember(session, getCircle, listedIds, member, options);
   }
 
   /** Creates an agent or sub-agent. It never has more rights than this client. */

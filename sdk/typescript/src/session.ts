@@ -23,6 +23,7 @@ export interface CircleView {
   id: string;
   parent: string | null;
   name: string | null;
+  readable: boolean;
   secret: string | null;
 }
 

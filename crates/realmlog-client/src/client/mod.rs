@@ -3,6 +3,7 @@
 mod actions;
 mod enrolment;
 mod grants;
+mod invitations;
 mod reads;
 mod records;
 mod renewal;

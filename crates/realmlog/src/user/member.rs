@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::{CircleView, Client};
-use realmlog_protocol::{Action, CircleId, ErrorCode, Role, require};
+use realmlog_protocol::{Action, CircleId, Role, require};
 use serde_json::json;
 
 use super::Session;
@@ -56,7 +56,8 @@ pub struct InviteArguments {
     /// The role in the listed circles: reader, writer, admin or owner
     #[arg(long, default_value = "writer")]
     role: Role,
-    /// The role in the circles above them, which a member must also be in
+    /// The role in the circles above them, which a member must also be in. Those that hold
+    /// messages or records must be listed
     #[arg(long, default_value = "reader", value_name = "ROLE")]
     ancestor_role: Role,
 }
@@ -115,17 +116,14 @@ pub async fn invite_person(arguments: InviteArguments, session: &Session) -> Res
         InvalidRequest,
         "the circles are in different realms"
     );
-    let targets = BTreeSet::from_iter(targets.into_iter().map(|(_, circle)| circle));
-    let circles =
-        select_with_ancestors(client.list_circles(realm).await?.circles, targets.clone())?;
+    let targets = Vec::from_iter(targets.into_iter().map(|(_, circle)| circle));
+    let circles = select_with_ancestors(client.list_circles(realm).await?.circles, &targets);
+    let added = client
+        .invite_member(realm, &targets, member, arguments.role, arguments.ancestor_role)
+        .await?;
     let (mut results, mut rows) = (Vec::new(), Vec::new());
     for (path, view) in list_paths(&circles) {
-        let role =
-            if targets.contains(&view.id) { arguments.role } else { arguments.ancestor_role };
-        let added_role = match client.add_member(realm, view.id, member, role).await {
-            Err(error) if error.code() == ErrorCode::AlreadyMember => None,
-            result => result.map(|_| Some(role))?,
-        };
+        let added_role = added.iter().find(|(circle, _)| *circle == view.id).map(|(_, role)| role);
         results.push(json!({ "circle": view.id, "path": path, "added_role": added_role }));
         rows.push([
             path,
@@ -139,23 +137,14 @@ pub async fn invite_person(arguments: InviteArguments, session: &Session) -> Res
     )
 }
 
-/// Keeps `selected` and their ancestors. `circles` has parents first.
-fn select_with_ancestors(
-    mut circles: Vec<CircleView>,
-    mut selected: BTreeSet<CircleId>,
-) -> Result<Vec<CircleView>> {
-    for id in &selected {
-        require!(
-            circles.iter().any(|view| view.id == *id),
-            NotFound,
-            "circle {id} is not visible to this credential"
-        );
-    }
+/// Keeps `targets` and their ancestors. `circles` has parents first.
+fn select_with_ancestors(mut circles: Vec<CircleView>, targets: &[CircleId]) -> Vec<CircleView> {
+    let mut selected = BTreeSet::from_iter(targets.iter().copied());
     for view in circles.iter().rev() {
         if selected.contains(&view.id) {
             selected.extend(view.parent);
         }
     }
     circles.retain(|view| selected.contains(&view.id));
-    Ok(circles)
+    circles
 }

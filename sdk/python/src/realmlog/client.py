@@ -3,6 +3,7 @@
 import re
 import secrets
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import NoReturn, Self
 
@@ -11,11 +12,13 @@ from .connection import Connection, Request
 from .credential import Credential
 from .errors import RealmlogError
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
+from .invitations import invite_member
 from .protocol import RULES_VERSION, ZERO_HASH, Fields, hash_name
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
 from .signer import Signer
 from .submission import Draft, sign_draft, submit_events
+from .types import Identity, Role
 from .writer import Writer
 
 DEFAULT_LIFETIME_SECONDS = 3600
@@ -97,6 +100,25 @@ class Client:
         session, _ = self._get_realm(submission.event_id)
         await session.accept_outcome(submission, outcome, station)
         return self.get_circle(submission.event_id)
+
+    async def invite_member(
+        self,
+        member: Identity,
+        circles: Sequence[Circle],
+        role: Role = "writer",
+        ancestor_role: Role = "reader",
+    ) -> list[str]:
+        """Add `member` to `circles` of one realm, and as `ancestor_role` to the circles above them.
+
+        Fails, and adds nothing, if that would open a circle that holds messages or records and is
+        not in `circles`. Returns the ids of the circles to which `member` was added.
+        """
+        if len({circle.realm_id for circle in circles}) != 1:
+            raise RealmlogError("invalid_request", "circles must be of exactly one realm")
+        realm_id, listed_ids = circles[0].realm_id, [circle.id for circle in circles]
+        session, _ = self._get_realm(realm_id)
+        get_circle = partial(self.get_circle, realm_id)
+        return await invite_member(session, get_circle, listed_ids, member, role, ancestor_role)
 
     async def delegate_agent(
         self,

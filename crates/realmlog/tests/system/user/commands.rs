@@ -99,6 +99,26 @@ async fn failures_have_stable_exit_statuses() {
 }
 
 #[tokio::test]
+async fn invitation_names_the_content_that_it_would_open() {
+    let project = Project::start(1).await;
+    let cli = project.create_cli();
+    let carol = project.federation.organization(0).enroll_person("carol").await.unwrap();
+    cli.run_json("circle create shared/private/inner").await;
+    cli.run_json("post shared text").await;
+    cli.run_json("record put shared/private key value").await;
+    cli.assert_failure("invite carol shared/private/inner", r#"["shared", "shared/private"];"#)
+        .await;
+    cli.assert_failure("invite carol shared shared/private/inner", r#"["shared/private"];"#).await;
+    assert!(carol.list_realms().await.unwrap().is_empty());
+    cli.run_json("invite carol shared/private shared --role reader").await;
+    let circles = &cli.run_json("invite carol shared/private/inner").await["circles"];
+    assert_eq!(
+        (&circles[1]["added_role"], &circles[2]["added_role"]),
+        (&Value::Null, &json!("writer"))
+    );
+}
+
+#[tokio::test]
 async fn members_messages_and_realms_are_managed_by_name() {
     let project = Project::start(1).await;
     let cli = project.create_cli();

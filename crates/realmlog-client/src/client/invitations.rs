@@ -1,0 +1,96 @@
+//! Adds a person to nested circles without opening the content of the circles above them.
+
+use std::collections::BTreeSet;
+
+use realmlog_protocol::{Action, CircleId, ErrorCode, Identity, RealmId, Role};
+
+use crate::{CircleView, Client, ClientError, EventQuery, Result};
+
+impl Client {
+    /// Adds `member` to `circles` as `role`, and as `ancestor_role` to the circles above them,
+    /// which a member must also be in. Returns the memberships that were added, parents first.
+    ///
+    /// A member reads a circle's whole history. This therefore fails, and adds nothing, if it would
+    /// open a circle that holds messages or records and is not in `circles`.
+    pub async fn invite_member(
+        &self,
+        realm: RealmId,
+        circles: &[CircleId],
+        member: Identity,
+        role: Role,
+        ancestor_role: Role,
+    ) -> Result<Vec<(CircleId, Role)>> {
+        let views = self.list_circles(realm).await?.circles;
+        if let Some(id) = circles.iter().find(|id| !views.iter().any(|view| view.id == **id)) {
+            return Err(ClientError::NotFound(format!(
+                "circle {id} is not visible to this credential"
+            )));
+        }
+        let mut required = BTreeSet::from_iter(circles.iter().copied());
+        let (mut additions, mut exposed_paths) = (Vec::new(), Vec::new());
+        for view in views.iter().rev() {
+            if !required.contains(&view.id) {
+                continue;
+            }
+            let is_listed = circles.contains(&view.id);
+            let role = if is_listed { role } else { ancestor_role };
+            let action = Action::MemberAdd { member, role };
+            match self.explain(realm, view.id, Some(action)).await?.error {
+                Some(error) if error.code == ErrorCode::NotParentMember => {
+                    required.extend(view.parent)
+                }
+                Some(error) if error.code != ErrorCode::AlreadyMember => {
+                    return Err(ClientError::Refused(error));
+                }
+                _ => {}
+            }
+            if !is_listed && self.may_hold_content(realm, view).await? {
+                exposed_paths.insert(0, format_path(&views, view));
+            }
+            additions.insert(0, (view.id, role));
+        }
+        if !exposed_paths.is_empty() {
+            return Err(ClientError::InvalidInput(format!(
+                "the invitation would also open the messages and records of {exposed_paths:?}; \
+                 list those circles too, or first invite the person to them as a reader"
+            )));
+        }
+        let mut added = Vec::new();
+        for (circle, role) in additions {
+            match self.add_member(realm, circle, member, role).await {
+                Err(error) if error.code() == ErrorCode::AlreadyMember => {}
+                result => added.push(result.map(|_| (circle, role))?),
+            }
+        }
+        Ok(added)
+    }
+
+    /// A circle that this client cannot read counts as holding content.
+    async fn may_hold_content(&self, realm: RealmId, view: &CircleView) -> Result<bool> {
+        if !view.readable {
+            return Ok(true);
+        }
+        let mut query = EventQuery { circle: Some(view.id), ..EventQuery::default() };
+        loop {
+            let page = self.list_events(realm, &query).await?;
+            let has_content = page.events.iter().any(|event| {
+                matches!(
+                    event.action,
+                    Action::MessagePost | Action::MessageEdit(_) | Action::RecordPut { .. }
+                )
+            });
+            if has_content || !page.has_more {
+                return Ok(has_content);
+            }
+            query.after = Some(page.cursor);
+        }
+    }
+}
+
+fn format_path(views: &[CircleView], view: &CircleView) -> String {
+    let name = view.name.clone().unwrap_or_else(|| view.id.to_string());
+    match views.iter().find(|parent| Some(parent.id) == view.parent) {
+        Some(parent) => format!("{}/{name}", format_path(views, parent)),
+        None => name,
+    }
+}

@@ -1,0 +1,75 @@
+"""Adds a person to nested circles without opening the content of the circles above them."""
+
+from collections.abc import Callable, Collection
+
+from .circle import Circle
+from .errors import RealmlogError
+from .protocol import Fields
+from .session import RealmSession
+from .types import Identity, Role
+
+CONTENT_TYPES = {"message.post", "message.edit", "record.put"}
+
+
+async def may_hold_content(session: RealmSession, view: Fields) -> bool:
+    """A circle that the signer cannot read counts as holding content."""
+    if not view["readable"]:
+        return True
+    cursor = None
+    while True:
+        page = await session.fetch_json("/events", circle=view["id"], after=cursor)
+        has_content = any(event["action"]["type"] in CONTENT_TYPES for event in page["events"])
+        if has_content or not page["has_more"]:
+            return has_content
+        cursor = page["cursor"]
+
+
+def format_path(views: dict[str, Fields], view: Fields) -> str:
+    name: str = view["name"] or view["id"]
+    return f"{format_path(views, views[view['parent']])}/{name}" if view["parent"] else name
+
+
+async def invite_member(
+    session: RealmSession,
+    get_circle: Callable[[str], Circle],
+    listed_ids: Collection[str],
+    member: Identity,
+    listed_role: Role,
+    ancestor_role: Role,
+) -> list[str]:
+    views = {view["id"]: view for view in (await session.fetch_json("/circles"))["circles"]}
+    required_ids = set(listed_ids)
+    if unknown_ids := required_ids - views.keys():
+        message = f"circle {min(unknown_ids)} is not visible to this credential"
+        raise RealmlogError("not_found", message)
+    additions: list[tuple[Circle, Role]] = []
+    exposed_paths: list[str] = []
+    for circle_id, view in reversed(views.items()):
+        if circle_id not in required_ids:
+            continue
+        circle, is_listed = get_circle(circle_id), circle_id in listed_ids
+        role = listed_role if is_listed else ancestor_role
+        action = {"type": "member.add", "member": member, "role": role}
+        error = (await circle.explain_action(action))["error"]
+        if error and error["code"] == "not_parent_member":
+            required_ids.add(view["parent"])
+        elif error and error["code"] != "already_member":
+            raise RealmlogError(error["code"], error["message"])
+        if not is_listed and await may_hold_content(session, view):
+            exposed_paths.insert(0, format_path(views, view))
+        additions.insert(0, (circle, role))
+    if exposed_paths:
+        raise RealmlogError(
+            "invalid_request",
+            f"the invitation would also open the messages and records of {exposed_paths}; "
+            "list those circles too, or first invite the person to them as a reader",
+        )
+    added_ids = []
+    for circle, role in additions:
+        try:
+            await circle.add_member(member, role)
+            added_ids.append(circle.id)
+        except RealmlogError as failure:
+            if failure.code != "already_member":
+                raise
+    return added_ids
