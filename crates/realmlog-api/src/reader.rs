@@ -175,11 +175,17 @@ impl Reader {
         // After the barrier, which has connected this node to the siblings whose heads it needs.
         state.node.wait_for_catch_up(Some(realm)).await?;
         let result = RealmSource::open(state, realm).and_then(|source| read(&source));
-        match state.hub.get_commit_count(&realm).cmp(&count_before_barrier) {
-            Ordering::Less => return Err(ApiError::from_lost_realm(&realm)),
-            Ordering::Equal => {}
-            Ordering::Greater => drop(self.authorize(state).await?),
-        }
+        let order = state.hub.get_commit_count(&realm).cmp(&count_before_barrier);
+        let check_grants = async {
+            match order {
+                Ordering::Less => Err(ApiError::from_lost_realm(&realm)),
+                Ordering::Equal => Ok(()),
+                Ordering::Greater => self.authorize(state).await.map(drop),
+            }
+        };
+        // A refusal reveals the state too.
+        let record = async { Ok(state.station.record_served(&[realm]).await?) };
+        futures::future::try_join(check_grants, record).await?;
         match count_before_barrier {
             0 => result,
             _ => result.map_err(|error| error.adjust_for_known_realm(&realm)),
@@ -196,7 +202,7 @@ pub(crate) fn check_mirroring(node: &dyn NodeView, realm: &RealmId) -> Result<()
     })
 }
 
-/// A realm and the ledger that holds it.
+/// A realm that has passed the gate for reads, and the ledger that holds it.
 pub(crate) struct RealmSource<'a> {
     pub api: &'a ApiState,
     pub ledger: &'a Ledger,
@@ -204,11 +210,10 @@ pub(crate) struct RealmSource<'a> {
 }
 
 impl<'a> RealmSource<'a> {
+    /// The only way to a realm's state. Call `Station::record_served` before answering from it.
     pub fn open(api: &'a ApiState, realm: RealmId) -> Result<Self> {
-        let ledger = api
-            .ledgers
-            .select_ledger(&realm)
-            .ok_or_else(|| ApiError::from_unknown_realm(&realm))?;
+        let ledger = api.station.select_readable_ledger(&realm)?;
+        let ledger = ledger.ok_or_else(|| ApiError::from_unknown_realm(&realm))?;
         Ok(Self { api, ledger, realm })
     }
 

@@ -1,8 +1,8 @@
-//! Keeps a restarted node from serving a mirror that is older than the one that it had.
+//! Makes reads on a restarted node wait for the commits that it has missed while it was down.
 //!
-//! A mirror cannot tell that it was emptied, restored or cut short. So after every start, the first
-//! heads that each sibling lists are the minimum for reads. A node without siblings takes them from
-//! the stations. A head counts only while it is being pulled, so a lost source blocks nothing.
+//! After every start, the first heads that each sibling lists are the minimum for reads. A node
+//! without siblings takes them from the stations. A head counts only while it is being pulled, so a
+//! lost source blocks nothing. This is for freshness only: the station's gate keeps reads monotonic.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;

@@ -161,6 +161,11 @@ impl Ledger {
         self.shared.read(|content| content.store.measure_disk_usage())
     }
 
+    /// Makes everything written so far survive a kill of a mirror's process. Blocks.
+    pub fn flush(&self) -> Result<()> {
+        self.shared.read(|content| content.store.flush())
+    }
+
     /// Makes everything written so far survive a power loss of a mirror. Blocks.
     pub fn sync(&self) -> Result<()> {
         self.shared.read(|content| content.store.sync())

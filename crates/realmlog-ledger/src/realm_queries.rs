@@ -120,6 +120,16 @@ impl Ledger {
         (ids, next_cursor)
     }
 
+    /// Lists the realms whose station is `organization` and that have no member elsewhere, in id
+    /// order.
+    pub fn list_unshared_realms(&self, organization: &OrganizationId) -> Vec<RealmId> {
+        self.filter_realms(|realm| {
+            let mut organizations = realm.summary.organizations.iter();
+            realm.get_head().station == *organization
+                && organizations.all(|(id, removal)| id == organization || removal.is_some())
+        })
+    }
+
     /// Lists the realms of which `identity` is a member, in id order.
     pub fn list_realms_of_person(&self, identity: &Identity) -> Vec<RealmId> {
         let hasher = self.shared.lock_content().store.get_key_hasher();
@@ -159,6 +169,11 @@ impl Ledger {
             changes.list_heads_after(changes.resolve_cursor(cursor)).copied().collect(),
             changes.cursor,
         )
+    }
+
+    /// Returns the caller's value `name` for `realm`.
+    pub fn get_realm_metadata(&self, realm: &RealmId, name: &str) -> Option<Bytes> {
+        self.shared.lock_content().state.lock().metadata.get(name)?.get(realm).cloned()
     }
 
     /// Lists the realms that have the caller's value `name`.

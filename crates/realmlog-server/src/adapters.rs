@@ -1,14 +1,15 @@
 //! Connects the station, the federation layer and the client API, which do not know each other.
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join};
 use realmlog_api::NodeView;
-use realmlog_federation::{Federation, StationLink};
+use realmlog_federation::{Federation, StationLink, probe_commit_count};
+use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
 };
 use realmlog_station::{PeerServices, Station};
-use realmlog_transport::NodeId;
+use realmlog_transport::{NodeId, Transport};
 
 use crate::node::Node;
 
@@ -73,6 +74,14 @@ impl PeerServices for FederationAdapter {
         async move { federation.request_bodies(peer, realm, &cursors).await.ok() }.boxed()
     }
 
+    fn probe_commit_count<'a>(
+        &self,
+        transport: &'a Transport,
+        head: RealmHead,
+    ) -> BoxFuture<'a, Option<u64>> {
+        probe_commit_count(transport, head).boxed()
+    }
+
     fn recover_from_peer(&self, peer: OrganizationId) -> BoxFuture<'static, bool> {
         let federation = self.0.clone();
         async move {
@@ -91,7 +100,11 @@ impl NodeView for Node {
     }
 
     fn wait_for_catch_up(&self, realm: Option<RealmId>) -> BoxFuture<'_, Result<(), Rejection>> {
-        async move { self.federation.wait_for_initial_heads(realm.as_ref()).await }.boxed()
+        async move {
+            let is_fresh = self.federation.wait_for_initial_heads(realm.as_ref());
+            try_join(self.station.wait_until_readable(realm.as_ref()), is_fresh).await.map(drop)
+        }
+        .boxed()
     }
 
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {

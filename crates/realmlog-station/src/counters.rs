@@ -69,6 +69,8 @@ define_counters! {
     commits_built,
     /// Transferred realms whose copy this replica deleted.
     realms_released,
+    /// Syncs that made the positions of reads durable.
+    read_gate_syncs,
     /// Cycles run: each has at most one read barrier and one proposal of events.
     cycles,
     /// Signatures made with the station key.

@@ -9,6 +9,7 @@
 //! 4. `machine` applies the proposal on every replica.
 //!
 //! `control` handles grants and revocations, and `maintenance` keys, transfers and recovery.
+//! `read_gate` decides which state of a realm this node may serve.
 
 mod config;
 mod control;
@@ -23,6 +24,7 @@ mod maintenance;
 mod node;
 mod peers;
 mod pipeline;
+mod read_gate;
 mod replication;
 mod scheduling;
 mod station;

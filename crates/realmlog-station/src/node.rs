@@ -16,6 +16,7 @@ use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
 use crate::pipeline::ResponsePool;
+use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue};
 use crate::workers::Workers;
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,
+    pub read_gate: ReadGate,
     pub counters: Arc<Counters>,
 }
 

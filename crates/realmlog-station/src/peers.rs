@@ -1,9 +1,11 @@
 //! What the station needs from the federation layer.
 
 use futures::future::BoxFuture;
+use realmlog_ledger::RealmHead;
 use realmlog_protocol::{Body, Cursor, EvidenceId, OrganizationId, RealmId, Rejection};
+use realmlog_transport::Transport;
 
-/// Exchanges with other organizations. Only the leader calls these methods.
+/// Exchanges with other organizations. Only the leader calls the methods that send data.
 pub trait PeerServices: Send + Sync + 'static {
     /// Queues the evidence that `peer` may lack, ahead of the station's next message to it.
     fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]);
@@ -39,6 +41,14 @@ pub trait PeerServices: Send + Sync + 'static {
         realm: RealmId,
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
+
+    /// Returns how many commits the station of `head` serves of that realm, for a build that cannot
+    /// list its heads on request. Any node may call it.
+    fn probe_commit_count<'a>(
+        &self,
+        transport: &'a Transport,
+        head: RealmHead,
+    ) -> BoxFuture<'a, Option<u64>>;
 
     /// Copies the commits of this station's realms that `peer` holds and the governed ledger lacks
     /// into the mirror ledger, with their evidence and bodies. Returns true once all are there.

@@ -27,6 +27,7 @@ use crate::machine::{Machine, RecordKey, SharedState};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
+use crate::read_gate::{ReadGate, start_read_gate};
 use crate::scheduling::{
     Budget, Pacing, SendWindows, WorkQueue, register_probe_handler, run_dispatcher,
 };
@@ -57,7 +58,7 @@ pub struct StationParts {
 /// One node of an organization's station. Every method works on any node.
 #[derive(Clone)]
 pub struct Station {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     tasks: Arc<Mutex<JoinSet<()>>>,
 }
 
@@ -78,6 +79,7 @@ impl Station {
             (config.core_count > 2).then(|| workers.clone()),
             governed_corruption,
         )?;
+        let (read_gate, gate_files) = ReadGate::load(&consensus)?;
         let (consensus, proposer) =
             Consensus::start_on_transport(consensus, &transport, machine).await?;
         let node = Arc::new(Node {
@@ -101,6 +103,7 @@ impl Station {
             control_limits: Default::default(),
             notices: Default::default(),
             maintenance: Default::default(),
+            read_gate,
             counters,
             config,
         });
@@ -109,6 +112,7 @@ impl Station {
         tasks.spawn(run_dispatcher(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         start_maintenance(&node, &mut tasks);
+        start_read_gate(&node, gate_files, &mut tasks);
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })
     }
 

@@ -13,11 +13,11 @@ use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::Routes;
-use crate::access;
 use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
+use crate::{ApiState, access};
 
 /// An organization fetches a circle's name and secret only after its first member has joined, so a
 /// listing waits this long for them.
@@ -43,28 +43,49 @@ async fn list_realms(
     state.node.wait_for_catch_up(None).await?;
     let mut views = Vec::new();
     for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
-        let build_view = |source: RealmSource<'_>| {
-            let is_selected =
-                query.reference.as_ref().map_or(Ok(true), |text| has_reference(&source, text))?;
-            is_selected.then(|| build_realm_view(&source, &reader.bundle)).transpose()
-        };
-        match RealmSource::open(&state, realm).and_then(build_view) {
+        match build_listed_view(&state, realm, query.reference.as_deref(), &reader.bundle) {
             Ok(view) => views.extend(view),
             Err(error) if error.0.code.is_retryable() => return Err(error),
             Err(_) => {}
         }
     }
+    // The absence of a realm reveals its state too.
+    let served_realms = match query.reference.is_some() && !views.is_empty() {
+        true => Vec::from_iter(views.iter().map(|view| view.id)),
+        false => state.ledgers.mirror.list_heads().iter().map(|head| head.realm).collect(),
+    };
+    state.station.record_served(&served_realms).await?;
     // A realm's name may have arrived after the first barrier began.
     reader.authorize(&state).await?;
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
     Ok(Json(views))
 }
 
+/// A realm that does not pass the gate for reads fails a request that names it. Any other list omits
+/// it, so that it does not hide the remaining realms.
+fn build_listed_view(
+    api: &ApiState,
+    realm: RealmId,
+    reference: Option<&str>,
+    bundle: &VerifiedBundle,
+) -> Result<Option<RealmView>> {
+    if !reference.map_or(Ok(true), |text| has_reference(api, realm, text))? {
+        return Ok(None);
+    }
+    match RealmSource::open(api, realm) {
+        Err(_) if reference.is_none() => Ok(None),
+        source => build_realm_view(&source?, bundle).map(Some),
+    }
+}
+
 /// Returns whether `reference` is the realm's name or a prefix of its id, without loading its state.
-fn has_reference(source: &RealmSource<'_>, reference: &str) -> Result<bool> {
-    let descriptor = source.get_descriptor(source.realm.get_root_circle())?;
+/// Neither ever changes, so this needs no gate.
+fn has_reference(api: &ApiState, realm: RealmId, reference: &str) -> Result<bool> {
+    let ledger =
+        api.ledgers.select_ledger(&realm).ok_or_else(|| ApiError::from_lost_realm(&realm))?;
+    let descriptor = RealmSource { api, ledger, realm }.get_descriptor(realm.get_root_circle())?;
     Ok(descriptor.is_ok_and(|descriptor| descriptor.name == reference)
-        || source.realm.to_string().starts_with(reference))
+        || realm.to_string().starts_with(reference))
 }
 
 /// Returns a realm's name, head and settings.

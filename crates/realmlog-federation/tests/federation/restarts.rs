@@ -82,3 +82,21 @@ async fn a_sibling_that_cannot_serve_an_unknown_realm_does_not_block_its_station
 
     consortium.wait_for_head(&realm, &[1]).await;
 }
+
+#[tokio::test]
+async fn history_requests_find_the_head_of_a_station() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let member = consortium.get_gateway(1);
+    let old_head = member.ledgers.get_head(&realm.id).unwrap();
+    for post_count in [0, 1, 1, 4, 23] {
+        consortium.commit_posts(&mut realm, 0, post_count);
+        let station_head = consortium.get_gateway(0).ledgers.get_head(&realm.id).unwrap();
+
+        let commit_count =
+            realmlog_federation::probe_commit_count(&member.transport, old_head).await;
+
+        assert_eq!(commit_count, Some(station_head.number + 1));
+    }
+}

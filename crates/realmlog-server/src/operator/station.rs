@@ -35,6 +35,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/resume", post(submit_resume))
         .route("/proofs/{realm}", get(get_proof))
         .route("/transfer-acceptance", post(accept_transfer))
+        .route("/state-acceptance", post(accept_state))
         .route("/backup", get(stream_backup))
         .route("/data-loss", post(declare_data_loss))
         .route("/recovery-skip", post(skip_unreachable_organizations))
@@ -96,6 +97,12 @@ async fn accept_transfer(
     Json(realm): Json<RealmId>,
 ) -> RouteResult<Transfer> {
     Ok(Json(node.station.accept_transfer(realm).await?))
+}
+
+async fn accept_state(State(node): NodeState, Json(realm): Json<RealmId>) -> RouteResult<u64> {
+    let commit_number = node.station.accept_state(realm).await?;
+    tracing::warn!(%realm, commit_number, "an operator has accepted this node's state of a realm");
+    Ok(Json(commit_number))
 }
 
 async fn declare_data_loss(State(node): NodeState) -> RouteResult<()> {

@@ -33,6 +33,16 @@ pub enum Command {
     Restore(backup::Arguments),
     /// Restart a station that has lost data, with a new key and the copies of its peers
     Recover(recovery::Arguments),
+    /// Serve this node's copy of a realm whose station is gone for good, although it may be old
+    AcceptState(StateArguments),
+}
+
+#[derive(Args)]
+pub struct StateArguments {
+    /// The realm's id
+    realm: RealmId,
+    #[command(flatten)]
+    config: ConfigArgument,
 }
 
 #[derive(Args)]
@@ -63,7 +73,20 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         Command::Backup(arguments) => backup::create_backup(arguments, output).await,
         Command::Restore(arguments) => backup::restore_node(arguments, output),
         Command::Recover(arguments) => recovery::recover_station(arguments, output).await,
+        Command::AcceptState(arguments) => accept_state(arguments, output).await,
     }
+}
+
+async fn accept_state(
+    StateArguments { realm, config }: StateArguments,
+    output: Output,
+) -> Result<()> {
+    let commit_number: u64 =
+        config.connect()?.post("/operator/station/state-acceptance", &realm).await?;
+    output.print(
+        &serde_json::json!({ "realm": realm, "commit_number": commit_number }),
+        format!("this node serves realm {realm} from commit {commit_number}"),
+    )
 }
 
 async fn accept_transfer(arguments: AcceptArguments, output: Output) -> Result<()> {

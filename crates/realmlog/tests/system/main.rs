@@ -15,6 +15,7 @@ mod key_rotation;
 mod node_faults;
 mod operator_routes;
 mod partners;
+mod read_gate;
 mod restore;
 mod revocation;
 mod setup;

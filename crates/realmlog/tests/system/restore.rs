@@ -45,6 +45,7 @@ async fn restored_station_recovers_later_commits_realms_and_revocations_before_i
         2
     );
     let head = owner.get_head(realm).await.unwrap();
+    let held_post = [partners.sign_post(owner).await];
 
     partners.organizations[2].nodes().iter().for_each(|node| node.kill().unwrap());
     for node in station.nodes() {
@@ -84,7 +85,6 @@ async fn restored_station_recovers_later_commits_realms_and_revocations_before_i
         client.post_message(realm, realm.get_root_circle(), "after").await.unwrap()
     };
     assert_eq!(post(&partners.persons[1], later_realm).await.commit_number, 2);
-    let held_post = [partners.sign_post(owner).await];
     assert!(matches!(
         owner.connection().submit_once(&held_post).await.unwrap()[..],
         [Outcome::Unknown(_)]

@@ -118,6 +118,7 @@ async fn former_station_whose_mirror_went_back_does_not_take_the_realm_again() {
     let (node, copy) = (former_station.node(0), partners.cli.directory().join("copy"));
     transfer_realm(&partners, 1).await;
     partners.wait_for_equal_heads().await;
+    let post = [partners.sign_post(&partners.persons[1]).await];
     // The new station soon drops its mirror of the realm, so copy another member's equal one.
     let member = &partners.organizations[2];
     member.node(0).stop().await.unwrap();
@@ -145,7 +146,6 @@ async fn former_station_whose_mirror_went_back_does_not_take_the_realm_again() {
         node.operator().get_head(realm).await.unwrap().unwrap().station,
         former_station.id()
     );
-    let post = [partners.sign_post(&partners.persons[1]).await];
     for _ in 0..10 {
         let outcomes = partners.persons[1].connection().submit_once(&post).await.unwrap();
         assert!(matches!(outcomes[..], [Outcome::Unknown(_)]), "{outcomes:?}");

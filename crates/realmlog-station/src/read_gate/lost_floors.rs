@@ -1,0 +1,232 @@
+//! Detects that the node has lost its floors, and replaces them with the stations' current heads.
+//!
+//! Floors are valid only for the Raft id that wrote them, so every empty, stale or restored disk
+//! that the replica detects also voids them. A station's head is a proof only for a realm whose
+//! local state names that station, so no organization can block or open another one's realm.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::BorshDeserialize;
+use foldhash::{HashMap, HashSet};
+use realmlog_ledger::{ChangeCursor, RealmHead};
+use realmlog_protocol::{CommitHeader, OrganizationId, RealmId, Timestamp};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::floor_file::Header;
+use super::station_heads::{MAX_HEAD_COUNT, StationHeads};
+use crate::machine::RecordKey;
+use crate::node::Node;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+const MAX_CONCURRENT_CALLS: usize = 64;
+
+#[derive(Default)]
+struct StationReport {
+    /// The lowest reported commit count of each realm that has no floor yet.
+    commit_counts: HashMap<RealmId, u64>,
+    is_complete: bool,
+}
+
+/// What other stations have reported since the floors were lost.
+#[derive(Default)]
+pub(super) struct StationReports {
+    reports: HashMap<OrganizationId, StationReport>,
+    /// Whether every other organization in the directory has reported.
+    has_all_reports: bool,
+}
+
+impl StationReports {
+    pub fn get_commit_count(&self, head: &RealmHead) -> Option<u64> {
+        self.reports.get(&head.station)?.commit_counts.get(&head.realm).copied()
+    }
+
+    /// Returns whether no station can govern `realm` for this organization.
+    pub fn excludes_realm(&self, realm: &RealmId) -> bool {
+        self.has_all_reports
+            && self.reports.values().all(|report| !report.commit_counts.contains_key(realm))
+    }
+
+    /// Returns whether every station has reported, and all its realms have floors.
+    pub fn are_resolved(&self) -> bool {
+        self.has_all_reports && self.reports.values().all(|report| report.commit_counts.is_empty())
+    }
+}
+
+/// Opens the gate for each Raft id that the replica takes, and closes it when the id ends or the
+/// station halts. `is_first_start` says that there was no file of floors.
+pub(super) async fn supervise_floors(node: Arc<Node>, mut is_first_start: bool) {
+    let started_at = Instant::now();
+    let mut health = node.consensus.watch_health();
+    let mut mode = node.shared_state.mode.subscribe();
+    loop {
+        let _ = health.wait_for(|health| health.may_sign() && health.leader.is_some()).await;
+        let Ok(time) = node.wait_for_barrier().await else {
+            sleep(ROUND_INTERVAL).await;
+            continue;
+        };
+        if !mode.borrow_and_update().is_operational {
+            if mode.borrow().is_halted {
+                is_first_start = false;
+                node.reset_floors(Header::default());
+            }
+            let _ = mode.changed().await;
+            continue;
+        }
+        let status = node.consensus.get_status();
+        // No earlier process has served a new station, and a build without floors is trusted once.
+        let is_complete = std::mem::take(&mut is_first_start)
+            && (status.recovery_reason.is_none()
+                || node.is_station_younger(time, started_at.elapsed()));
+        let raft_id = Some(status.raft_id);
+        if node.read_gate.state.read().floors.get_header().raft_id != raft_id {
+            node.reset_floors(Header { raft_id, is_complete });
+        }
+        node.read_gate.open();
+        let has_other_id = || node.consensus.get_status().raft_id != status.raft_id;
+        tokio::select! {
+            () = recover_floors(&node) => {}
+            _ = mode.wait_for(|mode| mode.is_halted) => {}
+            () = async { while health.changed().await.is_ok() && !has_other_id() {} } => {}
+        }
+        node.read_gate.state.write().is_open = false;
+    }
+}
+
+/// When to ask one station next.
+struct Backoff {
+    delay: Duration,
+    /// `None` during a call.
+    due_at: Option<Instant>,
+}
+
+/// Asks stations for their heads until every realm has a floor. Never returns.
+async fn recover_floors(node: &Arc<Node>) {
+    let (mut cursors, mut realms) = ([ChangeCursor::default(); 2], HashSet::default());
+    let (mut backoffs, mut calls) = (HashMap::<_, Backoff>::default(), JoinSet::new());
+    while !node.read_gate.state.read().floors.get_header().is_complete {
+        while let Some(Ok((station, heads))) = calls.try_join_next() {
+            let has_progress = node.store_report(station, heads);
+            backoffs.entry(station).and_modify(|Backoff { delay, due_at }| {
+                *delay = if has_progress { Duration::ZERO } else { *delay * 2 + ROUND_INTERVAL };
+                *delay = MAX_RETRY_DELAY.min(*delay);
+                *due_at = Some(Instant::now() + *delay);
+            });
+        }
+        for (ledger, cursor) in
+            [&node.ledgers.governed, &node.ledgers.mirror].into_iter().zip(&mut cursors)
+        {
+            let heads;
+            (heads, *cursor) = ledger.list_changes_since(*cursor);
+            realms.extend(heads.iter().map(|head| head.realm));
+        }
+        let now = Instant::now();
+        for (station, realms) in node.confirm_realms(&mut realms) {
+            let backoff = backoffs
+                .entry(station)
+                .or_insert(Backoff { delay: Duration::ZERO, due_at: Some(now) });
+            if calls.len() < MAX_CONCURRENT_CALLS
+                && backoff.due_at.take_if(|due_at| *due_at <= now).is_some()
+            {
+                let node = node.clone();
+                calls.spawn(
+                    async move { (station, node.request_station_heads(station, realms).await) },
+                );
+            }
+        }
+        sleep(ROUND_INTERVAL).await;
+    }
+    std::future::pending().await
+}
+
+impl Node {
+    fn reset_floors(&self, header: Header) {
+        let state = &mut *self.read_gate.state.write();
+        state.floors.reset(header);
+        state.reports = StationReports::default();
+        self.read_gate.sync_requested.notify_one();
+    }
+
+    /// Returns whether the station made its first commit at most `age` before station time `time`.
+    fn is_station_younger(&self, time: Timestamp, age: Duration) -> bool {
+        let commit = RecordKey::ControlCommit(0).read_value(&self.ledgers.governed).ok().flatten();
+        let header = commit.and_then(|commit| CommitHeader::deserialize(&mut &commit[..]).ok());
+        header.is_some_and(|header| {
+            u128::from(time.saturating_sub(header.timestamp)) <= age.as_millis()
+        })
+    }
+
+    /// Returns whether `heads` has told this node anything new.
+    fn store_report(&self, station: OrganizationId, heads: Option<StationHeads>) -> bool {
+        let Some(StationHeads { mut commit_counts, is_complete }) = heads else { return false };
+        commit_counts.retain(|(realm, _)| {
+            self.ledgers
+                .governed
+                .get_head(realm)
+                .is_none_or(|head| head.station != self.organization)
+        });
+        let state = &mut *self.read_gate.state.write();
+        let report = state.reports.reports.entry(station).or_default();
+        let previous_length = report.commit_counts.len();
+        report.is_complete = is_complete;
+        for (realm, commit_count) in commit_counts {
+            if report.commit_counts.len() == MAX_HEAD_COUNT {
+                report.is_complete = false;
+            } else if state.floors.get_commit_count(&realm).is_none() {
+                let lowest_count = report.commit_counts.entry(realm).or_insert(commit_count);
+                *lowest_count = commit_count.min(*lowest_count);
+            }
+        }
+        report.commit_counts.len() > previous_length
+    }
+
+    /// Gives a floor to each of `realms` that passes the gate, and removes it from them. Returns
+    /// the stations whose heads are missing, each with the realms that wait for it.
+    fn confirm_realms(
+        &self,
+        realms: &mut HashSet<RealmId>,
+    ) -> HashMap<OrganizationId, Vec<RealmId>> {
+        let (gate, mut awaited_stations) = (&self.read_gate, HashMap::<_, Vec<_>>::default());
+        let mut has_new_floor = false;
+        realms.retain(|realm| {
+            let Some(head) = self.ledgers.get_head(realm) else { return false };
+            if gate.state.read().floors.get_commit_count(realm).is_none() {
+                let Ok(sync_number) = self.raise_floor(realm) else {
+                    let is_reported = gate.state.read().reports.get_commit_count(&head).is_some();
+                    if !is_reported && head.station != self.organization {
+                        awaited_stations.entry(head.station).or_default().push(*realm);
+                    }
+                    return true;
+                };
+                has_new_floor |= sync_number > 0;
+            }
+            false
+        });
+        let records = self.transport.directory().list_organizations();
+        let state = &mut *gate.state.write();
+        for report in state.reports.reports.values_mut() {
+            report.commit_counts.retain(|realm, _| state.floors.get_commit_count(realm).is_none());
+        }
+        state.reports.has_all_reports = true;
+        for record in records.iter().filter(|record| record.id != self.organization) {
+            if !state.reports.reports.contains_key(&record.id) {
+                state.reports.has_all_reports = false;
+                awaited_stations.entry(record.id).or_default();
+            }
+        }
+        let is_complete = realms.is_empty()
+            && state.reports.are_resolved()
+            && state.reports.reports.values().all(|report| report.is_complete);
+        if is_complete {
+            tracing::info!("every station has confirmed that this node's realms are current");
+            state.floors.set_header(Header { is_complete, ..state.floors.get_header() });
+            state.reports = StationReports::default();
+        }
+        if has_new_floor || is_complete {
+            gate.sync_requested.notify_one();
+        }
+        awaited_stations
+    }
+}

@@ -1,0 +1,256 @@
+//! The gate for reads: a node answers for a realm only from a state that it knows to be no older
+//! than any that it has served. `docs/guarantees.md` states the rule.
+//!
+//! Raft keeps the realms that the station governs from going back. For every other realm the node
+//! keeps a **floor**, the number of commits in the newest state that it has served. The floor is
+//! durable before the answer leaves, and a state below it is not served.
+
+mod floor_file;
+mod floors;
+mod lost_floors;
+mod station_heads;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashSet;
+use parking_lot::{Mutex, RwLock};
+use realmlog_consensus::ConsensusConfig;
+use realmlog_ledger::{Ledger, LedgerKind, RealmHead};
+use realmlog_protocol::{ErrorCode, OrganizationId, RealmId, Rejection, reject, require};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+
+use self::floor_file::{FloorFile, FloorRecord, Header};
+use self::floors::{Floors, SyncProgress};
+use self::lost_floors::StationReports;
+use crate::Station;
+use crate::node::Node;
+
+/// How long a read waits for its realm to pass the gate.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long after the gate has opened a list of realms waits for all of them. One unreachable or
+/// dishonest station must not hide the realms of the others for longer.
+const MAX_LIST_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct GateState {
+    /// Whether `floors` has been judged for the replica's current Raft id.
+    is_open: bool,
+    /// Until when a list of realms waits. `None` once every realm has passed the gate.
+    list_deadline: Option<Instant>,
+    floors: Floors,
+    /// Empty while `floors` is complete.
+    reports: StationReports,
+}
+
+impl GateState {
+    fn check_open(&self) -> Result<(), Rejection> {
+        require!(self.is_open, ReplicaBehind, "this node has not yet joined its station");
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReadGate {
+    state: RwLock<GateState>,
+    sync_requested: Notify,
+    sync_progress: watch::Sender<SyncProgress>,
+    /// The organizations whose calls for this station's heads are in progress.
+    callers: Mutex<HashSet<OrganizationId>>,
+}
+
+/// What the tasks of a [`ReadGate`] start from.
+pub(crate) struct GateFiles {
+    file: FloorFile,
+    is_first_start: bool,
+}
+
+impl ReadGate {
+    /// Loads the floors. Call it before the replica starts, which may make its disk look intact.
+    pub fn load(config: &ConsensusConfig) -> io::Result<(Self, GateFiles)> {
+        config.disk.create_directory(&config.directory)?;
+        let mut file = FloorFile::new(&config.directory, config.disk.clone());
+        let content = file.load_floors()?;
+        let is_first_start = content.is_none();
+        if is_first_start {
+            file.replace_floors(Header::default(), &[])?;
+        }
+        let (header, records) = content.unwrap_or_default();
+        let state = GateState { floors: Floors::new(header, records), ..GateState::default() };
+        Ok((
+            Self { state: RwLock::new(state), ..Self::default() },
+            GateFiles { file, is_first_start },
+        ))
+    }
+
+    fn open(&self) {
+        let state = &mut *self.state.write();
+        (state.is_open, state.list_deadline) = (true, Some(Instant::now() + MAX_LIST_DELAY));
+    }
+}
+
+pub(crate) fn start_read_gate(node: &Arc<Node>, files: GateFiles, tasks: &mut JoinSet<()>) {
+    station_heads::register_heads_handler(node);
+    tasks.spawn(floors::run_floor_syncs(node.clone(), files.file));
+    tasks.spawn(lost_floors::supervise_floors(node.clone(), files.is_first_start));
+}
+
+/// A state that has passed the gate.
+struct ReadableState<'a> {
+    ledger: &'a Ledger,
+    /// `None` if Raft keeps the state from going back.
+    floor: Option<u64>,
+}
+
+impl Node {
+    /// Returns `None` if this node has never served `realm` and does not hold it.
+    fn check_readable(&self, realm: &RealmId) -> Result<Option<ReadableState<'_>>, Rejection> {
+        let ledger = self.ledgers.select_ledger(realm);
+        let head = ledger.and_then(|ledger| ledger.get_head(realm));
+        let commit_count = head.map_or(0, |head| head.number + 1);
+        let is_own = head.is_some_and(|head| head.station == self.organization);
+        // Read after the head, because a release sets its floor before it drops the realm.
+        let state = self.read_state();
+        if let Some(ledger) =
+            ledger.filter(|ledger| is_own && ledger.get_kind() == LedgerKind::Governed)
+        {
+            let result = state.check_realm_complete(ledger, realm);
+            result.map_err(|rejection| reject!(ReplicaBehind, "{}", rejection.message))?;
+            return Ok(Some(ReadableState { ledger, floor: None }));
+        }
+        require!(
+            state.recovery.is_none() || (head.is_some() && !is_own),
+            ReplicaBehind,
+            "the station is recovering, and realm {realm} may be among those that it has lost"
+        );
+        let released_count = state.incomplete_realms.get(realm).copied().unwrap_or(0);
+        drop(state);
+        let required_count = self.find_required_count(realm, head)?.max(released_count);
+        require!(
+            commit_count >= required_count,
+            ReplicaBehind,
+            "this node is fetching realm {realm} again, and may have served a later state of it"
+        );
+        let ledger = ledger.filter(|_| head.is_some());
+        Ok(ledger.map(|ledger| ReadableState { ledger, floor: Some(commit_count) }))
+    }
+
+    /// Returns a commit count that no state served by this node exceeds.
+    fn find_required_count(
+        &self,
+        realm: &RealmId,
+        head: Option<RealmHead>,
+    ) -> Result<u64, Rejection> {
+        let state = self.read_gate.state.read();
+        state.check_open()?;
+        let floor = state.floors.get_commit_count(realm);
+        let floor =
+            floor.or(state.floors.get_header().is_complete.then_some(0)).or_else(|| match head {
+                Some(head) => state.reports.get_commit_count(&head),
+                None => state.reports.excludes_realm(realm).then_some(0),
+            });
+        drop(state);
+        // A station that has misbehaved proves nothing, and its realm has no later valid state.
+        let floor = floor.or_else(|| {
+            let code = self.peers.get()?.check_realm(realm).err()?.code;
+            matches!(code, ErrorCode::Quarantined | ErrorCode::Diverged).then_some(0)
+        });
+        floor.ok_or_else(|| {
+            reject!(
+                ReplicaBehind,
+                "this node's disk was empty or restored, and no station has yet confirmed its state of realm {realm}"
+            )
+        })
+    }
+
+    /// Makes the current state of `realm` its floor. Returns the sync that makes it durable.
+    fn raise_floor(&self, realm: &RealmId) -> Result<u64, Rejection> {
+        let floor = self.check_readable(realm)?.and_then(|state| state.floor);
+        Ok(floor.map_or(0, |floor| self.read_gate.state.write().floors.raise_floor(*realm, floor)))
+    }
+
+    /// Fails while a list of realms could lack one that is being fetched again.
+    fn check_list_readable(&self) -> Result<(), Rejection> {
+        let state = self.read_gate.state.read();
+        state.check_open()?;
+        if state.list_deadline.is_none_or(|deadline| Instant::now() >= deadline) {
+            return Ok(());
+        }
+        let is_reached = |(realm, commit_count): FloorRecord| {
+            self.ledgers.get_head(&realm).is_some_and(|head| head.number + 1 >= commit_count)
+        };
+        require!(
+            (state.floors.get_header().is_complete || state.reports.are_resolved())
+                && state.floors.list_floors().all(is_reached),
+            ReplicaBehind,
+            "this node has restarted and is still fetching or confirming realms"
+        );
+        drop(state);
+        self.read_gate.state.write().list_deadline = None;
+        Ok(())
+    }
+}
+
+async fn wait_until_ok(check: impl Fn() -> Result<(), Rejection>) -> Result<(), Rejection> {
+    let deadline = Instant::now() + READ_TIMEOUT;
+    loop {
+        match check() {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+/// The gate for reads. Call [`Station::read_authority`] first, which makes governed realms current.
+impl Station {
+    /// Returns the ledger from which `realm` may be served, or `None` if the realm is unknown.
+    /// Fails with `replica_behind` if this node may have served a later state.
+    pub fn select_readable_ledger(&self, realm: &RealmId) -> Result<Option<&Ledger>, Rejection> {
+        Ok(self.node.check_readable(realm)?.map(|state| state.ledger))
+    }
+
+    /// Waits up to 3 s until `realm` passes the gate, or until a list of realms may be served if it
+    /// is `None`.
+    pub async fn wait_until_readable(&self, realm: Option<&RealmId>) -> Result<(), Rejection> {
+        wait_until_ok(|| match realm {
+            Some(realm) => self.node.check_readable(realm).map(drop),
+            None => self.node.check_list_readable(),
+        })
+        .await
+    }
+
+    /// Returns once this node can never again serve a state of `realms` before the current one.
+    /// Call it after reading and before answering. Concurrent calls share one fsync.
+    pub async fn record_served(&self, realms: &[RealmId]) -> Result<(), Rejection> {
+        // Nothing has been read from a realm that does not pass the gate.
+        let sync_numbers = realms.iter().filter_map(|realm| self.node.raise_floor(realm).ok());
+        self.node.wait_for_floor_sync(sync_numbers.max().unwrap_or(0)).await
+    }
+
+    /// Makes this node's state of `realm` its floor, although it may have served a later one.
+    /// Returns that state's commit number. It is the operator's remedy for a station that is gone.
+    pub async fn accept_state(&self, realm: RealmId) -> Result<u64, Rejection> {
+        let node = &self.node;
+        node.wait_for_authority().await?;
+        wait_until_ok(|| node.read_gate.state.read().check_open()).await?;
+        let head = node.ledgers.get_head(&realm);
+        let head =
+            head.ok_or_else(|| reject!(UnknownRealm, "this node has no commit of realm {realm}"))?;
+        let sync_number = node.read_gate.state.write().floors.replace_floor(realm, head.number + 1);
+        node.wait_for_floor_sync(sync_number).await?;
+        node.check_readable(&realm).map(|_| head.number)
+    }
+
+    /// Lists the realms that this node holds or has served, and that do not pass the gate.
+    pub fn list_unreadable_realms(&self) -> Vec<(RealmId, Rejection)> {
+        let node = &self.node;
+        let mut realms =
+            HashSet::from_iter(node.ledgers.list_heads().iter().map(|head| head.realm));
+        realms.extend(node.read_gate.state.read().floors.list_floors().map(|(realm, _)| realm));
+        let find_reason = |realm| Some((realm, node.check_readable(&realm).err()?));
+        realms.into_iter().filter_map(find_reason).collect()
+    }
+}

@@ -1,0 +1,105 @@
+//! The call with which a node asks another station for its current heads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, stream};
+use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
+use realmlog_transport::{Channel, Frame, Link, Priority, Session, TransportError};
+
+use crate::node::Node;
+
+/// An empty request to any node of a station. The response is an `Option<StationHeads>`.
+const HEADS_CHANNEL: Channel = Channel::new(26, Priority::Normal);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most realms of one station that a node keeps heads for.
+pub(super) const MAX_HEAD_COUNT: usize = 1 << 17;
+const MAX_PROBED_REALMS: usize = 1_024;
+const MAX_CONCURRENT_PROBES: usize = 32;
+
+/// What a station holds for the caller after a read barrier that began after the call.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct StationHeads {
+    /// Each realm, and the number of its commits that the caller may receive.
+    pub commit_counts: Vec<(RealmId, u64)>,
+    /// Whether the station governs no other realm for the caller.
+    pub is_complete: bool,
+}
+
+pub(super) fn register_heads_handler(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    let handle_frames = move |session: &Session, frames: Vec<Frame>| {
+        let caller = session.peer().organization;
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            // One call per organization at a time bounds the work that a peer can cause.
+            let node = weak_node.upgrade();
+            let Some(node) = node.filter(|node| node.read_gate.callers.lock().insert(caller))
+            else {
+                responder.respond(&encode(&None::<StationHeads>));
+                continue;
+            };
+            tokio::spawn(async move {
+                responder.respond(&encode(&read_own_heads(node.clone(), caller).await));
+                node.read_gate.callers.lock().remove(&caller);
+            });
+        }
+    };
+    node.transport.register(HEADS_CHANNEL, Arc::new(handle_frames));
+}
+
+async fn read_own_heads(node: Arc<Node>, caller: OrganizationId) -> Option<StationHeads> {
+    node.wait_for_authority().await.ok()?;
+    tokio::task::spawn_blocking(move || node.list_own_heads(&caller)).await.ok()?
+}
+
+impl Node {
+    fn list_own_heads(&self, caller: &OrganizationId) -> Option<StationHeads> {
+        let governed = &self.ledgers.governed;
+        let is_complete = self.read_state().recovery.is_none();
+        let count_commits = |realm: RealmId| {
+            self.read_state().check_realm_complete(governed, &realm).ok()?;
+            let head = governed.get_head(&realm)?;
+            let last_number = governed.get_last_visible_commit(&realm, caller)?;
+            // After a transfer, only the next station knows whether a former member has rejoined.
+            (head.station == self.organization || last_number >= head.number)
+                .then_some((realm, last_number + 1))
+        };
+        let realms = governed.list_realms_of_organization(caller);
+        let commit_counts = realms.into_iter().filter_map(count_commits).collect();
+        self.require_intact_ledger().ok()?;
+        Some(StationHeads { commit_counts, is_complete })
+    }
+
+    /// Asks the nodes of `station` in turn. A build that lacks the call is asked about `realms` only.
+    pub(super) async fn request_station_heads(
+        &self,
+        station: OrganizationId,
+        realms: Vec<RealmId>,
+    ) -> Option<StationHeads> {
+        let mut nodes = self.transport.directory().list_nodes(&station);
+        let first_index = usize::from(self.transport.local_node().index) % nodes.len().max(1);
+        nodes.rotate_left(first_index);
+        let mut is_older_build = false;
+        for node in nodes {
+            match self.transport.call(Link::Bulk(node), HEADS_CHANNEL, &[], CALL_TIMEOUT).await {
+                Ok(response) => {
+                    if let Ok(Some(heads)) = decode(&response) {
+                        return Some(heads);
+                    }
+                }
+                Err(error) => is_older_build |= error == TransportError::NoResponse,
+            }
+        }
+        let peers = self.peers.get().filter(|_| is_older_build)?;
+        let probe = async |realm| {
+            let head = self.ledgers.get_head(&realm).filter(|head| head.station == station)?;
+            Some((realm, peers.probe_commit_count(&self.transport, head).await?))
+        };
+        let probes = Vec::from_iter(realms.into_iter().take(MAX_PROBED_REALMS).map(probe));
+        let results: Vec<_> =
+            stream::iter(probes).buffer_unordered(MAX_CONCURRENT_PROBES).collect().await;
+        let commit_counts = results.into_iter().flatten().collect();
+        Some(StationHeads { commit_counts, is_complete: false })
+    }
+}
