@@ -108,7 +108,7 @@ pub struct FederationStatus {
 impl Context {
     pub fn build_status(&self) -> FederationStatus {
         let stopped = self.list_stopped_realms();
-        let mut catching_up = self.catch_up.list_realms();
+        let mut catching_up = self.catch_up.list_lagging_realms();
         catching_up.retain(|realm| self.get_stop_condition(realm).is_none());
         let build_realm_status = |realm: &RealmId| {
             let commit = self.ledgers.mirror.get_head(realm).map(|head| head.number);

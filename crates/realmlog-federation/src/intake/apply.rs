@@ -47,6 +47,11 @@ impl Context {
         {
             return self.policy.get_condition(realm).is_none();
         }
+        self.is_accepting_peer_commits(realm)
+    }
+
+    /// Like [`Self::is_accepting_commits`], for the log of any other organization.
+    pub fn is_accepting_peer_commits(&self, realm: &RealmId) -> bool {
         self.get_stop_condition(realm).is_none()
             && self
                 .ledgers

@@ -166,6 +166,8 @@ impl Context {
                 budget.release(link, byte_count);
                 if let Some(count @ 2..) = counts.remove(&realm) {
                     counts.insert(realm, count - 1);
+                } else {
+                    context.catch_up.request_observation(&realm);
                 }
             });
         }

@@ -113,12 +113,18 @@ impl ReorderBuffer {
         self.last_pulled_numbers.lock().get(realm).copied()
     }
 
-    pub fn has_writer(&self, realm: &RealmId) -> bool {
-        self.state.lock().realms_with_writer.contains(realm)
-    }
-
-    pub fn get_first_buffered_number(&self, realm: &RealmId) -> Option<u64> {
-        self.state.lock().runs.get(realm)?.by_first_number.keys().next().copied()
+    /// Waits until `realm` has no writer, so that each verified run is in the mirror or buffered.
+    /// Returns the first buffered commit.
+    pub async fn wait_for_gap_end(&self, realm: &RealmId) -> Option<u64> {
+        loop {
+            let released = self.writer_released.notified();
+            if let state = self.state.lock()
+                && !state.realms_with_writer.contains(realm)
+            {
+                return state.runs.get(realm)?.by_first_number.keys().next().copied();
+            }
+            released.await;
+        }
     }
 
     /// Returns whether a run of `realm` might be dropped by the time that it has been verified.

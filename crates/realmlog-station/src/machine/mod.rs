@@ -314,6 +314,10 @@ impl StateMachine for Machine {
         Ok(Box::new(|| checkpoint.write().map_err(convert_storage_error)))
     }
 
+    fn is_checkpoint_urgent(&self) -> bool {
+        self.ledger.is_erasure_awaiting_checkpoint()
+    }
+
     fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError> {
         let metadata = self
             .get_checkpoint_metadata()?

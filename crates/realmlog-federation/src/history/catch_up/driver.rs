@@ -1,0 +1,154 @@
+//! Runs one realm's machine: observes the node for it, keeps its timer, and carries out its actions.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
+use realmlog_protocol::RealmId;
+use realmlog_transport::Link;
+use tokio::sync::Notify;
+use tokio::time::sleep_until;
+
+use super::machine::{Action, FailureKind, Input, Observation, PullFailure, PullRoute};
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{HeadsKind, Message};
+
+/// How long pushed runs may wait for evidence before their commits are pulled as well.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same during a large fetch, whose source a second copy of the commits would slow down.
+const LARGE_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Context {
+    /// Returns once the machine of `realm` is idle. `wake_up` reports an earlier observation time.
+    pub(super) async fn drive_machine(self: Arc<Self>, realm: RealmId, wake_up: Arc<Notify>) {
+        // Dropping a pull is safe: a run is applied whole or not at all.
+        let mut pull: Option<BoxFuture<'static, Result<(), PullFailure>>> = None;
+        loop {
+            let observe_at = self.catch_up.get_observation_time(&realm);
+            if observe_at.is_none_or(|time| time > Instant::now()) {
+                let timer = observe_at.map(|time| sleep_until(time.into()));
+                tokio::select! {
+                    Some(result) = OptionFuture::from(pull.as_mut()) => {
+                        pull = None;
+                        self.catch_up.send_input(&realm, Input::PullEnded(result));
+                    }
+                    Some(()) = OptionFuture::from(timer) => {}
+                    () = wake_up.notified() => {}
+                }
+                continue;
+            }
+            let mut buffered_number = None;
+            if pull.is_none() {
+                self.intake_queue.apply_received_copies().await;
+                self.intake_queue.wait_for_received_pushes().await;
+                buffered_number = self.reorder_buffer.wait_for_gap_end(&realm).await;
+            }
+            let observe = || Observation { buffered_number, ..self.observe_realm(&realm) };
+            let (actions, is_idle) = self.catch_up.send_observation(&realm, observe);
+            for action in actions {
+                match action {
+                    Action::Pull { route, last_number } => {
+                        pull = Some(self.clone().run_pull(realm, route, last_number).boxed());
+                    }
+                    Action::CancelPull => pull = None,
+                    Action::CompareHead(source, head) => {
+                        self.receive_heads(source, HeadsKind::Comparison, vec![head])
+                    }
+                    Action::BypassRelay(station) => {
+                        self.counters.relay_bypasses.add(1);
+                        self.send_message(station, &Message::BypassRelay(realm));
+                    }
+                    Action::RequestHeads(source) => self.inbound.forget_cursor(source),
+                    Action::DiscardBufferedRuns => self.discard_unclaimed_runs(&realm),
+                    Action::ObserveAt(_) | Action::ReleaseSource(_) => {}
+                }
+            }
+            if is_idle {
+                return;
+            }
+        }
+    }
+
+    /// Leaves out `buffered_number`.
+    fn observe_realm(&self, realm: &RealmId) -> Observation {
+        let large_resolutions = &self.evidence_fetcher.large_resolutions;
+        let evidence_timeout = match large_resolutions.is_any_running() {
+            true => LARGE_EVIDENCE_TIMEOUT,
+            false => EVIDENCE_TIMEOUT,
+        };
+        // Read before the head, so that a run that has got its evidence is seen in one of them.
+        let is_waiting_for_evidence = self.live_runs.is_waiting_for_evidence(realm);
+        let head = self.ledgers.mirror.get_head(realm);
+        let next_number = head.map_or(0, |head| head.number + 1);
+        let station = head.map(|head| Link::Organization(head.station));
+        let mut members = self.list_fallback_sources(realm);
+        members.retain(|member| Some(*member) != station);
+        let governed_head = self.ledgers.governed.get_head(realm);
+        let own_link = Link::Sibling(self.transport.local_node().index);
+        Observation {
+            next_number,
+            event_count: head.map_or(0, |head| head.event_count),
+            station,
+            members,
+            has_governed_copy: governed_head.is_some_and(|head| head.number >= next_number),
+            buffered_number: None,
+            pulled_number: self.reorder_buffer.get_last_pulled_number(realm),
+            evidence_timeout: is_waiting_for_evidence.then_some(evidence_timeout),
+            is_relay_excused: large_resolutions.has_recent_miss(realm),
+            is_closed_to_peers: !self.is_accepting_peer_commits(realm),
+            is_closed_to_siblings: !self.is_accepting_commits(realm, own_link.into()),
+        }
+    }
+
+    async fn run_pull(
+        self: Arc<Self>,
+        realm: RealmId,
+        route: PullRoute,
+        last_number: u64,
+    ) -> Result<(), PullFailure> {
+        let result = match route {
+            PullRoute::Governed => {
+                let link = Link::Bulk(self.transport.local_node());
+                self.pull_commits(realm, link.into(), last_number).await
+            }
+            PullRoute::Bulk(source) => self.pull_from_nodes(realm, source, last_number).await,
+            PullRoute::Direct(source) => self.pull_commits(realm, source.into(), last_number).await,
+            PullRoute::Retired(source) => {
+                self.pull_retired_commits(realm, source, last_number).await
+            }
+        };
+        let Err(error) = result else { return Ok(()) };
+        tracing::debug!(%realm, ?route, %error, "cannot pull commits");
+        let kind = match (&error, route.get_source()) {
+            (_, Some(source)) if self.transport.get_session(source).is_none() => {
+                FailureKind::Disconnected
+            }
+            (FederationError::RetiredKey, _) => FailureKind::RetiredKey,
+            _ if error.is_transient() => FailureKind::Transient,
+            _ => FailureKind::Refused,
+        };
+        Err(PullFailure { kind, message: error.to_string() })
+    }
+
+    /// Pulls on a bulk connection to each node behind `source`, until one succeeds.
+    async fn pull_from_nodes(
+        self: &Arc<Self>,
+        realm: RealmId,
+        source: Link,
+        last_number: u64,
+    ) -> Result<()> {
+        let mut result = Err(FederationError::NotFound);
+        for link in self.list_bulk_links(self.get_link_organization(source)) {
+            if !matches!((source, link), (Link::Sibling(index), Link::Bulk(node)) if node.index != index)
+            {
+                result = self.pull_commits(realm, link.into(), last_number).await;
+                if matches!(result, Ok(()) | Err(FederationError::RetiredKey)) {
+                    break;
+                }
+            }
+        }
+        result
+    }
+}

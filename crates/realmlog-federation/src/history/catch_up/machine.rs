@@ -1,0 +1,445 @@
+//! Decides whether one realm is behind, and which source to pull from. It has no I/O, lock or clock.
+//!
+//! Everything that peers say about their heads is unsigned:
+//!
+//! - A **claim** is a head whose commits will not be pushed. The realm lags while one is unmet.
+//! - An **announcement** is a head whose commits should be on their way. It becomes a claim if they
+//!   stop arriving.
+//!
+//! One pull runs at a time. A **round** tries the routes of one claim in turn, and a round that does
+//! not meet its target is followed by a backoff or the end of the claim. Siblings and the realm's
+//! station are **authoritative**: their claims come first until they fail, and are retried. Any
+//! other source has a time limit, and the station is asked right after it.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use realmlog_transport::Link;
+
+use super::announcements::Announcements;
+use crate::wire::AnnouncedHead;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// How long a source that is not authoritative may pull. It doubles with each round without progress.
+const MIN_PULL_DURATION: Duration = Duration::from_secs(2);
+const MAX_PULL_DURATION: Duration = Duration::from_secs(32);
+/// How often a claim about an unknown realm is retried after its source has refused it.
+const MAX_UNKNOWN_REALM_FAILURES: u32 = 6;
+/// A gap of more events than this is pulled on a bulk connection, from a follower if possible.
+pub(super) const MIN_BULK_EVENTS: u64 = 1_024;
+
+#[derive(Debug)]
+pub(super) enum Input {
+    /// `is_large` if the source is more than [`MIN_BULK_EVENTS`] ahead.
+    Claim { source: Link, last_number: u64, is_large: bool },
+    /// `is_relayed` if `source` is the station, and has sent the commits to a relay.
+    Announcement { source: Link, head: AnnouncedHead, is_relayed: bool },
+    /// The result of the last [`Action::Pull`].
+    PullEnded(Result<(), PullFailure>),
+    /// The answer to [`Action::ObserveAt`]. Pulls start and stop only on this input.
+    Observation(Observation),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct PullFailure {
+    pub kind: FailureKind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FailureKind {
+    /// The source has no session. Its next one lists its heads again.
+    Disconnected,
+    /// The source may succeed later.
+    Transient,
+    /// The source lacks the commits or has sent invalid ones.
+    Refused,
+    /// The source's commits rely on a retired key.
+    RetiredKey,
+}
+
+/// The node's state of the realm. Unless a pull runs, it includes every push received before.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Observation {
+    /// The first commit that the mirror lacks.
+    pub next_number: u64,
+    pub event_count: u64,
+    /// `None` before commit 0.
+    pub station: Option<Link>,
+    /// Some connected members other than the station.
+    pub members: Vec<Link>,
+    /// Whether the governed ledger holds commit `next_number`.
+    pub has_governed_copy: bool,
+    /// The first commit of the verified runs that wait behind the gap.
+    pub buffered_number: Option<u64>,
+    /// The last commit that arrived by a pull.
+    pub pulled_number: Option<u64>,
+    /// While pushed runs wait for evidence, how long they may do so before they are pulled too.
+    pub evidence_timeout: Option<Duration>,
+    /// Whether the realm has recently needed so much evidence that its relay is expected to be late.
+    pub is_relay_excused: bool,
+    pub is_closed_to_peers: bool,
+    pub is_closed_to_siblings: bool,
+}
+
+impl Observation {
+    pub fn accepts_source(&self, source: Link) -> bool {
+        !if is_sibling(source) { self.is_closed_to_siblings } else { self.is_closed_to_peers }
+    }
+
+    fn is_authoritative(&self, source: Link) -> bool {
+        is_sibling(source) || self.station == Some(source)
+    }
+}
+
+fn is_sibling(source: Link) -> bool {
+    matches!(source, Link::Sibling(_))
+}
+
+/// Where a pull gets its pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PullRoute {
+    /// This node's governed ledger, from which a former station starts its mirror.
+    Governed,
+    /// Bulk connections to the nodes behind a link.
+    Bulk(Link),
+    Direct(Link),
+    /// A dry run to a commit under a current key, and then a pull.
+    Retired(Link),
+}
+
+impl PullRoute {
+    pub fn get_source(self) -> Option<Link> {
+        match self {
+            Self::Governed => None,
+            Self::Bulk(source) | Self::Direct(source) | Self::Retired(source) => Some(source),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    /// Send an observation at this time or earlier. Each observation cancels earlier requests.
+    ObserveAt(Instant),
+    Pull {
+        route: PullRoute,
+        last_number: u64,
+    },
+    CancelPull,
+    /// The mirror has reached an announced head, whose digest may show a fork.
+    CompareHead(Link, AnnouncedHead),
+    /// Ask the station to send the realm without its relay.
+    BypassRelay(Link),
+    /// A claim has failed, so its source must list all its heads again.
+    RequestHeads(Link),
+    /// The realm no longer lags, so no gap before a buffered run will be filled.
+    DiscardBufferedRuns,
+    /// The machine has forgotten a source.
+    ReleaseSource(Link),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    source: Link,
+    last_number: u64,
+    is_large: bool,
+    /// 0 if the last round met its target, and otherwise 1 plus the later rounds without progress.
+    failure_count: u32,
+    retry_at: Instant,
+}
+
+impl Claim {
+    fn is_preferred(&self, observation: &Observation) -> bool {
+        self.failure_count == 0 && observation.is_authoritative(self.source)
+    }
+
+    /// The lowest rank has the next round. Claims that are not preferred take turns.
+    fn get_rank(&self, observation: &Observation) -> impl Ord + use<> {
+        let is_preferred = self.is_preferred(observation);
+        (!is_preferred, !(is_preferred && is_sibling(self.source)), self.retry_at)
+    }
+}
+
+#[derive(Debug)]
+struct Round {
+    claimant: Link,
+    /// The mirror's next commit when the round began.
+    first_number: u64,
+    /// The routes that have not been tried.
+    routes: VecDeque<PullRoute>,
+    /// How the claimant's last pull failed.
+    failure_kind: FailureKind,
+}
+
+#[derive(Debug)]
+struct Pull {
+    route: PullRoute,
+    first_number: u64,
+    started_at: Instant,
+    result: Option<Result<(), PullFailure>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct CatchUpMachine {
+    claims: Vec<Claim>,
+    announcements: Announcements,
+    lagging_since: Option<Instant>,
+    round: Option<Round>,
+    pull: Option<Pull>,
+    last_error: Option<String>,
+}
+
+impl CatchUpMachine {
+    pub fn handle(&mut self, input: Input, now: Instant) -> Vec<Action> {
+        let observe_at = match input {
+            Input::Claim { source, last_number, is_large } => {
+                self.add_claim(source, last_number, is_large, now).then_some(now)
+            }
+            Input::Announcement { source, head, is_relayed } => {
+                // A node that is already catching up cannot blame its relay.
+                let awaits_relay = is_relayed && self.get_claimed_number(source).is_none();
+                Some(self.announcements.add_head(source, head, awaits_relay, now))
+            }
+            Input::PullEnded(result) => self.pull.as_mut().map(|pull| {
+                pull.result = Some(result);
+                now
+            }),
+            Input::Observation(observation) => return self.handle_observation(&observation, now),
+        };
+        Vec::from_iter(observe_at.map(Action::ObserveAt))
+    }
+
+    /// Returns whether the machine holds nothing, and can be dropped.
+    pub fn is_idle(&self) -> bool {
+        !self.is_lagging() && self.announcements.is_empty()
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.lagging_since.is_some()
+    }
+
+    pub fn has_source(&self, source: Link) -> bool {
+        self.get_claimed_number(source).is_some() || self.announcements.has_source(source)
+    }
+
+    pub fn get_claimed_number(&self, source: Link) -> Option<u64> {
+        self.list_claims().find(|(other, _)| *other == source).map(|(_, number)| number)
+    }
+
+    pub fn list_claims(&self) -> impl Iterator<Item = (Link, u64)> {
+        self.claims.iter().map(|claim| (claim.source, claim.last_number))
+    }
+
+    /// Returns the last commit of the most credible claim.
+    pub fn get_target_number(&self, station: Option<Link>) -> Option<u64> {
+        let rank = |claim: &&Claim| {
+            (station != Some(claim.source) && !is_sibling(claim.source), claim.failure_count)
+        };
+        self.claims.iter().min_by_key(rank).map(|claim| claim.last_number)
+    }
+
+    pub fn get_last_error(&self) -> Option<&str> {
+        self.last_error.as_deref()
+    }
+
+    /// Returns whether `source` had no claim.
+    fn add_claim(&mut self, source: Link, last_number: u64, is_large: bool, now: Instant) -> bool {
+        self.lagging_since.get_or_insert(now);
+        if let Some(claim) = self.claims.iter_mut().find(|claim| claim.source == source) {
+            claim.last_number = claim.last_number.max(last_number);
+            claim.is_large |= is_large;
+            return false;
+        }
+        self.claims.push(Claim { source, last_number, is_large, failure_count: 0, retry_at: now });
+        true
+    }
+
+    fn handle_observation(&mut self, observation: &Observation, now: Instant) -> Vec<Action> {
+        let mut actions = Vec::new();
+        let mut sources = Vec::from_iter(self.claims.iter().map(|claim| claim.source));
+        sources.extend(self.announcements.list_sources());
+
+        for (source, head) in self.announcements.take_overdue_heads(observation, now, &mut actions)
+        {
+            let is_large = head.event_count > observation.event_count + MIN_BULK_EVENTS;
+            self.add_claim(source, head.number, is_large, now);
+        }
+        self.claims.retain(|claim| {
+            claim.last_number >= observation.next_number && observation.accepts_source(claim.source)
+        });
+        let pull_deadline = match self.pull.take_if(|pull| pull.result.is_some()) {
+            None if self.pull.is_some() => self.supervise_pull(observation, now, &mut actions),
+            ended => {
+                ended.into_iter().for_each(|pull| self.conclude_pull(pull, observation));
+                self.start_pull(observation, now, &mut actions)
+            }
+        };
+        if self.claims.is_empty() && self.pull.is_none() && self.lagging_since.take().is_some() {
+            self.last_error = None;
+            actions.push(Action::DiscardBufferedRuns);
+        }
+
+        for source in sources {
+            let release = Action::ReleaseSource(source);
+            if !self.has_source(source) && !actions.contains(&release) {
+                actions.push(release);
+            }
+        }
+        let deadlines = pull_deadline.into_iter().chain(self.announcements.get_next_check_time());
+        actions.extend(deadlines.min().map(Action::ObserveAt));
+        actions
+    }
+
+    /// Cancels the running pull if it must yield. Returns when to judge it again.
+    fn supervise_pull(
+        &mut self,
+        observation: &Observation,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) -> Option<Instant> {
+        let (round, pull) = (self.round.as_mut()?, self.pull.as_mut()?);
+        let source = pull.route.get_source()?;
+        let claim = self.claims.iter().find(|claim| claim.source == round.claimant);
+        let deadline = match claim {
+            None => now,
+            Some(_) if observation.is_authoritative(source) => return None,
+            Some(_)
+                if source == round.claimant
+                    && round.routes.is_empty()
+                    && self.claims.len() == 1 =>
+            {
+                return None;
+            }
+            Some(claim) => {
+                let is_better =
+                    |other: &Claim| other.source != claim.source && other.is_preferred(observation);
+                if self.claims.iter().any(is_better) {
+                    round.routes.clear();
+                    now
+                } else {
+                    let duration = MIN_PULL_DURATION * (1 << claim.failure_count.min(8));
+                    pull.started_at + duration.min(MAX_PULL_DURATION)
+                }
+            }
+        };
+        if now >= deadline {
+            let message = "the source was too slow".to_owned();
+            pull.result = Some(Err(PullFailure { kind: FailureKind::Transient, message }));
+            actions.push(Action::CancelPull);
+        }
+        Some(deadline)
+    }
+
+    fn conclude_pull(&mut self, pull: Pull, observation: &Observation) {
+        let Some(round) = &mut self.round else { return };
+        let failure = match pull.result {
+            Some(Err(failure)) => failure,
+            _ if observation.next_number > pull.first_number => {
+                let claims = self.claims.iter_mut().filter(|claim| claim.source == round.claimant);
+                claims.for_each(|claim| claim.failure_count = 0);
+                self.round = None;
+                return;
+            }
+            _ => PullFailure {
+                kind: FailureKind::Refused,
+                message: "the source supplied no new commit".to_owned(),
+            },
+        };
+        if let (PullRoute::Direct(source), FailureKind::RetiredKey) = (pull.route, failure.kind) {
+            round.routes.push_front(PullRoute::Retired(source));
+        }
+        if pull.route.get_source() == Some(round.claimant) {
+            round.failure_kind = failure.kind;
+            self.last_error = Some(failure.message);
+        }
+    }
+
+    /// Starts the next pull, if one is due. Returns when to decide again.
+    fn start_pull(
+        &mut self,
+        observation: &Observation,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) -> Option<Instant> {
+        self.end_finished_round(observation, now, actions);
+        let claim = match &self.round {
+            Some(round) => *self.claims.iter().find(|claim| claim.source == round.claimant)?,
+            None => {
+                let retry_at = self.claims.iter().map(|claim| claim.retry_at).min()?;
+                let start_at = observation.evidence_timeout.zip(self.lagging_since);
+                let start_at =
+                    start_at.map_or(retry_at, |(wait, since)| retry_at.max(since + wait));
+                if now < start_at {
+                    return Some(start_at);
+                }
+                let due_claims = self.claims.iter().filter(|claim| claim.retry_at <= now);
+                *due_claims.min_by_key(|claim| claim.get_rank(observation))?
+            }
+        };
+        let gap_end =
+            observation.buffered_number.filter(|number| *number > observation.next_number);
+        let last_number = gap_end.map_or(claim.last_number, |end| claim.last_number.min(end - 1));
+        let round = self.round.get_or_insert_with(|| plan_round(&claim, last_number, observation));
+        let route = round.routes.pop_front()?;
+        // The commit under a current key may lie beyond the gap.
+        let last_number =
+            if matches!(route, PullRoute::Retired(_)) { claim.last_number } else { last_number };
+        let first_number = observation.next_number;
+        self.pull = Some(Pull { route, first_number, started_at: now, result: None });
+        actions.push(Action::Pull { route, last_number });
+        self.supervise_pull(observation, now, actions)
+    }
+
+    /// Ends a round whose claim has ended or whose routes have all failed.
+    fn end_finished_round(
+        &mut self,
+        observation: &Observation,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) {
+        let find_claim =
+            |round: &Round| self.claims.iter().position(|claim| claim.source == round.claimant);
+        let index = self.round.as_ref().and_then(find_claim);
+        let round = self.round.take_if(|round| index.is_none() || round.routes.is_empty());
+        let Some((round, index)) = round.zip(index) else { return };
+        let claim = &mut self.claims[index];
+        let has_advanced = observation.next_number > round.first_number;
+        let may_be_true = observation.is_authoritative(claim.source)
+            || has_advanced
+            || (observation.next_number == 0
+                && (round.failure_kind == FailureKind::Transient
+                    || claim.failure_count < MAX_UNKNOWN_REALM_FAILURES));
+        claim.failure_count = if has_advanced { 1 } else { claim.failure_count.saturating_add(1) };
+        let delay = MIN_RETRY_DELAY * (1 << (claim.failure_count - 1).min(8));
+        claim.retry_at = now + delay.min(MAX_RETRY_DELAY);
+        if !may_be_true
+            || round.failure_kind == FailureKind::Disconnected
+            || observation.is_closed_to_peers
+        {
+            actions.push(Action::RequestHeads(self.claims.remove(index).source));
+        }
+    }
+}
+
+/// Other members are asked only for an authoritative claim, so that a false one costs them nothing.
+fn plan_round(claim: &Claim, last_number: u64, observation: &Observation) -> Round {
+    let is_large = claim.is_large || last_number - observation.next_number > MIN_BULK_EVENTS;
+    let mut routes = VecDeque::new();
+    routes.extend(observation.has_governed_copy.then_some(PullRoute::Governed));
+    routes.extend(is_large.then_some(PullRoute::Bulk(claim.source)));
+    routes.push_back(PullRoute::Direct(claim.source));
+    let members = observation.members.iter().filter(|_| observation.is_authoritative(claim.source));
+    let others = observation.station.iter().chain(members).filter(|other| **other != claim.source);
+    routes.extend(
+        others
+            .filter(|other| observation.accepts_source(**other))
+            .map(|other| PullRoute::Direct(*other)),
+    );
+    Round {
+        claimant: claim.source,
+        first_number: observation.next_number,
+        routes,
+        failure_kind: FailureKind::Transient,
+    }
+}
