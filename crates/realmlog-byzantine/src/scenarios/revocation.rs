@@ -76,7 +76,7 @@ pub async fn check_station_cannot_ignore_revocation(harness: &Harness, seed: u64
     let mut subscription = agent.subscribe(fixture.realm.id, EventQuery::default());
     subscription.next_event().await?;
 
-    person.revoke_grant(credential.grant_id()).await?;
+    person.revoke_single_grant(credential.grant_id()).await?;
     let late = sign_post(&agent, &fixture);
     for organization in [home, member] {
         let connection = organization.connect()?;
