@@ -54,7 +54,11 @@ impl Harness {
 
     /// Starts a mock member of the consortium, whose keys derive from `seed` and `label`.
     pub async fn start_peer(&self, seed: u64, label: &str) -> Result<Arc<MockPeer>> {
-        self.start_peer_admitted_by(&self.federation.derive_consortium_key(), seed, label).await
+        self.start_peer_admitted_by(&self.derive_consortium_key(), seed, label).await
+    }
+
+    pub fn derive_consortium_key(&self) -> SigningKey {
+        self.federation.derive_consortium_key()
     }
 
     pub async fn start_peer_admitted_by(

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::evidence::Urgency;
 use crate::intake::IntakeQueue;
+use crate::key_epochs::KeyEpochs;
 use crate::wire::{EvidenceRequest, MisbehaviourProof};
 use crate::workers::WorkerPool;
 use crate::{FederationConfig, FederationCounters, FederationStatus, RealmCondition};
@@ -51,6 +52,7 @@ impl Federation {
             organization: transport.local_node().organization,
             workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Background),
             relay_workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Delivery),
+            key_epochs: KeyEpochs(transport.directory().clone()),
             config,
             ledgers,
             evidence_cache,
@@ -60,7 +62,6 @@ impl Federation {
             shutdown: Default::default(),
             counters: Default::default(),
             topology: Default::default(),
-            key_epochs: Default::default(),
             policy: Default::default(),
             inbound: Default::default(),
             initial_heads: Default::default(),
@@ -84,7 +85,6 @@ impl Federation {
         context.load_incidents()?;
         context.load_policy_state();
         context.enforce_byte_quota();
-        context.observe_directory_key_epochs();
         context.register_handlers();
         register_listeners(&context);
         context.refresh_topology();

@@ -1,81 +1,40 @@
-//! The station keys that this node knows to be retired.
-//!
-//! As in rule V4, a higher key epoch supersedes only certificates of its own root and of that root's
-//! predecessors. The holder of a retired root key can sign its rotation again and rotate on to any
-//! generation, which must not retire the genuine keys. The order of observations has no effect.
+//! Applies the directory's judgment of station keys to certificates.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use parking_lot::RwLock;
 use realmlog_core::VerifiedStation;
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{EvidenceId, KeyEpoch, OrganizationId};
-use realmlog_transport::{Link, OrganizationRecord};
+use realmlog_protocol::{EvidenceId, KeyEpoch, KeyLineage, KeyStanding, OrganizationId};
+use realmlog_transport::{Directory, Link};
 
 use crate::context::Context;
 
-/// For each root, the highest key epoch that it or one of its successors has certified.
-#[derive(Default)]
-pub(crate) struct KeyEpochs(RwLock<HashMap<EvidenceId, KeyEpoch>>);
+pub(crate) struct KeyEpochs(pub Arc<Directory>);
 
 impl KeyEpochs {
-    /// Returns whether certificates of `station` can no longer extend or quarantine a log.
+    /// Returns whether certificates of `station` can neither extend nor stop a log. A key of a
+    /// conflicting lineage counts as retired.
     pub fn is_retired(&self, station: &VerifiedStation) -> bool {
-        station.key_epoch < self.get_highest(&station.root.get_evidence_id())
+        self.0.judge_key(station.get_lineage()) != KeyStanding::Current
     }
 
-    fn get_highest(&self, root: &EvidenceId) -> KeyEpoch {
-        self.0.read().get(root).copied().unwrap_or_default()
+    /// Returns whether certificates of `station` have never been its organization's.
+    pub fn is_conflicting(&self, station: &VerifiedStation) -> bool {
+        self.0.judge_key(station.get_lineage()) == KeyStanding::Conflicting
     }
 
-    /// Returns the key epoch below which the organization of `record` may not connect.
-    fn get_required_epoch(&self, record: &OrganizationRecord) -> KeyEpoch {
-        self.get_highest(&record.entry.addresses.identity.certificate.root)
-    }
-
-    /// Returns whether `key_epoch` is new for the last root of `lineage`.
-    fn insert_epoch(&self, lineage: &[EvidenceId], key_epoch: KeyEpoch) -> bool {
-        if lineage.last().is_none_or(|root| key_epoch <= self.get_highest(root)) {
-            return false;
-        }
-        let mut epochs = self.0.write();
-        for root in lineage {
-            let highest = epochs.entry(*root).or_default();
-            *highest = key_epoch.max(*highest);
-        }
-        true
+    /// Judges the root that signed `station`, which is current while any key under it could be.
+    pub fn judge_root(&self, station: &VerifiedStation) -> KeyStanding {
+        let key_epoch = KeyEpoch { counter: u32::MAX, ..station.key_epoch };
+        self.0.judge_key(KeyLineage { key_epoch, ..station.get_lineage() })
     }
 }
 
 impl Context {
     /// Retires the keys that `station` supersedes, and closes their sessions.
     pub fn observe_key_epoch(&self, station: &VerifiedStation) {
-        if self.key_epochs.insert_epoch(&station.root.lineage, station.key_epoch) {
-            let record = self.transport.directory().get_organization(&station.organization);
-            let required_epoch = record.map(|record| self.key_epochs.get_required_epoch(&record));
-            self.close_retired_sessions(
-                station.organization,
-                required_epoch.unwrap_or(station.key_epoch),
-            );
-        }
-    }
-
-    pub fn observe_directory_key_epochs(&self) {
-        for record in self.transport.directory().list_records() {
-            let identity = &record.entry.addresses.identity;
-            let predecessors = identity.rotations.iter().map(|rotation| rotation.predecessor);
-            let lineage: Vec<_> = predecessors.chain([identity.certificate.root]).collect();
-            if self.key_epochs.insert_epoch(&lineage, record.key_epoch) {
-                self.close_retired_sessions(record.id, record.key_epoch);
-            }
-        }
-    }
-
-    fn close_retired_sessions(&self, organization: OrganizationId, required_epoch: KeyEpoch) {
-        if organization != self.organization {
-            self.transport.observe_key_epoch(organization, required_epoch);
-        }
+        self.transport.observe_key(station.get_lineage());
     }
 
     /// Returns the station certificate `id`, if this node stores it.
@@ -90,8 +49,9 @@ impl Context {
         self: &Arc<Self>,
         refreshed_epochs: &mut HashMap<OrganizationId, KeyEpoch>,
     ) {
-        for record in self.transport.directory().list_organizations() {
-            let (station, key_epoch) = (record.id, self.key_epochs.get_required_epoch(&record));
+        let directory = self.transport.directory();
+        for record in directory.list_organizations() {
+            let (station, key_epoch) = (record.id, directory.get_required_key_epoch(&record));
             if key_epoch > KeyEpoch::default()
                 && self.transport.get_session(Link::Organization(station)).is_some()
                 && refreshed_epochs.insert(station, key_epoch) != Some(key_epoch)

@@ -48,12 +48,12 @@ impl Context {
         }
     }
 
-    /// Follows the directory, which may add a member organization or raise a key epoch.
+    /// Follows the directory, which may add a member organization or retire a root.
     pub async fn watch_directory(self: Arc<Self>) {
         let mut updates = self.transport.directory().subscribe();
         let mut organization_count = 0;
         loop {
-            self.observe_directory_key_epochs();
+            self.void_unauthorized_incidents();
             let records = self.transport.directory().list_organizations();
             if std::mem::replace(&mut organization_count, records.len()) != records.len() {
                 records.into_iter().for_each(|record| self.add_to_audiences(record.id));

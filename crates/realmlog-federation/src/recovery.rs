@@ -54,6 +54,7 @@ impl Context {
             if let Ok(certifier) =
                 verifier.verify_certificate(header.compute_hash(), &chain.certificate)
                 && certifier.organization == self.organization
+                && !self.key_epochs.is_conflicting(&certifier)
                 && header.realm != self.organization.derive_control_realm()
                 && self
                     .ledgers

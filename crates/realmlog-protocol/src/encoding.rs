@@ -45,6 +45,7 @@ pub enum Domain {
     DirectoryAddresses = 0x43,
     Enrolment = 0x44,
     Annotation = 0x45,
+    DirectoryRoot = 0x46,
 }
 
 impl Domain {

@@ -14,6 +14,7 @@ mod event;
 mod evidence;
 mod grant;
 mod ids;
+mod key_standing;
 pub mod limits;
 mod organization;
 mod read_token;
@@ -39,6 +40,7 @@ pub use ids::{
     Actor, AgentId, CircleId, EventId, EvidenceId, GrantId, Identity, MessageId, OrganizationId,
     PersonId, RealmId, RecordKey,
 };
+pub use key_standing::{KeyLineage, KeyStanding, judge_key};
 pub use organization::{
     KeyEpoch, OrganizationGenesis, Resume, RootAuthority, RootRotation, StationAuthority,
     StationCertificate, StationIdentity, hash_root_key,

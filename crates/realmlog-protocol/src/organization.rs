@@ -7,8 +7,9 @@ use realmlog_crypto::{Hash, PublicKey, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Domain, EvidenceId, EvidenceObject, OrganizationId, RealmId, Rejection, Signable, Signed,
-    StationSignature, limits::MAX_ROOT_GENERATION, reject, require,
+    Domain, EvidenceId, EvidenceObject, KeyLineage, KeyStanding, OrganizationId, RealmId,
+    Rejection, Signable, Signed, StationSignature, judge_key, limits::MAX_ROOT_GENERATION, reject,
+    require,
 };
 
 /// Returns the commitment to a future root key.
@@ -247,6 +248,34 @@ impl StationIdentity {
     /// Verifies the rotations and the certificate.
     pub fn verify(&self) -> Result<StationAuthority, Rejection> {
         self.verify_root()?.verify_certificate(&self.certificate)
+    }
+
+    /// Checks that this identity is valid, and is either `installed` or a later key of its lineage.
+    pub fn check_succession(&self, installed: &Self) -> Result<(), Rejection> {
+        let (root, installed_root) = (self.verify_root()?, installed.verify_root()?);
+        let key_epoch = root.verify_certificate(&self.certificate)?.key_epoch;
+        require!(
+            root.organization == installed_root.organization,
+            InvalidRequest,
+            "the key belongs to organization {}, not {}",
+            root.organization,
+            installed_root.organization
+        );
+        let installed_epoch = installed.certificate.key_epoch;
+        let installed_key =
+            KeyLineage { roots: &installed_root.lineage, key_epoch: installed_epoch };
+        match judge_key(installed_key, KeyLineage { roots: &root.lineage, key_epoch }) {
+            KeyStanding::Retired => Ok(()),
+            KeyStanding::Current if self == installed => Ok(()),
+            KeyStanding::Current => Err(reject!(
+                RetiredKeyEpoch,
+                "key_epoch {key_epoch} is not above the installed {installed_epoch}"
+            )),
+            KeyStanding::Conflicting => Err(reject!(
+                CheckpointConflict,
+                "the root rotations of key_epoch {key_epoch} conflict with the installed ones"
+            )),
+        }
     }
 
     /// Returns these objects as evidence, dependencies first. The certificate also depends on its

@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_client::files::{read_json_file, write_json_file, write_private_file};
 use realmlog_crypto::sha256;
 use realmlog_protocol::{
-    OrganizationId, PublicKey, SigningKey, StationIdentity, VerifyingKey, decode, encode,
+    OrganizationId, PublicKey, Signed, SigningKey, StationIdentity, VerifyingKey, decode, encode,
 };
 use realmlog_station::StationKeys;
-use realmlog_transport::DirectoryEntry;
+use realmlog_transport::{ConsortiumRoot, DirectoryEntry};
 use serde::{Deserialize, Serialize};
 
 use crate::client_tls::ClientAuthority;
@@ -21,6 +21,7 @@ const OPERATOR_TOKEN_FILE: &str = "operator.token";
 const CLIENT_AUTHORITY_KEY_FILE: &str = "client-ca.key";
 const CLIENT_AUTHORITY_CERTIFICATE_FILE: &str = "client-ca.pem";
 const DIRECTORY_FILE: &str = "directory.bin";
+const ROOTS_FILE: &str = "roots.bin";
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The station key with the objects that certify it.
@@ -79,6 +80,10 @@ impl NodeSecrets {
 pub struct DirectoryFile {
     pub consortium_key: Option<PublicKey>,
     pub entries: Vec<DirectoryEntry>,
+    /// A node stores these in a file of their own, which earlier builds ignore.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roots: Vec<Signed<ConsortiumRoot>>,
 }
 
 impl DirectoryFile {
@@ -137,18 +142,29 @@ impl IdentityDirectory {
     }
 
     pub fn load_directory(&self) -> Result<DirectoryFile> {
-        let path = self.0.join(DIRECTORY_FILE);
-        let read = || anyhow::Ok(decode(&fs::read(&path)?)?);
-        read().with_context(|| format!("cannot read {}", path.display()))
+        let roots = match self.0.join(ROOTS_FILE).try_exists()? {
+            true => self.read_encoded(ROOTS_FILE)?,
+            false => Vec::new(),
+        };
+        Ok(DirectoryFile { roots, ..self.read_encoded(DIRECTORY_FILE)? })
     }
 
     pub fn save_directory(&self, directory: &DirectoryFile) -> Result<()> {
+        if !directory.roots.is_empty() {
+            write_private_file(&self.0.join(ROOTS_FILE), &encode(&directory.roots))?;
+        }
         Ok(write_private_file(&self.0.join(DIRECTORY_FILE), &encode(directory))?)
     }
 
     /// The certificate that clients trust unless the node has a `[tls]` table.
     pub fn client_authority_certificate_path(&self) -> PathBuf {
         self.0.join(CLIENT_AUTHORITY_CERTIFICATE_FILE)
+    }
+
+    fn read_encoded<T: BorshDeserialize>(&self, file_name: &str) -> Result<T> {
+        let path = self.0.join(file_name);
+        let read = || anyhow::Ok(decode(&fs::read(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
     }
 
     fn read_text(&self, file_name: &str) -> Result<String> {

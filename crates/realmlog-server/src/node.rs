@@ -159,7 +159,11 @@ impl Node {
     pub fn export_directory(&self) -> DirectoryFile {
         let directory = self.transport.directory();
         let entries = directory.list_records().into_iter().map(|record| record.entry.clone());
-        DirectoryFile { consortium_key: directory.consortium_key(), entries: entries.collect() }
+        DirectoryFile {
+            consortium_key: directory.consortium_key(),
+            entries: entries.collect(),
+            roots: directory.list_confirmed_roots(),
+        }
     }
 
     async fn run_until(&self, shutdown: impl Future<Output = ()>) -> Result<Exit> {
@@ -217,6 +221,11 @@ fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Trans
         consortium_key: directory.parse_consortium_key()?,
         max_flush_interval: max_flush_interval.unwrap_or(DEFAULT_MAX_FLUSH_INTERVAL),
     })?;
+    for statement in directory.roots {
+        if let Err(error) = transport.directory().insert_confirmed_root(statement) {
+            tracing::warn!(%error, "skipped a stored root statement");
+        }
+    }
     for entry in directory.entries {
         if let Err(error) = transport.directory().insert_entry(entry) {
             tracing::warn!(%error, "skipped a stored directory entry");

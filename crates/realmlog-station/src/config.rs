@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use realmlog_protocol::{OrganizationId, RULES_VERSION};
 
+use crate::machine::StationState;
+
 /// The settings of one station node. None of them affects a verdict.
 #[derive(Clone, Debug)]
 pub struct StationConfig {
@@ -23,6 +25,8 @@ pub struct StationConfig {
     pub hosted_realm_limits: BTreeMap<OrganizationId, u64>,
     /// The highest `rules_version` that this node offers to enable.
     pub max_rules_version: u32,
+    /// The highest version of the state machine that this node offers to enable.
+    pub max_machine_version: u32,
 }
 
 impl Default for StationConfig {
@@ -35,6 +39,7 @@ impl Default for StationConfig {
             max_hosted_realms_per_organization: 10_000,
             hosted_realm_limits: BTreeMap::new(),
             max_rules_version: RULES_VERSION,
+            max_machine_version: StationState::LINEAGE_VERSION,
         }
     }
 }

@@ -4,6 +4,7 @@ use realmlog_consensus::NodeIndex;
 use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::machine::StationState;
 use crate::node::Node;
 
 /// One node's applied state, read without a barrier.
@@ -27,6 +28,9 @@ pub struct StationStatus {
     pub control_commit: Option<u64>,
     /// The highest `rules_version` that this station's realms may use.
     pub rules_version: u32,
+    /// Whether every replica has agreed to the newest rules of the state machine.
+    #[serde(default)]
+    pub is_upgrade_complete: bool,
     /// Station time at the last applied Raft entry.
     pub station_time: Timestamp,
     /// The estimated size of the submissions that this node has not answered.
@@ -51,6 +55,8 @@ impl Node {
             .list_unreported_organizations()
             .map(|unreported_organizations| RecoveryStatus { unreported_organizations });
         let station_time = self.consensus.get_status().time_ms;
+        let is_upgrade_complete =
+            self.has_machine_version(StationState::LINEAGE_VERSION) == Ok(true);
         let state = self.read_state();
         StationStatus {
             is_leader: health.is_leader(),
@@ -65,6 +71,7 @@ impl Node {
             foreign_revocation_count: state.count_foreign_revocations(),
             control_commit: state.control.get_head().map(|head| head.header.number),
             rules_version: state.rules_version,
+            is_upgrade_complete,
             station_time,
             queued_bytes: self.queue.get_unanswered_bytes(),
             is_halted: state.is_halted,

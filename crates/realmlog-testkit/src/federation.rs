@@ -119,6 +119,7 @@ impl LocalFederation {
     pub fn build_directory_file(&self) -> DirectoryFile {
         let organizations = self.organizations.read();
         DirectoryFile {
+            roots: Vec::new(),
             consortium_key: Some(self.derive_consortium_key().public_key()),
             entries: organizations.iter().map(|member| member.directory_entry().clone()).collect(),
         }

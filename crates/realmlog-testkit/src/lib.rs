@@ -26,8 +26,10 @@ pub use node::Node;
 pub use options::{FederationOptions, NodeSpec, OrganizationSpec};
 pub use organization::Organization;
 pub use process::{ReservedPort, build_server_command};
+pub use realmlog_server::identity::StationSecret;
 pub use realmlog_server::operator::{
-    Counters, Faults, Feed, FeedRecord, HeadView, NodeStatus, OperatorClient,
+    Counters, Faults, Feed, FeedRecord, HeadView, MemberView, NodeStatus, OperatorClient,
+    StationStatus,
 };
 pub use realmlog_server::process::ResourceUsage;
 pub use realmlog_server::provisioning::ListenAddresses;

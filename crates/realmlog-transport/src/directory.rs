@@ -1,17 +1,21 @@
 //! The node's copy of the consortium directory: the newest verified entry of each organization.
 
+mod keys;
+mod observed_epochs;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 use realmlog_crypto::{Hash, PublicKey, VerifyingKey, sha256};
-use realmlog_protocol::{KeyEpoch, OrganizationId};
+use realmlog_protocol::{KeyEpoch, KeyStanding, OrganizationId, Signed, encode};
 use tokio::sync::watch;
 
+use self::observed_epochs::ObservedEpochs;
 use crate::error::DirectoryError;
 use crate::link::NodeId;
-use crate::records::{DirectoryEntry, NodeAddress, OrganizationRecord};
+use crate::records::{ConsortiumRoot, DirectoryEntry, NodeAddress, OrganizationRecord};
 
 const MAX_ORGANIZATIONS: usize = 16_384;
 
@@ -24,7 +28,10 @@ pub struct Directory {
 }
 
 struct DirectoryState {
+    own_organization: OrganizationId,
     records: BTreeMap<OrganizationId, Arc<OrganizationRecord>>,
+    confirmed_roots: BTreeMap<OrganizationId, Signed<ConsortiumRoot>>,
+    observed_epochs: ObservedEpochs,
     digest: OnceLock<Hash>,
 }
 
@@ -58,7 +65,13 @@ impl Directory {
     ) -> Self {
         let own_organization = own_record.id;
         let records = BTreeMap::from([(own_organization, Arc::new(own_record))]);
-        let state = RwLock::new(DirectoryState { records, digest: OnceLock::new() });
+        let state = RwLock::new(DirectoryState {
+            own_organization,
+            records,
+            confirmed_roots: BTreeMap::new(),
+            observed_epochs: ObservedEpochs::default(),
+            digest: OnceLock::new(),
+        });
         Self { own_organization, consortium_key, state, change_count: watch::Sender::new(0) }
     }
 
@@ -144,7 +157,7 @@ impl Directory {
     ) -> Result<(), DirectoryError> {
         let mut state = self.state.write();
         let merged = match state.records.get(&record.id) {
-            Some(stored) => match combine_newer_parts(stored, &record) {
+            Some(stored) => match state.combine_newer_parts(stored, &record) {
                 Some(merged) => Arc::new(merged),
                 None => return Ok(()),
             },
@@ -154,10 +167,14 @@ impl Directory {
             None => record,
         };
         state.records.insert(merged.id, merged);
+        self.publish_change(state);
+        Ok(())
+    }
+
+    fn publish_change(&self, mut state: RwLockWriteGuard<'_, DirectoryState>) {
         state.digest.take();
         drop(state);
         self.change_count.send_modify(|count| *count += 1);
-        Ok(())
     }
 
     pub(crate) fn list_versions(&self) -> BTreeMap<OrganizationId, EntryVersion> {
@@ -167,31 +184,47 @@ impl Directory {
     /// Returns a hash that is equal on two nodes when neither has anything new for the other.
     pub(crate) fn compute_digest(&self) -> Hash {
         let state = self.state.read();
-        *state.digest.get_or_init(|| sha256(&realmlog_protocol::encode(&state.list_versions())))
+        *state.digest.get_or_init(|| {
+            let mut bytes = encode(&state.list_versions());
+            // Without statements, the digest equals that of a build that does not know them.
+            for statement in state.confirmed_roots.values() {
+                bytes.extend(encode(&(statement.organization, statement.version)));
+            }
+            sha256(&bytes)
+        })
     }
 }
 
 impl DirectoryState {
     fn list_versions(&self) -> BTreeMap<OrganizationId, EntryVersion> {
-        self.records.iter().map(|(id, record)| (*id, EntryVersion::from_record(record))).collect()
+        self.records.iter().map(|(id, record)| (*id, self.get_version(record))).collect()
     }
-}
 
-/// Returns the newer addresses with the newer membership, unless `stored` has both.
-fn combine_newer_parts(
-    stored: &OrganizationRecord,
-    received: &OrganizationRecord,
-) -> Option<OrganizationRecord> {
-    let (old, new) = (EntryVersion::from_record(stored), EntryVersion::from_record(received));
-    // The holder of a stolen root key could otherwise sign its rotation again, to another next key.
-    let has_newer_addresses =
-        new.addresses > old.addresses && !stored.has_conflicting_rotation(received);
-    if !has_newer_addresses && new.membership <= old.membership {
-        return None;
+    /// Addresses that the consortium has overruled rank below all others.
+    fn get_version(&self, record: &OrganizationRecord) -> EntryVersion {
+        let version = EntryVersion::from_record(record);
+        match self.is_overruled(record) {
+            true => EntryVersion { addresses: Default::default(), ..version },
+            false => version,
+        }
     }
-    let mut merged = if has_newer_addresses { received } else { stored }.clone();
-    let membership_source = if new.membership > old.membership { received } else { stored };
-    merged.name.clone_from(&membership_source.name);
-    merged.entry.membership.clone_from(&membership_source.entry.membership);
-    Some(merged)
+
+    /// Returns the newer addresses with the newer membership, unless `stored` has both.
+    fn combine_newer_parts(
+        &self,
+        stored: &OrganizationRecord,
+        received: &OrganizationRecord,
+    ) -> Option<OrganizationRecord> {
+        let (old, new) = (self.get_version(stored), self.get_version(received));
+        let has_newer_addresses = new.addresses > old.addresses
+            && self.judge_key(received.get_lineage()) == KeyStanding::Current;
+        if !has_newer_addresses && new.membership <= old.membership {
+            return None;
+        }
+        let mut merged = if has_newer_addresses { received } else { stored }.clone();
+        let membership_source = if new.membership > old.membership { received } else { stored };
+        merged.name.clone_from(&membership_source.name);
+        merged.entry.membership.clone_from(&membership_source.entry.membership);
+        Some(merged)
+    }
 }

@@ -41,6 +41,8 @@ pub enum DirectoryError {
     InvalidName(String),
     #[error("the identity belongs to organization {actual}; expected {expected}")]
     WrongOrganization { expected: OrganizationId, actual: OrganizationId },
+    #[error("the root statement for organization {0} is not one of the pinned consortium key")]
+    InvalidRootStatement(OrganizationId),
     #[error("the directory is full: the limit is {0} organizations")]
     Full(usize),
 }

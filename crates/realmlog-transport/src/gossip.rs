@@ -18,11 +18,12 @@ use crate::framing::{Channel, Priority};
 use crate::handler::{Frame, Handler};
 use crate::link::Link;
 use crate::records::DirectoryEntry;
+use crate::root_gossip::exchange_roots;
 use crate::session::Session;
 use crate::transport::Transport;
 
 pub(crate) const GOSSIP_CHANNEL: Channel = Channel::new(0, Priority::Low);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Collects the changes of one exchange into one round.
 const CHANGE_DELAY: Duration = Duration::from_millis(100);
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(15);
@@ -42,7 +43,7 @@ pub(crate) enum Request {
 }
 
 pub(crate) type Versions = BTreeMap<OrganizationId, EntryVersion>;
-type GossipResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+pub(crate) type GossipResult<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
 pub(crate) struct GossipHandler(pub Arc<Directory>);
 
@@ -65,7 +66,7 @@ impl Handler for GossipHandler {
     }
 }
 
-fn decode_message<T: BorshDeserialize>(payload: &[u8]) -> GossipResult<T> {
+pub(crate) fn decode_message<T: BorshDeserialize>(payload: &[u8]) -> GossipResult<T> {
     if payload.len() > MAX_MESSAGE_BYTES {
         let length = payload.len();
         return Err(
@@ -121,6 +122,8 @@ async fn exchange_entries(directory: &Directory, session: &Session) -> GossipRes
     let call = |request: Request| session.call(GOSSIP_CHANNEL, &encode(&request), REQUEST_TIMEOUT);
     let response = call(Request::Compare { digest: directory.compute_digest() }).await?;
     let Some(remote) = decode_message::<Option<Versions>>(&response)? else { return Ok(()) };
+    // The statements decide which entries are accepted.
+    exchange_roots(directory, session).await?;
     let local = directory.list_versions();
     for ids in list_newer_ids(&local, &remote).chunks(MAX_ENTRIES_PER_MESSAGE) {
         let offered = collect_entries(directory, ids);

@@ -4,16 +4,17 @@
 //! [`NodeKey`], TLS key. The dialer sends a [`Request`]; the acceptor answers with a [`Response`].
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::Hash;
-use realmlog_protocol::{KeyEpoch, Signed};
+use realmlog_protocol::{KeyStanding, Signed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
 use crate::link::{Link, NodeId, NodeIndex};
-use crate::records::{DirectoryEntry, NodeKey};
+use crate::records::{DirectoryEntry, NodeKey, OrganizationRecord};
 use crate::tls::{TlsStream, get_peer_key};
 use crate::transport::Shared;
 
@@ -65,7 +66,8 @@ pub(crate) struct SessionInfo {
     pub peer: NodeId,
     pub link: Link,
     pub is_outbound: bool,
-    pub key_epoch: KeyEpoch,
+    /// The entry that the peer presented.
+    pub record: Arc<OrganizationRecord>,
     /// New in each process of the peer.
     pub tls_key: Vec<u8>,
     pub gateway_term: u64,
@@ -104,14 +106,9 @@ impl Greeting {
         {
             return fail("presented a TLS key that its station key did not certify");
         }
-        if shared.is_key_epoch_retired(peer.organization, record.key_epoch) {
-            return fail(&format!("presented the retired key epoch {}", record.key_epoch));
-        }
-        let stored = shared.directory.get_organization(&record.id);
-        if peer.organization != shared.local_node.organization
-            && stored.is_some_and(|stored| stored.has_conflicting_rotation(&record))
-        {
-            return fail("presented a root rotation that conflicts with an earlier one");
+        let standing = shared.directory.judge_key(record.get_lineage());
+        if standing != KeyStanding::Current {
+            return fail(&format!("presented key {}, which is {standing}", record.key_epoch));
         }
         let link = match (purpose, peer.organization == shared.local_node.organization) {
             _ if peer == shared.local_node => return fail("has this node's own index"),
@@ -120,14 +117,13 @@ impl Greeting {
             (Purpose::Bulk, _) => Link::Bulk(peer),
             _ => return fail("belongs to the wrong organization for this link"),
         };
-        let key_epoch = record.key_epoch;
-        shared.directory.merge_record(record).map_err(io::Error::other)?;
+        shared.directory.merge_record(record.clone()).map_err(io::Error::other)?;
         Ok(SessionInfo {
             local_node: shared.local_node,
             peer,
             link,
             is_outbound: matches!(stream, TlsStream::Client(_)),
-            key_epoch,
+            record,
             tls_key: self.node_key.content.tls_key,
             gateway_term: self.gateway_term,
             directory_digest: self.directory_digest,

@@ -23,6 +23,7 @@ mod link;
 mod liveness;
 mod pacer;
 mod records;
+mod root_gossip;
 mod session;
 mod session_table;
 pub mod testing;
@@ -39,8 +40,8 @@ pub use handler::{Frame, Handler};
 pub use link::{Link, NodeId, NodeIndex};
 pub use pacer::Pacer;
 pub use records::{
-    AddressRecord, ConsortiumMembership, DirectoryEntry, NodeAddress, OrganizationRecord,
-    check_organization_name,
+    AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, NodeAddress,
+    OrganizationRecord, check_organization_name,
 };
 pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
 pub use session_table::LinkStatus;

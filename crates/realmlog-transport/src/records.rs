@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::{
-    Domain, KeyEpoch, OrganizationId, Signable, Signed, StationIdentity, VerifyingKey,
+    Domain, EvidenceId, KeyEpoch, KeyLineage, OrganizationId, Rejection, Signable, Signed,
+    StationIdentity, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,34 @@ impl ConsortiumMembership {
 
 impl Signable for ConsortiumMembership {
     const DOMAIN: Domain = Domain::DirectoryName;
+}
+
+/// The consortium's statement of a member's root. Keys of earlier roots are retired, and those of
+/// other lineages conflict. A rotation that extends `lineage` needs no new statement.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ConsortiumRoot {
+    pub organization: OrganizationId,
+    /// The evidence ids of the genesis and each rotation, indexed by generation.
+    pub lineage: Vec<EvidenceId>,
+    /// A higher version replaces a lower one.
+    pub version: u64,
+}
+
+impl ConsortiumRoot {
+    /// Returns whether `lineage` begins with the genesis of `organization`.
+    pub fn is_well_formed(&self) -> bool {
+        self.lineage.first() == Some(&EvidenceId(self.organization.0))
+    }
+
+    /// Returns the lowest key of the root that this well-formed statement names.
+    pub fn get_lineage(&self) -> KeyLineage<'_> {
+        let key_epoch = KeyEpoch { root_generation: self.lineage.len() as u32 - 1, counter: 0 };
+        KeyLineage { roots: &self.lineage, key_epoch }
+    }
+}
+
+impl Signable for ConsortiumRoot {
+    const DOMAIN: Domain = Domain::DirectoryRoot;
 }
 
 /// Where one node listens.
@@ -83,6 +112,8 @@ pub struct DirectoryEntry {
 pub struct OrganizationRecord {
     pub id: OrganizationId,
     pub name: Option<String>,
+    /// The evidence ids of the genesis and each rotation, indexed by generation.
+    pub roots: Vec<EvidenceId>,
     pub key_epoch: KeyEpoch,
     pub station_key: VerifyingKey,
     pub nodes: Vec<NodeAddress>,
@@ -90,10 +121,8 @@ pub struct OrganizationRecord {
 }
 
 impl OrganizationRecord {
-    /// Returns whether the two records have different root rotations of one generation.
-    pub(crate) fn has_conflicting_rotation(&self, other: &Self) -> bool {
-        let [left, right] = [self, other].map(|record| &record.entry.addresses.identity.rotations);
-        left.iter().zip(right).any(|(left, right)| left != right)
+    pub fn get_lineage(&self) -> KeyLineage<'_> {
+        KeyLineage { roots: &self.roots, key_epoch: self.key_epoch }
     }
 
     /// Returns whether the consortium has ended the organization's membership.
@@ -110,10 +139,10 @@ impl DirectoryEntry {
     ) -> Result<OrganizationRecord, DirectoryError> {
         let addresses = &self.addresses.content;
         check_nodes(&addresses.nodes)?;
-        let station = addresses
-            .identity
-            .verify()
-            .map_err(|error| DirectoryError::InvalidIdentity(error.to_string()))?;
+        let convert_error = |error: Rejection| DirectoryError::InvalidIdentity(error.to_string());
+        let root = addresses.identity.verify_root().map_err(convert_error)?;
+        let station =
+            root.verify_certificate(&addresses.identity.certificate).map_err(convert_error)?;
         let id = station.organization;
         if !self.addresses.is_signed_by(&station.station_key) {
             return Err(DirectoryError::InvalidAddressSignature(id));
@@ -127,6 +156,7 @@ impl DirectoryEntry {
         Ok(OrganizationRecord {
             id,
             name: admission.map(|membership| membership.content.name.clone()),
+            roots: root.lineage.to_vec(),
             key_epoch: station.key_epoch,
             station_key: station.station_key,
             nodes: addresses.nodes.clone(),

@@ -8,7 +8,7 @@ use realmlog_protocol::{Signable, SigningKey, StationIdentity, VerifyingKey};
 
 use crate::{
     AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry,
-    NodeAddress, Session, Transport, TransportConfig,
+    NodeAddress, NodeIndex, Session, Transport, TransportConfig,
 };
 
 /// A consortium whose transports all know each other. Dropping it shuts them down.
@@ -40,6 +40,10 @@ impl TestNetwork {
             consortium_key,
             nodes: Mutex::default(),
         }
+    }
+
+    pub fn get_consortium_key(&self) -> &SigningKey {
+        &self.consortium_key
     }
 
     /// Adds an organization with random keys. See [`TestNetwork::add_organization`].
@@ -115,6 +119,28 @@ impl Drop for TestNetwork {
     fn drop(&mut self) {
         self.nodes.get_mut().iter().for_each(|node| node.transport.shutdown());
     }
+}
+
+/// Starts node `node_index` of the organization of `entry` with other keys. It is in no directory,
+/// so it can only dial.
+pub fn start_unlisted_node(
+    mut entry: DirectoryEntry,
+    node_index: NodeIndex,
+    identity: StationIdentity,
+    station_key: SigningKey,
+) -> Transport {
+    entry.addresses.content.identity = identity;
+    let config = TransportConfig {
+        node_index,
+        entry,
+        station_key,
+        consortium_key: None,
+        max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+    };
+    let transport = create_transport(&config, &[]);
+    let listener = bind_node(node_index).0.try_into().expect("a runtime is running");
+    transport.start_without_gossip(listener);
+    transport
 }
 
 /// Sends `payload` even if it exceeds the frame limit, followed by an empty frame that flushes it.

@@ -4,10 +4,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use foldhash::HashMap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use realmlog_crypto::{SigningKey, VerifyingKey};
-use realmlog_protocol::{KeyEpoch, OrganizationId, Signable, Signed, StationIdentity};
+use realmlog_protocol::{
+    KeyEpoch, KeyLineage, KeyStanding, OrganizationId, Signable, Signed, StationIdentity,
+};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -27,6 +28,7 @@ use crate::handshake::{Purpose, SessionInfo};
 use crate::link::{Link, NodeId, NodeIndex};
 use crate::liveness::TICK_INTERVAL;
 use crate::records::{AddressRecord, DirectoryEntry, NodeAddress, NodeKey};
+use crate::root_gossip::{ROOT_GOSSIP_CHANNEL, RootGossipHandler};
 use crate::session::Session;
 use crate::session_table::{LinkStatus, SessionTable};
 use crate::tls::TlsEndpoint;
@@ -59,7 +61,6 @@ pub(crate) struct Shared {
     pub flush_tick: Arc<FlushTick>,
     pub faults: FaultState,
     pub counters: AtomicCounters,
-    observed_key_epochs: Mutex<HashMap<OrganizationId, KeyEpoch>>,
     max_flush_interval: Duration,
     runtime: OnceLock<Handle>,
     shutdown: CancellationToken,
@@ -96,23 +97,26 @@ impl Transport {
         let entry = DirectoryEntry { addresses: credential.addresses.clone(), membership };
         let record = entry.verify(config.consortium_key.as_ref())?;
         let local_node = NodeId { organization: record.id, index: config.node_index };
+        let directory = Arc::new(Directory::new(record.clone(), config.consortium_key));
+        // The replicated state may be empty or old, so the key on disk must retire earlier ones.
+        directory.observe_key(record.get_lineage());
         let transport = Self(Arc::new(Shared {
             local_node,
             tls,
             credential: RwLock::new(credential),
-            directory: Arc::new(Directory::new(record, config.consortium_key)),
+            directory: directory.clone(),
             gateway: watch::Sender::default(),
             sessions: SessionTable::default(),
             handlers: HandlerTable::new(),
             flush_tick: Arc::default(),
             faults: FaultState::new(local_node.organization),
             counters: AtomicCounters::default(),
-            observed_key_epochs: Mutex::default(),
             max_flush_interval: config.max_flush_interval,
             runtime: OnceLock::new(),
             shutdown: CancellationToken::new(),
         }));
-        transport.register(GOSSIP_CHANNEL, Arc::new(GossipHandler(transport.directory().clone())));
+        transport.register(GOSSIP_CHANNEL, Arc::new(GossipHandler(directory.clone())));
+        transport.register(ROOT_GOSSIP_CHANNEL, Arc::new(RootGossipHandler(directory)));
         Ok(transport)
     }
 
@@ -269,15 +273,19 @@ impl Transport {
         self.0.publish_own_record(addresses.sign(&credential.station_key))
     }
 
-    /// Closes and refuses the sessions of `organization` below `key_epoch`, which must come from
-    /// verified evidence. The directory does this for other organizations by itself. Siblings are
-    /// cut off only by this call, since they switch keys one after another.
+    /// Retires the keys that a verified `key` of another organization supersedes, and closes their
+    /// sessions. Siblings switch keys one after another, so an own key has no effect here.
+    pub fn observe_key(&self, key: KeyLineage<'_>) {
+        if key.get_organization() != self.0.local_node.organization {
+            self.0.retire_keys_below(key);
+        }
+    }
+
+    /// Retires the keys of `organization` below `key_epoch`, in the lineage of its entry. The
+    /// station calls it with each key epoch that it commits, which cuts off the siblings without it.
     pub fn observe_key_epoch(&self, organization: OrganizationId, key_epoch: KeyEpoch) {
-        let mut epochs = self.0.observed_key_epochs.lock();
-        if epochs.get(&organization).is_none_or(|&observed| observed < key_epoch) {
-            epochs.insert(organization, key_epoch);
-            drop(epochs);
-            self.0.reconcile_sessions();
+        if let Some(record) = self.0.directory.get_organization(&organization) {
+            self.0.retire_keys_below(KeyLineage { key_epoch, ..record.get_lineage() });
         }
     }
 
@@ -349,20 +357,13 @@ impl Shared {
             .collect()
     }
 
-    pub fn is_key_epoch_retired(&self, organization: OrganizationId, key_epoch: KeyEpoch) -> bool {
-        let observed = self.observed_key_epochs.lock().get(&organization).copied();
-        let record = self.directory.get_organization(&organization);
-        let foreign_record = record.filter(|_| organization != self.local_node.organization);
-        Some(key_epoch) < observed.max(foreign_record.map(|record| record.key_epoch))
-    }
-
     pub fn find_reason_to_close(&self, info: &SessionInfo) -> Option<&'static str> {
         if self.shutdown.is_cancelled() {
             Some("the node is shutting down")
         } else if matches!(info.link, Link::Organization(_)) && !self.is_gateway() {
             Some("this node is not the gateway")
-        } else if self.is_key_epoch_retired(info.peer.organization, info.key_epoch) {
-            Some("the key epoch is retired")
+        } else if self.directory.judge_key(info.record.get_lineage()) != KeyStanding::Current {
+            Some("the station key is no longer current")
         } else if self.directory.is_peer_withdrawn(&info.peer.organization) {
             Some("the consortium has withdrawn the organization's membership")
         } else {
@@ -377,6 +378,12 @@ impl Shared {
             return Err(DirectoryError::WrongOrganization { expected, actual: record.id });
         }
         self.directory.merge_record(Arc::new(record))
+    }
+
+    fn retire_keys_below(self: &Arc<Self>, key: KeyLineage<'_>) {
+        if self.directory.observe_key(key) {
+            self.reconcile_sessions();
+        }
     }
 
     /// Closes the sessions that are no longer allowed and dials the links that lack one.

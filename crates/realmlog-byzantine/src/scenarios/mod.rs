@@ -4,6 +4,7 @@ mod confidentiality;
 mod delivery;
 mod forks;
 mod malformed;
+mod retired_roots;
 mod revocation;
 mod revocation_segments;
 mod tenures;
@@ -53,6 +54,10 @@ declare_scenarios! {
     malformed::check_extreme_values,
     malformed::check_followers_trust_no_foreign_run,
     malformed::check_unauthenticated_connections,
+    retired_roots::check_retired_root_as_sibling,
+    retired_roots::check_retired_root_resume,
+    retired_roots::check_refused_event_conflicting_rotation,
+    retired_roots::check_conflicting_lineage_commit,
     revocation::check_station_cannot_ignore_revocation,
     revocation::check_notice_ends_events_in_flight,
     revocation::check_forged_notice_revokes_nothing,

@@ -19,7 +19,11 @@ use crate::fixture::Fixture;
 use crate::harness::{Harness, derive_seed};
 use crate::observer::{Expected, Violation};
 
-fn build_resume(head: &CommitHeader, organization: &TestOrganization, key: &SigningKey) -> Message {
+pub(super) fn build_resume(
+    head: &CommitHeader,
+    organization: &TestOrganization,
+    key: &SigningKey,
+) -> Message {
     let resume = Resume {
         realm: head.realm,
         commit_number: head.number,
@@ -63,9 +67,7 @@ pub async fn check_conflicting_rotation_retires_no_key(harness: &Harness, seed: 
     let (target, other_member) = (&harness.beta, &harness.gamma);
     let mut fixture =
         harness.publish_realm(&station, target, &[other_member.id(), relay.id], seed).await?;
-    let mut conflicting = fixture.station.clone();
-    conflicting.seed = derive_seed(seed, "conflicting keys");
-    (0..2).for_each(|_| conflicting.rotate_root_key());
+    let conflicting = fixture.station.fork_lineage(derive_seed(seed, "conflicting keys"), 2);
     let conflicting_evidence: Vec<_> =
         conflicting.identity.list_evidence().into_iter().map(Arc::new).collect();
     harness.publish_log(&relay, &fixture, other_member).await?;
@@ -85,21 +87,7 @@ pub async fn check_conflicting_rotation_retires_no_key(harness: &Harness, seed: 
 
     fixture.commit_posts(1).await?;
     harness.publish_log(&station, &fixture, target).await.context(Violation::RealmStalled)?;
-    harness.publish_log(&relay, &fixture, other_member).await?;
-
-    // Evidence cannot tell which rotation is genuine, so both members accept both certificates.
-    let mut fork = fixture.clone();
-    (fork.station, fork.realm.time) = (conflicting, fork.realm.time + 1);
-    let fork_run = fork.certify_next_post().await?;
-    for member in [target, other_member] {
-        relay.push_run(member.id(), &fork_run).await?;
-        harness.expect_realm(member, &fork.get_head(), Expected::Running).await?;
-    }
-    station.push_run(target.id(), &fixture.certify_next_post().await?).await?;
-    for member in [target, other_member] {
-        harness.expect_realm(member, &fork.get_head(), Expected::Stopped(None)).await?;
-    }
-    Ok(())
+    harness.publish_log(&relay, &fixture, other_member).await
 }
 
 pub async fn check_resume_needs_root_and_new_epoch(harness: &Harness, seed: u64) -> Result<()> {

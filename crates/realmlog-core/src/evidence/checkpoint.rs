@@ -4,8 +4,8 @@ use std::{cmp::Ordering, fmt, ops::Deref, sync::Arc};
 
 use parking_lot::RwLock;
 use realmlog_protocol::{
-    AuthorityCheckpoint, Frontier, Rejection, RootAuthority, StationAuthority, Timestamp, reject,
-    require,
+    AuthorityCheckpoint, Frontier, KeyLineage, KeyStanding, Rejection, RootAuthority,
+    StationAuthority, Timestamp, judge_key, reject, require,
 };
 
 use super::{LogHandle, VerifiedBundle, revocation_forest::RevocationForest};
@@ -18,6 +18,17 @@ pub struct VerifiedStation {
     pub root: Arc<RootAuthority>,
     /// The log that every log of this key epoch must extend.
     pub(super) base_log: LogHandle,
+}
+
+impl VerifiedStation {
+    pub fn get_lineage(&self) -> KeyLineage<'_> {
+        KeyLineage { roots: &self.root.lineage, key_epoch: self.key_epoch }
+    }
+
+    /// Returns whether `other`, of the same organization, has a conflicting lineage.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        judge_key(self.get_lineage(), other.get_lineage()) == KeyStanding::Conflicting
+    }
 }
 
 impl Deref for VerifiedStation {

@@ -20,6 +20,7 @@
 //! ```
 
 mod churn;
+mod lineage;
 mod organization;
 mod realm;
 

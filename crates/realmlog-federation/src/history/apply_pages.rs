@@ -9,7 +9,7 @@ use tokio::sync::mpsc::Receiver;
 use super::budgets::Reservation;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::intake::VerifiedDelivery;
+use crate::intake::{Route, VerifiedDelivery};
 use crate::workers::run_by_size;
 
 /// A page that has passed [`Context::check_page_keys`].
@@ -20,9 +20,13 @@ pub(super) struct ReadyPage {
 }
 
 impl Context {
-    /// Fails if `page` relies on a retired key.
+    /// Fails if `page` relies on a retired key. A recovery takes those, but no conflicting one.
     pub(super) fn check_page_keys(&self, page: &VerifiedDelivery) -> Result<()> {
-        if self.relies_on_retired_key(page) { Err(FederationError::RetiredKey) } else { Ok(()) }
+        let is_refused = match page.origin.route {
+            Route::Recovery => self.key_epochs.is_conflicting(&page.run.certifier),
+            _ => self.relies_on_retired_key(page),
+        };
+        if is_refused { Err(FederationError::RetiredKey) } else { Ok(()) }
     }
 
     /// Fails unless the mirror then holds `page`.

@@ -30,7 +30,7 @@ pub(super) enum Verdict {
     Diverged,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Incident {
     pub verdict: Verdict,
     pub commit_number: u64,
@@ -41,14 +41,14 @@ pub(super) struct Incident {
     pub proof: Option<Arc<MisbehaviourProof>>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Resumption {
     pub resume: Signed<Resume>,
     pub station: OrganizationId,
     pub key_epoch: KeyEpoch,
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct RealmRecord {
     pub incident: Option<Incident>,
     pub resumption: Option<Resumption>,
@@ -63,6 +63,10 @@ pub(crate) struct Incidents {
 impl Incidents {
     pub(super) fn get_record(&self, realm: &RealmId) -> RealmRecord {
         self.records.read().get(realm).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn list_realms(&self) -> Vec<RealmId> {
+        self.records.read().keys().copied().collect()
     }
 
     pub fn get_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
@@ -149,7 +153,7 @@ impl Context {
     /// Sends a new session's peer the records of the realms that it may see.
     pub fn send_incidents(self: &Arc<Self>, link: Link) {
         let peer = self.get_link_organization(link);
-        let mut realms: Vec<_> = self.incidents.records.read().keys().copied().collect();
+        let mut realms = self.incidents.list_realms();
         realms.retain(|realm| peer == self.organization || self.is_current_receiver(realm, &peer));
         if !realms.is_empty() {
             self.spawn_task(self.clone().send_records(link, realms));

@@ -4,5 +4,6 @@ mod forks;
 mod incidents;
 mod proofs;
 mod resume;
+mod voiding;
 
 pub(crate) use incidents::Incidents;

@@ -3,12 +3,15 @@
 //! A station keeps committing under its old key until the new one is installed, so a member can be
 //! past the `Resume` with commits that the new key continues. It diverges only while the station
 //! has not certified its head under the new key, so the order of arrival does not decide.
+//!
+//! Only the current root can stop a realm in this way. A member may receive a `Resume` after its
+//! root has been retired, so that one still lifts a quarantine, and does nothing else.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_core::{CheckError, SignaturePolicy, Verifier};
-use realmlog_protocol::{RealmId, Resume, Signed, reject};
+use realmlog_protocol::{KeyStanding, RealmId, Resume, Signed, reject};
 use realmlog_transport::Link;
 use tokio::time::{sleep, timeout};
 
@@ -36,7 +39,7 @@ impl RealmRecord {
             .is_some_and(|own| own.station == other.station && own.key_epoch >= other.key_epoch)
     }
 
-    fn is_diverged_by(&self, resumption: &Resumption) -> bool {
+    pub(super) fn is_diverged_by(&self, resumption: &Resumption) -> bool {
         self.incident.as_ref().is_some_and(|incident| {
             incident.key_epoch == resumption.key_epoch
                 && incident.reason == resumption.format_divergence_reason()
@@ -72,23 +75,36 @@ impl RealmRecord {
 impl Context {
     /// Verifies `resume`, applies it to this node, and passes it on.
     pub fn apply_resume(self: &Arc<Self>, resume: Signed<Resume>) -> Result<()> {
-        let resumption = self.verify_resume(resume)?;
+        let (resumption, KeyStanding::Current) = self.verify_resume(resume)? else {
+            return Err(FederationError::RetiredKey);
+        };
         let is_past = self.is_past_resume(&resumption)?;
         self.store_resumption(resumption, is_past)
     }
 
     /// Like [`Self::apply_resume`], but first lets the station certify a head that is past `resume`.
     pub async fn receive_resume(self: &Arc<Self>, resume: Signed<Resume>) -> Result<()> {
-        let resumption = self.verify_resume(resume)?;
-        if self.incidents.get_record(&resumption.resume.realm).covers_resumption(&resumption) {
+        let (resumption, root_standing) = self.verify_resume(resume)?;
+        let realm = resumption.resume.realm;
+        if self.incidents.get_record(&realm).covers_resumption(&resumption) {
             return Ok(());
+        }
+        if root_standing != KeyStanding::Current {
+            let only_lifts = root_standing == KeyStanding::Retired
+                && self.incidents.is_stopped_before(&realm, resumption.key_epoch)
+                && !self.conflicts_with_resume(&resumption.resume)?;
+            return match only_lifts {
+                true => self.store_resumption(resumption, false),
+                false => Err(FederationError::RetiredKey),
+            };
         }
         let is_past = self.is_past_resume(&resumption)?
             && timeout(CONFIRMATION_TIMEOUT, self.confirm_head(&resumption)).await != Ok(true);
         self.store_resumption(resumption, is_past)
     }
 
-    fn verify_resume(&self, resume: Signed<Resume>) -> Result<Resumption> {
+    /// Also returns the standing of the root that signed `resume`.
+    fn verify_resume(&self, resume: Signed<Resume>) -> Result<(Resumption, KeyStanding)> {
         let (realm, certificate_id) = (resume.realm, resume.station_certificate);
         self.load_local_evidence(&certificate_id)?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
@@ -115,7 +131,8 @@ impl Context {
             .into());
         }
         self.observe_key_epoch(&station);
-        Ok(Resumption { resume, station: organization, key_epoch })
+        let resumption = Resumption { resume, station: organization, key_epoch };
+        Ok((resumption, self.key_epochs.judge_root(&station)))
     }
 
     fn store_resumption(self: &Arc<Self>, resumption: Resumption, is_past: bool) -> Result<()> {
@@ -136,7 +153,8 @@ impl Context {
             self.resubscribe(Link::Organization(station));
         }
         batch.finish()?;
-        Ok(())
+        // The root may have been retired since it was judged.
+        self.void_unauthorized_incident(realm)
     }
 
     fn conflicts_with_resume(&self, resume: &Resume) -> Result<bool> {
@@ -161,7 +179,8 @@ impl Context {
         self.load_local_evidence(&certificate.station_certificate)?;
         let certifier = self.evidence_cache.get_station(&certificate.station_certificate);
         Ok(certifier.is_ok_and(|certifier| {
-            certifier.organization == *station && certifier.key_epoch < *key_epoch
+            certifier.organization == *station
+                && (certifier.key_epoch < *key_epoch || self.key_epochs.is_conflicting(&certifier))
         }))
     }
 
@@ -189,13 +208,9 @@ impl Context {
             is_diverged
         })?;
         batch.finish()?;
-        let link = Link::Organization(resumption.station);
-        self.resubscribe(link);
         // The `Resume` has not voided a proof of its own key epoch.
-        match lifted.and_then(|incident| incident.proof) {
-            Some(proof) => self.receive_proof(link, &proof).await,
-            None => Ok(()),
-        }
+        lifted.into_iter().for_each(|incident| self.continue_realm(incident));
+        Ok(())
     }
 
     /// Asks the station's nodes until one has a commit at the mirror's head under the new key.
@@ -237,6 +252,7 @@ impl Context {
         if !certifier.is_ok_and(|certifier| {
             certifier.organization == resumption.station
                 && certifier.key_epoch >= resumption.key_epoch
+                && !self.key_epochs.is_retired(&certifier)
         }) {
             return Err(FederationError::RetiredKey);
         }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, stream};
 use realmlog_federation::RealmCondition;
-use realmlog_protocol::{decode, encode};
+use realmlog_protocol::{KeyStanding, decode, encode, judge_key};
 use realmlog_transport::{Channel, Frame, Link, NodeId, Priority, Session};
 
 use super::Severity::{Failure, Warning};
@@ -36,6 +36,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     let mut findings =
         vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
     findings.extend(check_station_time(&status));
+    findings.extend(check_root(&node));
     findings.extend(check_files(&node));
     findings.extend(check_realms(&node));
     findings.extend(check_peers(&node).await);
@@ -50,6 +51,27 @@ fn check_membership(status: &NodeStatus) -> Finding {
         None => (Warning, "no membership is installed; run `realmlog consortium join`".to_owned()),
     };
     Finding::new("consortium", severity, message)
+}
+
+/// Reports a confirmed root that is wrong, or that leaves a retired root key able to pose as this
+/// organization towards a node that has not seen its rotation.
+fn check_root(node: &Node) -> Option<Finding> {
+    let directory = node.transport.directory();
+    let record = directory.get_own_organization();
+    let statement = directory.get_confirmed_root(&record.id);
+    let confirmed = statement.as_ref().map(|statement| statement.get_lineage());
+    let generation = record.key_epoch.root_generation;
+    let (severity, problem) = match confirmed.map(|root| judge_key(record.get_lineage(), root)) {
+        Some(KeyStanding::Retired | KeyStanding::Conflicting) => {
+            (Failure, "is not the one that the consortium has confirmed, so members refuse it")
+        }
+        _ if generation > confirmed.map_or(0, |root| root.key_epoch.root_generation) => {
+            (Warning, "is not confirmed; run `realmlog consortium request-root`")
+        }
+        _ => return None,
+    };
+    let message = format!("the root of generation {generation} {problem}");
+    Some(Finding::new("consortium", severity, message))
 }
 
 fn check_station(node: &Node, status: &NodeStatus) -> Finding {

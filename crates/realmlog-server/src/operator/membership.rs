@@ -53,6 +53,10 @@ pub(super) async fn import_directory(
     );
     file.find_entry(node.transport.local_node().organization)
         .map_err(|error| reject!(InvalidRequest, "{error}"))?;
+    for statement in file.roots {
+        let result = directory.insert_confirmed_root(statement);
+        result.map_err(|error| reject!(InvalidRequest, "{error}"))?;
+    }
     for entry in file.entries {
         directory.insert_entry(entry).map_err(|error| reject!(InvalidRequest, "{error}"))?;
     }

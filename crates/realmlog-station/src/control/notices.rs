@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use realmlog_core::VerifiedCheckpoint;
 use realmlog_protocol::{
-    AuthorityCheckpoint, KeyEpoch, OrganizationId, Rejection, decode, encode, require,
+    AuthorityCheckpoint, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, require,
 };
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::errors::convert_check_error;
-use crate::machine::{Proposal, SignedCheckpoint, compute_rank};
+use crate::machine::{Proposal, SignedCheckpoint, StationState, compute_rank};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 use crate::scheduling::Budget;
@@ -215,13 +215,19 @@ impl Node {
         );
         let verified =
             self.evidence.resolve_checkpoint(&checkpoint).map_err(convert_check_error)?;
+        require!(
+            self.judge_key(verified.get_station()) != KeyStanding::Conflicting,
+            CheckpointConflict,
+            "the key of the notice is {}",
+            KeyStanding::Conflicting
+        );
         self.counters.notices_received.add(1);
         {
             let mut pending_checkpoints = self.notices.pending_checkpoints.lock();
-            if pending_checkpoints
-                .get(&organization)
-                .is_none_or(|(pending, _)| compute_rank(pending) < compute_rank(&verified))
-            {
+            if pending_checkpoints.get(&organization).is_none_or(|(pending, _)| {
+                compute_rank(pending) < compute_rank(&verified)
+                    || pending.get_station().conflicts_with(verified.get_station())
+            }) {
                 pending_checkpoints.insert(organization, (verified.clone(), notice.clone()));
             }
         }
@@ -258,7 +264,7 @@ impl Node {
         let _proposal_guard = self.notices.proposal_lock.lock().await;
         loop {
             // Every other pending checkpoint has a call of its own.
-            if self.read_state().covers_checkpoint(awaited) {
+            if !self.needs_proposal(awaited) {
                 return Ok(());
             }
             self.require_leadership()?;
@@ -282,6 +288,21 @@ impl Node {
         }
     }
 
+    /// Returns whether the state machine would keep `notice`, and its key still does not conflict.
+    fn needs_proposal(&self, notice: &VerifiedCheckpoint) -> bool {
+        let conflicts_with_kept = || {
+            let organization = notice.get_checkpoint().organization;
+            let (_, kept) = self.read_state().get_checkpoint(&organization)?;
+            self.has_machine_version(StationState::LINEAGE_VERSION).ok()?.then_some(())?;
+            self.load_evidence(&kept.station_certificate).ok()?;
+            let kept_key = self.evidence.find_station(&kept.station_certificate)?;
+            Some(notice.get_station().conflicts_with(&kept_key))
+        };
+        let reaches_rank = self.read_state().reaches_rank(notice);
+        self.judge_key(notice.get_station()) != KeyStanding::Conflicting
+            && (!reaches_rank || conflicts_with_kept() == Some(true))
+    }
+
     /// Returns the received checkpoints that are not yet applied, and adds their evidence.
     pub fn collect_pending_checkpoints(
         &self,
@@ -291,8 +312,8 @@ impl Node {
         if pending_checkpoints.is_empty() {
             return Vec::new();
         }
+        pending_checkpoints.retain(|_, (pending, _)| self.needs_proposal(pending));
         let state = self.read_state();
-        pending_checkpoints.retain(|_, (pending, _)| !state.covers_checkpoint(pending));
         let mut notices: Vec<_> =
             pending_checkpoints.values().map(|(_, notice)| notice.clone()).collect();
         notices.retain(|notice| {

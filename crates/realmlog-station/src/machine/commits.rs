@@ -1,8 +1,8 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
-use realmlog_ledger::{AppliedCommit, LedgerBatch, LedgerError};
+use realmlog_ledger::{AppliedCommit, LedgerBatch};
 
-use super::{Applied, EntryPosition, GroupedEntries, Machine};
+use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine};
 
 impl Machine {
     /// Commits those of `entries` whose verdict in `applied` is not yet a refusal.
@@ -11,7 +11,7 @@ impl Machine {
         batch: &mut LedgerBatch<'_>,
         mut entries: GroupedEntries,
         applied: &mut Applied,
-    ) -> Result<(), LedgerError> {
+    ) -> Result<(), Failure> {
         if applied.entry_verdicts.iter().any(Result::is_err) {
             entries = entries.select_entries(|index| applied.entry_verdicts[index].is_ok());
         }
@@ -38,7 +38,7 @@ impl Machine {
         }
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
-        Ok(())
+        self.observe_committed_entries(applied)
     }
 
     fn account_for_commit(&self, AppliedCommit { commit, .. }: &AppliedCommit) {

@@ -1,27 +1,19 @@
 //! Prepares the entries of one proposal: decodes them, and applies the station's own rules.
 
+mod foreign_checkpoints;
+
 use realmlog_core::{
-    CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, VerifiedEntry, Verifier,
+    CheckError, Pending, SignaturePolicy, Unverified, VerifiedCheckpoint, Verifier,
 };
 use realmlog_protocol::{AuthorityCheckpoint, Entry, RealmId, Rejection, reject, require};
 
 use super::entry_list::{Part, ProposalFormat, decode_parts};
 use super::{
-    EntryPosition, EntryWithBody, Failure, GroupedEntries, Machine, Proposal, SignedCheckpoint,
-    StationState, list_entry_evidence,
+    EntryPosition, EntryWithBody, Failure, GroupedEntries, Machine, Proposal, StationState,
+    list_entry_evidence,
 };
 
 impl Machine {
-    pub(super) fn observe_pushed_checkpoint(
-        &self,
-        signed: &SignedCheckpoint,
-    ) -> Result<(), Failure> {
-        self.load_required_evidence(&signed.list_evidence_ids())?;
-        let checkpoint = self.resolve_checkpoint(signed.get_checkpoint())?;
-        self.shared.state.write().observe_checkpoint(&checkpoint, || signed.clone());
-        Ok(())
-    }
-
     fn resolve_checkpoint(
         &self,
         checkpoint: &AuthorityCheckpoint,
@@ -102,18 +94,15 @@ impl Machine {
         state
             .check_operational()
             .map_err(|rejection| reject!(StationUnavailable, "{}", rejection.message))?;
+        let observes_refused_entries =
+            !state.has_machine_version(&self.ledger, StationState::LINEAGE_VERSION)?;
         let screen_entry = |member| {
             let (realm, entry) = entries.get_entry(member);
-            state
-                .observe_checkpoint(entry.get_checkpoint(), || SignedCheckpoint::from_entry(entry));
-            let admitted_at = entry.get_checkpoint().get_checkpoint();
-            let verdict = match state.get_checkpoint(&admitted_at.organization) {
-                Some((_, known)) if known != *admitted_at => {
-                    check_against_checkpoint(entry, &self.resolve_checkpoint(&known)?)
-                }
-                _ => Ok(()),
-            };
-            Ok(verdict
+            if observes_refused_entries {
+                self.observe_entry(&mut state, entry)?;
+            }
+            Ok(self
+                .check_against_kept(&state, entry)?
                 .and_then(|()| self.check_availability(&state, realm, member.rules_version))
                 .map(|()| EntryPosition::default()))
         };
@@ -141,19 +130,4 @@ impl Machine {
 
 fn count_entries(parts: &[Part]) -> usize {
     parts.iter().map(|(entries, _)| entries.len()).sum()
-}
-
-/// Refuses an entry that was in flight when its organization revoked a grant or rotated its key.
-fn check_against_checkpoint(
-    entry: &VerifiedEntry,
-    known: &VerifiedCheckpoint,
-) -> Result<(), Rejection> {
-    let (key_epoch, known_key_epoch) =
-        (entry.get_checkpoint().get_station().key_epoch, known.get_station().key_epoch);
-    require!(
-        key_epoch >= known_key_epoch,
-        RetiredKeyEpoch,
-        "the admission's key_epoch {key_epoch} is below {known_key_epoch}"
-    );
-    known.check_bundle(entry.get_bundle(), entry.get_entry().admission.time)
 }

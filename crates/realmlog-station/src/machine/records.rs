@@ -20,6 +20,8 @@ pub(crate) enum RecordKey {
     Annotation(Hash),
     /// The number of the commit that revoked this grant, once the control state has given it up.
     Revocation(GrantId),
+    /// Empty. From here on, proposals are applied by the rules of this version.
+    MachineVersion(u32),
 }
 
 impl RecordKey {

@@ -1,24 +1,25 @@
 //! The replicated state that lives outside the ledger's realms. A checkpoint holds it whole.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use realmlog_core::{ControlState, RealmState, VerifiedCheckpoint};
-use realmlog_ledger::Ledger;
+use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
     AuthorityCheckpoint, CommitCertificate, KeyEpoch, OrganizationId, RealmId, Rejection,
     StationIdentity, reject, require,
 };
 use tokio::sync::watch;
 
-use super::SignedCheckpoint;
+use super::{RecordKey, SignedCheckpoint};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StationState {
     pub control: ControlState,
-    /// The highest checkpoint that each other organization has pushed or admitted an event at.
+    /// The highest checkpoint that each other organization has pushed or committed an event at.
     foreign_checkpoints: HashMap<OrganizationId, (KeyEpoch, SignedCheckpoint)>,
     /// Realms that are partly imported or were released, which an entry could fork. Each has the
     /// lowest commit number at which an import can complete it: a mirror that is behind can end in
@@ -33,6 +34,9 @@ pub(crate) struct StationState {
     /// Data may be lost. Nothing is signed or ordered until a new key epoch starts recovery.
     pub is_halted: bool,
     pub recovery: Option<Recovery>,
+    /// The highest version whose record has been found in the ledger.
+    #[borsh(skip)]
+    cached_machine_version: AtomicU32,
 }
 
 /// The progress of a station that is fetching lost commits and revocations from its peers.
@@ -52,6 +56,10 @@ pub(crate) enum RecoveryProgress {
 }
 
 impl StationState {
+    /// The version of the state machine in which kept checkpoints respect lineages, and refused
+    /// entries change nothing. Logs begin in version 1, so that older ones replay to the same commits.
+    pub const LINEAGE_VERSION: u32 = 2;
+
     pub fn new(organization: OrganizationId) -> Self {
         Self {
             control: ControlState::new(organization),
@@ -62,6 +70,7 @@ impl StationState {
             rules_version: 1,
             is_halted: false,
             recovery: None,
+            cached_machine_version: AtomicU32::default(),
         }
     }
 
@@ -151,25 +160,33 @@ impl StationState {
             .saturating_sub(known.map_or(0, |(_, known)| known.revocation_count))
     }
 
-    /// Returns whether this state holds `checkpoint` or one that is at least as high.
-    pub fn covers_checkpoint(&self, checkpoint: &VerifiedCheckpoint) -> bool {
+    /// Returns whether this state holds a checkpoint that ranks at least as high as `checkpoint`.
+    /// That says nothing about `checkpoint` if their lineages conflict.
+    pub fn reaches_rank(&self, checkpoint: &VerifiedCheckpoint) -> bool {
         let known = self.get_checkpoint(&checkpoint.get_checkpoint().organization);
         known.is_some_and(|(key_epoch, known)| {
             (key_epoch, known.revocation_count) >= compute_rank(checkpoint)
         })
     }
 
-    /// Keeps another organization's `checkpoint` if it is the highest so far.
-    pub fn observe_checkpoint(
-        &mut self,
-        checkpoint: &VerifiedCheckpoint,
-        get_signed: impl FnOnce() -> SignedCheckpoint,
-    ) {
+    /// Replaces the checkpoint of another organization.
+    pub fn keep_checkpoint(&mut self, checkpoint: &VerifiedCheckpoint, signed: SignedCheckpoint) {
         let organization = checkpoint.get_checkpoint().organization;
-        if organization != self.control.get_organization() && !self.covers_checkpoint(checkpoint) {
+        if organization != self.control.get_organization() {
             self.foreign_checkpoints
-                .insert(organization, (checkpoint.get_station().key_epoch, get_signed()));
+                .insert(organization, (checkpoint.get_station().key_epoch, signed));
         }
+    }
+
+    /// Returns whether the log has enabled `version` of the state machine. `ledger` is the governed one.
+    pub fn has_machine_version(&self, ledger: &Ledger, version: u32) -> Result<bool, LedgerError> {
+        let cached = &self.cached_machine_version;
+        if cached.load(Ordering::Relaxed) < version
+            && RecordKey::MachineVersion(version).read_value(ledger)?.is_some()
+        {
+            cached.fetch_max(version, Ordering::Relaxed);
+        }
+        Ok(cached.load(Ordering::Relaxed) >= version)
     }
 
     pub fn enable_rules_version(&mut self, version: u32) {
@@ -197,7 +214,7 @@ impl StationState {
     }
 }
 
-/// Returns the value by which the checkpoints of one organization are ordered.
+/// Returns the value by which the checkpoints of one lineage are ordered.
 pub(crate) fn compute_rank(checkpoint: &VerifiedCheckpoint) -> (KeyEpoch, u64) {
     (checkpoint.get_station().key_epoch, checkpoint.get_checkpoint().revocation_count)
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use realmlog_consensus::Priority;
-use realmlog_protocol::{Rejection, reject, require};
+use realmlog_core::VerifiedStation;
+use realmlog_protocol::{KeyStanding, Rejection, reject, require};
 
 use crate::StationKeys;
 use crate::errors::{convert_check_error, convert_consensus_error};
@@ -15,13 +16,14 @@ pub(super) async fn reconcile_keys(node: Arc<Node>) -> Result<(), Rejection> {
     let committed_epoch = node.read_state().get_key_epoch();
     let identity = node.keys.get_newest_identity();
     let installed_epoch = identity.certificate.key_epoch;
-    if committed_epoch == Some(installed_epoch) {
+    if let Some(committed_epoch) = committed_epoch {
         // From now on the holder of an earlier key cannot connect as a sibling.
-        node.transport.observe_key_epoch(node.organization, installed_epoch);
-    } else if committed_epoch > Some(installed_epoch) {
+        node.transport.observe_key_epoch(node.organization, committed_epoch);
+    }
+    if committed_epoch > Some(installed_epoch) {
         tracing::error!(%installed_epoch, "this node's station key is retired; run `realmlog station install-key`");
         node.consensus.transfer_leadership().await.map_err(convert_consensus_error)?;
-    } else if node.is_leader() {
+    } else if committed_epoch < Some(installed_epoch) && node.is_leader() {
         node.replicate_command(Command::CommitIdentity(Box::new(identity)), Priority::High).await?;
         tracing::info!(key_epoch = %installed_epoch, "a key epoch has committed");
     }
@@ -29,6 +31,11 @@ pub(super) async fn reconcile_keys(node: Arc<Node>) -> Result<(), Rejection> {
 }
 
 impl Node {
+    /// Judges `station` by what this node knows, so the state machine must not call it.
+    pub fn judge_key(&self, station: &VerifiedStation) -> KeyStanding {
+        self.transport.directory().judge_key(station.get_lineage())
+    }
+
     /// Checks `keys` by themselves and, on the leader, that they could commit now.
     pub fn check_new_keys(&self, keys: &StationKeys) -> Result<(), Rejection> {
         let certificate = &keys.identity.certificate;
@@ -38,21 +45,7 @@ impl Node {
             "the private key is not that of station_key {}",
             certificate.station_key
         );
-        let installed = self.keys.get_newest_identity();
-        require!(
-            keys.identity == installed || certificate.key_epoch > installed.certificate.key_epoch,
-            RetiredKeyEpoch,
-            "key_epoch {} is not above the installed {}",
-            certificate.key_epoch,
-            installed.certificate.key_epoch
-        );
-        let organization = keys.identity.verify()?.organization;
-        require!(
-            organization == self.organization,
-            InvalidRequest,
-            "the key belongs to organization {organization}, not {}",
-            self.organization
-        );
+        keys.identity.check_succession(&self.keys.get_newest_identity())?;
         if !self.is_leader() {
             // This replica may lack the revocations that the certificate names.
             return Ok(());

@@ -1,10 +1,10 @@
-//! Rare work that runs in the background: key epochs, rules versions, transfers and recovery.
+//! Rare work that runs in the background: key epochs, versions, transfers and recovery.
 
 mod body_recovery;
 mod key_epochs;
 mod recovery;
-mod rules_versions;
 mod transfers;
+mod versions;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,13 +44,14 @@ impl Maintenance {
 
 pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     recovery::register_checkpoint_handler(node);
-    rules_versions::register_version_handler(node);
+    versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
     tasks.spawn(repeat_on_change(node.clone(), "key epoch", key_epochs::reconcile_keys));
+    tasks.spawn(repeat_on_change(node.clone(), "rules version", versions::enable_rules_version));
     tasks.spawn(repeat_on_change(
         node.clone(),
-        "rules version",
-        rules_versions::enable_common_version,
+        "machine version",
+        versions::enable_machine_version,
     ));
     tasks.spawn(repeat_on_change(node.clone(), "realm transfer", transfers::complete_transfers));
     tasks.spawn(repeat_on_change(node.clone(), "recovery", recovery::recover_from_peers));

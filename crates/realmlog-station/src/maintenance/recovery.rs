@@ -7,8 +7,8 @@ use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    EvidenceId, EvidenceObject, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode,
-    reject, require,
+    AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
+    RealmId, Rejection, decode, encode, reject, require,
 };
 use realmlog_transport::{Channel, Frame, Link, Session};
 
@@ -89,7 +89,7 @@ impl Node {
         })?;
         for signed in decode::<Vec<SignedCheckpoint>>(&response)?.iter().take(2) {
             let checkpoint = self.verify_own_checkpoint(peer, signed).await?;
-            self.recover_revocations(checkpoint.get_checkpoint().revocation_hash).await?;
+            self.recover_checkpoint(checkpoint.get_checkpoint()).await?;
         }
         let peers = self.peers.get().expect("recovery starts once peer services are set");
         require!(
@@ -116,7 +116,7 @@ impl Node {
                 .mirror
                 .read_state(&head.realm, |state| state.get_frontier(&self.organization).copied());
             if let Some(frontier) = frontier.flatten() {
-                self.recover_revocations(frontier.checkpoint.revocation_hash).await?;
+                self.recover_checkpoint(&frontier.checkpoint).await?;
             }
             self.import_realm(head).await?;
             let awaits_next_station =
@@ -148,8 +148,16 @@ impl Node {
         Ok(checkpoint)
     }
 
-    /// Revokes the grants of the log that ends at `revocation_hash`, back to the common prefix.
-    async fn recover_revocations(&self, mut revocation_hash: EvidenceId) -> Result<(), Rejection> {
+    /// Revokes the grants of the log of `checkpoint`, back to the common prefix. An honest peer may
+    /// hold a checkpoint of a conflicting lineage, which revokes nothing.
+    async fn recover_checkpoint(&self, checkpoint: &AuthorityCheckpoint) -> Result<(), Rejection> {
+        let AuthorityCheckpoint { station_certificate, mut revocation_hash, .. } = *checkpoint;
+        self.load_evidence(&station_certificate)?;
+        let station =
+            self.evidence.get_station(&station_certificate).map_err(convert_check_error)?;
+        if self.judge_key(&station) == KeyStanding::Conflicting {
+            return Ok(());
+        }
         let current = self.read_state().control.get_checkpoint();
         let mut grants = Vec::new();
         while revocation_hash != EvidenceId::ZERO {

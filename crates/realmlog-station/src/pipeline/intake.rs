@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, EvidenceId, OrganizationId, Transfer, decode, reject};
+use realmlog_protocol::{
+    Action, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, Transfer, decode, reject,
+};
 use realmlog_transport::{Frame, Session};
 use tokio::time::Instant;
 
@@ -121,6 +123,32 @@ async fn fetch_and_requeue(
             ),
         ),
     }
+}
+
+/// Refuses the entries that a retired key or a conflicting lineage has admitted. The state machine
+/// cannot: it must not depend on the directory.
+pub(super) fn refuse_noncurrent_keys(node: &Node, cycle: &mut Cycle) {
+    let mut last_judgment = (EvidenceId::ZERO, KeyStanding::Current);
+    let is_refused = |job: &mut Job<VerifiedEntry>| {
+        let checkpoint = job.item.get_checkpoint();
+        let certificate_id = checkpoint.get_checkpoint().station_certificate;
+        if certificate_id != last_judgment.0 {
+            last_judgment = (certificate_id, node.judge_key(checkpoint.get_station()));
+        }
+        last_judgment.1 != KeyStanding::Current
+    };
+    let refuse_entry = |entry: VerifiedEntry| {
+        let station = entry.get_checkpoint().get_station();
+        let (key_epoch, standing) = (station.key_epoch, node.judge_key(station));
+        let code = match standing {
+            KeyStanding::Conflicting => ErrorCode::CheckpointConflict,
+            _ => ErrorCode::RetiredKeyEpoch,
+        };
+        let message = format!("the admission's key {key_epoch} is {standing}");
+        Lookup::new(entry.get_event(), entry.get_event_id(), Rejection::new(code, message))
+    };
+    let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
+    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
 }
 
 /// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap

@@ -132,6 +132,7 @@ fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     intake::defer_requests_without_evidence(node, &mut batch.requests);
     let mut cycle = Cycle::new(batch);
     verification::verify_peer_entries(node, &mut cycle);
+    intake::refuse_noncurrent_keys(node, &mut cycle);
     // Evidence that is absent now may have been applied by the end of the barrier.
     if verification::load_event_evidence(node, &cycle) == Ok(true) {
         verification::verify_bare_events(node, &mut cycle);

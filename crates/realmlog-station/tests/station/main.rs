@@ -3,5 +3,6 @@
 mod control;
 mod failures;
 mod harness;
+mod lineages;
 mod notices;
 mod submissions;

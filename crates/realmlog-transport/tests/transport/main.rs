@@ -3,5 +3,6 @@
 mod authentication;
 mod faults;
 mod gateway;
+mod lineages;
 mod sessions;
 mod support;

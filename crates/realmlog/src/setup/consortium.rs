@@ -6,10 +6,14 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
 use realmlog_client::get_current_time;
-use realmlog_protocol::{Signable, SigningKey, reject};
+use realmlog_protocol::{
+    KeyStanding, Signable, Signed, SigningKey, StationIdentity, judge_key, reject,
+};
 use realmlog_server::identity::DirectoryFile;
 use realmlog_server::operator::MemberView;
-use realmlog_transport::{ConsortiumMembership, DirectoryEntry, check_organization_name};
+use realmlog_transport::{
+    ConsortiumMembership, ConsortiumRoot, DirectoryEntry, check_organization_name,
+};
 use serde_json::json;
 
 use super::ConfigArgument;
@@ -37,6 +41,24 @@ pub enum Command {
         #[command(flatten)]
         files: ConsortiumFiles,
     },
+    /// After a root rotation, write the file with which the consortium confirms the new root
+    RequestRoot {
+        /// Receives the request, which holds no secret
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+    /// Sign a member's current root into the directory file, which voids every other lineage
+    ConfirmRoot {
+        /// The file that `realmlog consortium request-root` wrote
+        request_file: PathBuf,
+        /// Confirm the root although it does not extend the one that was confirmed before
+        #[arg(long)]
+        replace: bool,
+        #[command(flatten)]
+        files: ConsortiumFiles,
+    },
     /// Give a running node the directory file that admits its organization, or a later one
     #[command(visible_alias = "update")]
     Join {
@@ -58,6 +80,23 @@ pub struct ConsortiumFiles {
     directory_file: PathBuf,
 }
 
+impl ConsortiumFiles {
+    fn load_key(&self, directory: &DirectoryFile) -> Result<SigningKey> {
+        let key = load_offline_key(&self.key_file)?;
+        ensure!(
+            directory.consortium_key == Some(key.public_key()),
+            "{} belongs to another consortium key",
+            self.directory_file.display()
+        );
+        Ok(key)
+    }
+
+    fn save_directory(&self, directory: &DirectoryFile) -> Result<()> {
+        write_json_file(&self.directory_file, directory)?;
+        Ok(make_file_public(&self.directory_file)?)
+    }
+}
+
 pub async fn run(command: Command, json: bool) -> Result<()> {
     let members: Vec<MemberView> = match command {
         Command::Create(files) => return create_consortium(&files, json),
@@ -66,6 +105,12 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::Withdraw { organization, files } => {
             return withdraw_organization(&organization, &files, json);
+        }
+        Command::RequestRoot { output, config } => {
+            return write_root_request(&output, &config, json).await;
+        }
+        Command::ConfirmRoot { request_file, replace, files } => {
+            return confirm_root(&request_file, replace, &files, json);
         }
         Command::Join { directory_file, config } => {
             let directory: DirectoryFile = read_json_file(&directory_file)?;
@@ -88,9 +133,12 @@ fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
     check_path_is_unused(&files.directory_file)?;
     let key = SigningKey::generate();
     save_offline_key(&files.key_file, &key)?;
-    let directory = DirectoryFile { consortium_key: Some(key.public_key()), entries: Vec::new() };
-    write_json_file(&files.directory_file, &directory)?;
-    make_file_public(&files.directory_file)?;
+    let (entries, roots) = (Vec::new(), Vec::new());
+    files.save_directory(&DirectoryFile {
+        consortium_key: Some(key.public_key()),
+        entries,
+        roots,
+    })?;
     let text = format!(
         "Each organization passes this to `realmlog init`:\n--consortium-key {}",
         key.public_key()
@@ -139,6 +187,60 @@ fn withdraw_organization(reference: &str, files: &ConsortiumFiles, json: bool) -
     Output { json }.print(&json!({ "organization": organization }), text)
 }
 
+async fn write_root_request(path: &Path, config: &ConfigArgument, json: bool) -> Result<()> {
+    let identity: StationIdentity = config.connect()?.get("/operator/station/identity").await?;
+    let root = identity.verify_root()?;
+    write_json_file(path, &identity)?;
+    make_file_public(path)?;
+    let (id, generation) = (root.get_evidence_id(), root.get_generation());
+    let text = format!(
+        "Root {id}, generation {generation}.\n\
+         Send {} to the consortium's operator for `realmlog consortium confirm-root`.",
+        path.display()
+    );
+    Output { json }.print(&json!({ "root": id, "generation": generation }), text)
+}
+
+fn confirm_root(
+    request_file: &Path,
+    may_replace: bool,
+    files: &ConsortiumFiles,
+    json: bool,
+) -> Result<()> {
+    let root = read_json_file::<StationIdentity>(request_file)?.verify_root();
+    let root = root.with_context(|| format!("invalid request {}", request_file.display()))?;
+    let (organization, id, generation) =
+        (root.organization, root.get_evidence_id(), root.get_generation());
+    let mut directory: DirectoryFile = read_json_file(&files.directory_file)?;
+    let membership = directory.find_entry(organization)?.membership.as_ref();
+    let name = membership.map(|membership| membership.name.clone()).unwrap_or_default();
+    check_organization_name(&name)
+        .with_context(|| format!("organization {organization} is not a member"))?;
+    let lineage = root.lineage.to_vec();
+    let mut statement = ConsortiumRoot { organization, lineage, version: get_current_time() };
+    let is_replaced = |earlier: &mut Signed<ConsortiumRoot>| earlier.organization == organization;
+    for earlier in directory.roots.extract_if(.., is_replaced) {
+        let is_extended = earlier.is_well_formed()
+            && judge_key(statement.get_lineage(), earlier.get_lineage()) == KeyStanding::Current;
+        ensure!(
+            is_extended || may_replace,
+            "root {id} of generation {generation} does not extend the confirmed root of {name}. \
+             The holder of a retired root key can make such a request; add --replace only if {name} \
+             has told you that the confirmed root is wrong"
+        );
+        statement.version = statement.version.max(earlier.version.saturating_add(1));
+    }
+    directory.roots.push(statement.sign(&files.load_key(&directory)?));
+    files.save_directory(&directory)?;
+    let text = format!(
+        "Confirmed root {id}, generation {generation}, of {name}. Check with {name} that this is its root.\n\
+         Then send {} to any member for `realmlog consortium update`.",
+        files.directory_file.display()
+    );
+    let result = json!({ "organization": organization, "root": id, "generation": generation });
+    Output { json }.print(&result, text)
+}
+
 /// Signs the newest membership of `entry`'s organization and writes the directory file.
 fn save_membership(
     mut directory: DirectoryFile,
@@ -146,12 +248,7 @@ fn save_membership(
     name: String,
     files: &ConsortiumFiles,
 ) -> Result<()> {
-    let key = load_offline_key(&files.key_file)?;
-    ensure!(
-        directory.consortium_key == Some(key.public_key()),
-        "{} belongs to another consortium key",
-        files.directory_file.display()
-    );
+    let key = files.load_key(&directory)?;
     let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
     let version = memberships
         .map(|membership| membership.version.saturating_add(1))
@@ -160,6 +257,5 @@ fn save_membership(
     let membership = ConsortiumMembership { organization, name, version }.sign(&key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
     directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });
-    write_json_file(&files.directory_file, &directory)?;
-    Ok(make_file_public(&files.directory_file)?)
+    files.save_directory(&directory)
 }

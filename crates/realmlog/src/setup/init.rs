@@ -63,6 +63,7 @@ pub fn run(Arguments { key_directory, consortium_key, node }: Arguments, json: b
         directory: &DirectoryFile {
             consortium_key: Some(consortium_key),
             entries: vec![record.entry],
+            roots: Vec::new(),
         },
         initial_voters: &[0],
         extra_config: "",

@@ -168,9 +168,15 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
             "install-key {path}\nor, if the station has lost data: realmlog station recover {path}"
         ),
     };
+    let confirmation = match arguments.rotate_root {
+        Some(_) => {
+            "\nthen have the new root confirmed: realmlog consortium request-root --output FILE"
+        }
+        None => "",
+    };
     output.print(
         &json!({ "organization": organization, "key_epoch": key_epoch, "revocation_count": revocation_count, "resumed_heads": resumed_heads }),
-        format!("certified key epoch {key_epoch} of organization {organization} with {revocation_count} revocations\n{resumed}on a node, run: realmlog station {command}"),
+        format!("certified key epoch {key_epoch} of organization {organization} with {revocation_count} revocations\n{resumed}on a node, run: realmlog station {command}{confirmation}"),
     )
 }
 

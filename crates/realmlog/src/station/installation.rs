@@ -63,23 +63,10 @@ async fn install_locally(key: &CertifiedKey, config: &NodeConfig) -> Result<()> 
         "the private key does not match its certificate"
     );
     // The present key file may be the one that was lost.
-    let present = match files.load_secrets() {
-        Ok(secrets) => secrets.station.identity.verify()?,
-        Err(_) => {
-            files.load_directory()?.find_entry(new.organization)?.addresses.identity.verify()?
-        }
+    let installed = match files.load_secrets() {
+        Ok(secrets) => secrets.station.identity,
+        Err(_) => files.load_directory()?.find_entry(new.organization)?.addresses.identity.clone(),
     };
-    ensure!(
-        new.organization == present.organization,
-        "the key belongs to organization {}, not {}",
-        new.organization,
-        present.organization
-    );
-    ensure!(
-        new.key_epoch > present.key_epoch || new.certificate_id == present.certificate_id,
-        "key epoch {} is not above the installed {}",
-        new.key_epoch,
-        present.key_epoch
-    );
+    key.station.identity.check_succession(&installed)?;
     files.save_station_secret(&key.station)
 }

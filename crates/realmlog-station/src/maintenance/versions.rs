@@ -1,0 +1,104 @@
+//! Enables a `rules_version`, or a version of the state machine, once every replica runs a build
+//! that supports it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use realmlog_protocol::{Rejection, decode, encode, reject, require};
+use realmlog_transport::{Channel, Frame, Link, Priority, Session};
+
+use crate::errors::convert_ledger_error;
+use crate::machine::{Command, RecordKey, StationState};
+use crate::node::Node;
+
+/// An empty request to a sibling, which answers with its highest version as a `u32`.
+const RULES_VERSION_CHANNEL: Channel = Channel::new(20, Priority::Normal);
+/// The same for the state machine. A build that has only version 1 does not answer.
+const MACHINE_VERSION_CHANNEL: Channel = Channel::new(23, Priority::Normal);
+
+pub(super) fn register_version_handlers(node: &Node) {
+    for (channel, version) in [
+        (RULES_VERSION_CHANNEL, node.config.max_rules_version),
+        (MACHINE_VERSION_CHANNEL, node.config.max_machine_version),
+    ] {
+        let response = encode(&version);
+        let handle_frames = move |_: &Session, frames: Vec<Frame>| {
+            frames
+                .into_iter()
+                .filter_map(|frame| frame.responder)
+                .for_each(|responder| responder.respond(&response));
+        };
+        node.transport.register_internal(channel, Arc::new(handle_frames));
+    }
+}
+
+/// Returns the lowest of `own_version` and the versions that the other replicas report on `channel`.
+async fn find_common_version(
+    node: &Node,
+    channel: Channel,
+    own_version: u32,
+) -> Result<u32, Rejection> {
+    let status = node.consensus.get_status();
+    let mut common_version = own_version;
+    for index in status
+        .members
+        .iter()
+        .map(|member| member.node_index)
+        .filter(|index| *index != status.node_index)
+    {
+        let response = node
+            .transport
+            .call(Link::Sibling(index), channel, &[], node.config.request_timeout)
+            .await;
+        let response = response.map_err(|error| {
+            reject!(StationUnavailable, "node {index} did not report its version: {error}")
+        })?;
+        common_version = common_version.min(decode(&response)?);
+    }
+    Ok(common_version)
+}
+
+pub(super) async fn enable_machine_version(node: Arc<Node>) -> Result<(), Rejection> {
+    let version = StationState::LINEAGE_VERSION;
+    if !node.is_leader() || node.has_machine_version(version)? {
+        return Ok(());
+    }
+    let own_version = node.config.max_machine_version;
+    let common_version = find_common_version(&node, MACHINE_VERSION_CHANNEL, own_version).await?;
+    require!(
+        common_version >= version,
+        UpgradeRequired,
+        "a replica supports only machine version {common_version}, so {version} stays disabled"
+    );
+    let command = Command::PutRecords(vec![(RecordKey::MachineVersion(version), Bytes::new())]);
+    node.replicate_command(command, realmlog_consensus::Priority::Normal).await.map(drop)
+}
+
+impl Node {
+    pub fn has_machine_version(&self, version: u32) -> Result<bool, Rejection> {
+        let result = self.read_state().has_machine_version(&self.ledgers.governed, version);
+        result.map_err(convert_ledger_error)
+    }
+}
+
+pub(super) async fn enable_rules_version(node: Arc<Node>) -> Result<(), Rejection> {
+    let (own_version, enabled_version) =
+        (node.config.max_rules_version, node.read_state().rules_version);
+    if !node.is_leader() || own_version <= enabled_version {
+        return Ok(());
+    }
+    let common_version = find_common_version(&node, RULES_VERSION_CHANNEL, own_version).await?;
+    if common_version > enabled_version {
+        node.replicate_command(
+            Command::EnableRulesVersion(common_version),
+            realmlog_consensus::Priority::Normal,
+        )
+        .await?;
+    }
+    require!(
+        common_version == own_version,
+        UpgradeRequired,
+        "a replica supports only rules_version {common_version}, so {own_version} stays disabled"
+    );
+    Ok(())
+}
