@@ -54,6 +54,15 @@ impl AuditPage {
         }
     }
 
+    /// Lists the circle of each event that has a body which this page lacks.
+    pub fn list_omitted_bodies(&self) -> impl Iterator<Item = CircleId> {
+        let entries = self.commits.run.commits.iter().flat_map(|commit| &commit.entries);
+        let omitted = entries.enumerate().filter(|(index, entry)| {
+            entry.event.body.is_some() && !matches!(self.bodies.get(*index), Some(Some(_)))
+        });
+        omitted.map(|(_, entry)| entry.event.get_body_circle(entry.event.compute_id()))
+    }
+
     pub(crate) fn list_evidence_ids(&self) -> impl Iterator<Item = EvidenceId> {
         let ids = self.commits.run.commits.iter().flat_map(Commit::list_evidence_ids);
         ids.chain([self.commits.certificate.station_certificate])

@@ -35,6 +35,8 @@ pub struct ExportReport {
     pub event_count: u64,
     /// The number of bodies in the file, each of which matches its event.
     pub body_count: u64,
+    /// The number of events that have a body which is not in the file.
+    pub omitted_body_count: u64,
 }
 
 /// Verifies every signature, rule, state digest and body of the export of `realm` in `input`.
@@ -85,6 +87,7 @@ impl ExportVerifier {
             verdict.map_err(|error| format!("evidence {id}: {error}"))?;
         }
         self.report.body_count += page.bodies.iter().flatten().count() as u64;
+        self.report.omitted_body_count += page.list_omitted_bodies().count() as u64;
         Ok(page)
     }
 

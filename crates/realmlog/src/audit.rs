@@ -1,5 +1,6 @@
 //! `realmlog audit`: exports a realm, proves one event, and verifies either file offline.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -11,7 +12,7 @@ use realmlog_audit::{
     GrantLink, ProofReport, ProofRequest, verify_export,
 };
 use realmlog_client::{BodyStatus, Client, Content};
-use realmlog_protocol::{Body, EventId, RealmId};
+use realmlog_protocol::{Body, CircleId, EventId, RealmId};
 use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::OperatorClient;
 use serde::Serialize;
@@ -127,6 +128,21 @@ impl Download {
         Ok(value)
     }
 
+    /// Removes the circles whose bodies the source may read from `counts`.
+    async fn retain_hidden_circles(&self, counts: &mut BTreeMap<CircleId, u64>) -> Result<()> {
+        match &self.source {
+            Source::Member(client) if !counts.is_empty() => {
+                let circles = client.list_circles(self.realm).await?.circles;
+                circles
+                    .iter()
+                    .filter(|view| view.readable)
+                    .for_each(|view| _ = counts.remove(&view.id));
+            }
+            _ => counts.clear(),
+        }
+        Ok(())
+    }
+
     fn finish(self) -> Result<()> {
         self.file.as_file().sync_all()?;
         self.file.persist_noclobber(&self.output_path)?;
@@ -145,6 +161,7 @@ async fn export_realm(
     let mut writer = ExportWriter::create(BufWriter::new(download.file.as_file()))?;
     let progress = create_progress_bar(0);
     let (mut first_commit, mut target_number) = (0, None);
+    let mut omitted_counts = BTreeMap::new();
     while target_number.is_none_or(|target| first_commit <= target) {
         let mut request =
             AuditPageRequest { realm, first_commit, include_bodies, known_evidence: None };
@@ -160,17 +177,42 @@ async fn export_realm(
         first_commit = page.get_next_number();
         progress.set_length(*target_number.get_or_insert(page.head_number));
         progress.set_position(first_commit - 1);
+        if include_bodies {
+            page.list_omitted_bodies().for_each(|id| *omitted_counts.entry(id).or_insert(0) += 1);
+        }
         writer.write_page(page)?;
     }
     writer.finish()?;
     drop(progress);
     let commit_number = first_commit - 1;
-    let text = format!(
+    let mut text = format!(
         "wrote commits 0 to {commit_number} of realm {realm} to {}",
         download.output_path.display()
     );
+    let mut value = json!({ "realm": realm, "commit_number": commit_number });
+    if include_bodies {
+        let omitted_count = omitted_counts.values().sum();
+        download.retain_hidden_circles(&mut omitted_counts).await?;
+        text += &describe_omitted_bodies(omitted_count, &omitted_counts);
+        value["omitted_body_count"] = json!(omitted_count);
+        value["omitted_circles"] = json!(omitted_counts);
+    }
     download.finish()?;
-    output.print(&json!({ "realm": realm, "commit_number": commit_number }), text)
+    output.print(&value, text)
+}
+
+/// Returns a line for each cause of an omission, each after a line break.
+fn describe_omitted_bodies(total_count: u64, hidden_counts: &BTreeMap<CircleId, u64>) -> String {
+    let mut text = String::new();
+    for (circle, count) in hidden_counts {
+        text += &format!("\nomitted {count} bodies of circle {circle}, which you are not in");
+    }
+    match total_count - hidden_counts.values().sum::<u64>() {
+        0 => text,
+        count => {
+            format!("{text}\nomitted {count} bodies that are redacted, gone or not on this node")
+        }
+    }
 }
 
 async fn prove_event(
@@ -184,6 +226,10 @@ async fn prove_event(
     let proof: EventProof = download.fetch("/v1/audit/proofs", &request).await?;
     let report = proof.verify(download.realm).context("the node sent an invalid proof")?;
     ensure!(report.event_id == event_id, "the node sent a proof of event {}", report.event_id);
+    if include_body && proof.body.is_none() && report.event.body.is_some() {
+        let text = "omitted the body, which is redacted, gone or not on this node";
+        output.print_notice(&json!({ "omitted_body_count": 1 }), text);
+    }
     download.file.write_all(&proof.encode_file()?)?;
     download.finish()?;
     print_proof_report(&report, proof.body, output)
@@ -208,7 +254,10 @@ fn print_export_report(report: &ExportReport, output: Output) -> Result<()> {
         ("state digest", report.state_digest.to_string()),
         ("certified by", format!("{} with key epoch {}", report.station, report.key_epoch)),
         ("events", report.event_count.to_string()),
-        ("bodies", report.body_count.to_string()),
+        (
+            "bodies",
+            format!("{} included, {} omitted", report.body_count, report.omitted_body_count),
+        ),
     ];
     output.print(report, format_fields(fields))
 }

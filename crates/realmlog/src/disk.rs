@@ -24,6 +24,7 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         ("Raft log", format_bytes(usage.raft_bytes)),
         ("governed realms", format_bytes(usage.governed_bytes)),
         ("mirrored realms", format_bytes(usage.mirror_bytes)),
+        ("other files", format_bytes(usage.other_bytes)),
         ("realm count", usage.realms.len().to_string()),
     ]);
     usage.realms.truncate(arguments.limit);

@@ -31,6 +31,14 @@ impl Output {
         Ok(writeln!(io::stdout(), "{line}")?)
     }
 
+    /// Like [`Self::print`], on standard error.
+    pub fn print_notice(self, value: &Value, text: impl Display) {
+        match self.json {
+            true => eprintln!("{}", escape_json(&value.to_string())),
+            false => eprintln!("{}", escape_lines(&text.to_string())),
+        }
+    }
+
     pub fn print_commit(self, committed: &Committed) -> Result<()> {
         let text = format!("committed event {} at {}", committed.event_id, committed.get_cursor());
         self.print(&describe_commit(committed), text)

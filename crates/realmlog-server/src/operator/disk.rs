@@ -1,8 +1,9 @@
 //! The node's disk use, by directory and by realm.
 
 use std::cmp::Reverse;
-use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::{fs, io};
 
 use axum::Json;
 use axum::extract::State;
@@ -21,6 +22,8 @@ pub struct DiskUsage {
     pub governed_bytes: u64,
     /// Allocated bytes of the mirror ledger.
     pub mirror_bytes: u64,
+    /// Allocated bytes of the rest of the data directory, mostly the revocation index.
+    pub other_bytes: u64,
     /// Largest first.
     pub realms: Vec<RealmDiskUsage>,
 }
@@ -47,17 +50,23 @@ pub(super) async fn get_disk_usage(State(node): NodeState) -> RouteResult<DiskUs
         let mut realms: Vec<_> =
             list_realm_usage(governed).chain(list_realm_usage(mirror)).collect();
         realms.sort_by_key(|realm| (Reverse(realm.usage.get_total_bytes()), realm.realm));
-        // A log segment may be removed between the listing and its `stat`.
-        let raft_files =
-            fs::read_dir(node.config.raft_directory())?.flat_map(|entry| entry?.metadata());
-        Ok(DiskUsage {
-            raft_bytes: raft_files.map(|metadata| metadata.blocks() * 512).sum(),
-            governed_bytes: governed.measure_disk_usage()?,
-            mirror_bytes: mirror.measure_disk_usage()?,
-            realms,
-        })
+        let raft_bytes = measure_path(&node.config.raft_directory())?;
+        let (governed_bytes, mirror_bytes) =
+            (governed.measure_disk_usage()?, mirror.measure_disk_usage()?);
+        let total_bytes = measure_path(&node.config.data_directory)?;
+        let other_bytes = total_bytes.saturating_sub(raft_bytes + governed_bytes + mirror_bytes);
+        Ok(DiskUsage { raft_bytes, governed_bytes, mirror_bytes, other_bytes, realms })
     });
     Ok(Json(usage.await?))
+}
+
+/// Returns the allocated bytes at and below `path`. A file may be removed meanwhile.
+fn measure_path(path: &Path) -> io::Result<u64> {
+    let result = fs::metadata(path).and_then(|metadata| match metadata.is_dir() {
+        true => fs::read_dir(path)?.map(|entry| measure_path(&entry?.path())).sum(),
+        false => Ok(metadata.blocks() * 512),
+    });
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(0) } else { Err(error) })
 }
 
 fn list_realm_usage(ledger: &Ledger) -> impl Iterator<Item = RealmDiskUsage> {

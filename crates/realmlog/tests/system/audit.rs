@@ -65,7 +65,10 @@ async fn exports_and_proofs_verify_after_the_federation_is_gone() {
     owner.add_member(realm, root, identity, realmlog_protocol::Role::Admin).await.unwrap();
     let as_outsider = save_session(&cli, "carol", &outsider, &station);
     let head = outsider.get_head(realm).await.unwrap();
-    cli.run_json(&format!("{export} --bodies -o outsider.audit {as_outsider}")).await;
+    let report = cli.run_json(&format!("{export} --bodies -o outsider.audit {as_outsider}")).await;
+    // The circle's name and secret are a body too.
+    assert_eq!(report["omitted_circles"], serde_json::json!({ circle.to_string(): 4 }));
+    assert_eq!(report["omitted_body_count"], 4);
     federation.list_local_nodes().iter().for_each(|node| node.kill().unwrap());
 
     let verify =
@@ -78,6 +81,8 @@ async fn exports_and_proofs_verify_after_the_federation_is_gone() {
         assert_eq!(length > 2_100_000, has_private_bodies, "{file} has {length} bytes");
     }
     assert!(verify("outsider.audit").await["commit_number"].as_u64() >= Some(head.commit_number));
+    assert_eq!(verify("outsider.audit").await["omitted_body_count"], 4);
+    assert_eq!(verify("station.audit").await["omitted_body_count"], 0);
     let report = verify("public.proof").await;
     assert_eq!(report["commit_number"], public_post.commit_number);
     assert_eq!(report["content"]["text"], "approved");
