@@ -80,7 +80,7 @@ async def wait_for_results(tasks: realmlog.Circle, result_count: int) -> dict[st
     async with aclosing(tasks.watch_records()) as records:
         while len(results) < result_count:
             record = await anext(records)
-            if record.text.startswith("done "):
+            if record.value is not None and record.text.startswith("done "):
                 results[record.key] = record.text
     return results
 

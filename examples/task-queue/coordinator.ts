@@ -71,7 +71,7 @@ export async function addTasks(tasks: Circle, startIndex: number, endIndex: numb
 export async function waitForResults(tasks: Circle, resultCount: number) {
   const results = new Map<string, string>();
   for await (const record of tasks.watchRecords()) {
-    if (record.text.startsWith("done ")) results.set(record.key, record.text);
+    if (record.value && record.text.startsWith("done ")) results.set(record.key, record.text);
     if (results.size >= resultCount) break;
   }
   return results;

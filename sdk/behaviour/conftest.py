@@ -20,6 +20,14 @@ def federation(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
             run_cli(["dev", "down"])
 
 
+@pytest.fixture(autouse=True)
+def restart_killed_nodes(federation: None, request: pytest.FixtureRequest) -> Iterator[None]:
+    yield
+    case = getattr(request.node, "callspec", None) and request.node.callspec.params.get("case")
+    if case and any(step["call"] == "kill_nodes" for step in case["steps"]):
+        assert "result" in run_cli(["dev", "up"])
+
+
 @pytest.fixture(scope="session")
 def adapters(federation: None) -> Iterator[dict[str, Adapter]]:
     adapters = {sdk: Adapter(command) for sdk, command in ADAPTER_COMMANDS.items()}

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -46,6 +47,12 @@ def list_endpoints(organization: str) -> list[str]:
     return list(
         next(contexts[name] for name in contexts if name.endswith(f"@{organization}"))["endpoints"]
     )
+
+
+def kill_nodes(organization: str) -> None:
+    organizations = run_cli(["dev", "status"])["result"]["organizations"]
+    for node in next(item["nodes"] for item in organizations if item["name"] == organization):
+        os.kill(node["process_id"], signal.SIGKILL)
 
 
 def matches_expectation(actual: Any, expected: Any) -> bool:
@@ -131,6 +138,9 @@ class CaseRun:
         return "expect" not in step or matches_expectation(response["result"], step["expect"])
 
     def _make_call(self, step: Fields) -> Fields:
+        if step["call"] == "kill_nodes":
+            kill_nodes(step["organization"])
+            return {"result": None}
         if step["call"] == "sleep":
             time.sleep(step["seconds"])
             return {"result": None}

@@ -1,6 +1,10 @@
 // Calls the HTTP API with the read token from the sign-in link.
+//
+// The console polls and holds no stream. A browser opens at most six HTTP/1.1 connections to a
+// node, so one stream per tab would block every request from the sixth tab on.
 
 const TOKEN_KEY = "realmlog-token";
+const REQUEST_TIMEOUT_MS = 8000;
 
 /** Moves a token from the URL fragment to session storage. Returns whether there is a token. */
 export function loadToken() {
@@ -16,42 +20,22 @@ export function removeToken() {
   sessionStorage.removeItem(TOKEN_KEY);
 }
 
-export async function getJson(path) {
-  return (await sendRequest(path)).json();
-}
-
-/** Yields `[name, data]` for each server-sent event. A `close` message throws its problem. */
-export async function* streamMessages(path, signal) {
-  const response = await sendRequest(path, signal);
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let buffer = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const messages = (buffer + chunk.value).split("\n\n");
-    buffer = messages.pop();
-    for (const message of messages) {
-      const [name, data] = [getField(message, "event: "), JSON.parse(getField(message, "data: "))];
-      if (name === "close") throw createError(data);
-      yield [name, data];
-    }
+/** Leaves out the parameters of `query` that are null or undefined. An API error has a `code`. */
+export async function getJson(path, query = {}) {
+  const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
+  const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  let response, body;
+  try {
+    response = await fetch(`/v1/${path}?${parameters}`, { headers, signal });
+    body = await response.json();
+  } catch (cause) {
+    throw new Error("The node does not answer.", { cause });
   }
+  if (response.ok) return body;
+  throw Object.assign(new Error(`${body.detail} (${body.code})`), { code: body.code });
 }
 
 export function sleep(milliseconds) {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
-}
-
-function getField(message, prefix) {
-  const line = message.split("\n").find((line) => line.startsWith(prefix));
-  return line.slice(prefix.length);
-}
-
-async function sendRequest(path, signal) {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`/v1/${path}`, { headers, signal });
-  if (!response.ok) throw createError(await response.json());
-  return response;
-}
-
-function createError({ code, detail, retryable }) {
-  return Object.assign(new Error(`${code}: ${detail}`), { code, retryable });
 }

@@ -1,6 +1,9 @@
 // Builds DOM nodes. Strings always become text nodes, so names and bodies are never parsed as HTML.
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+const INITIAL_ROW_LIMIT = 100;
+
+const rowLimits = new Map();
 
 export function getElement(id) {
   return document.getElementById(id);
@@ -32,10 +35,24 @@ export function updateChildren(id, children) {
   if (!isUnchanged) parent.replaceChildren(...children);
 }
 
-/** Shows `rows`, each an array of strings or nodes, in element `id`. */
-export function renderTable(id, rows, emptyText = "") {
-  const createRow = (cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-  const table = createElement("table", {}, ...rows.map(createRow));
-  updateChildren(id, [rows.length ? table : createText("muted", emptyText)]);
+/** Returns how many items of the list in element `id` the reader has asked to see. */
+export function getRowLimit(id) {
+  return rowLimits.get(id) ?? INITIAL_ROW_LIMIT;
+}
+
+/** Shows the first `items` in element `id`. `createCells` returns an item's strings or nodes. */
+export function renderTable(id, items, createCells = (cells) => cells, emptyText = "None") {
+  const createRow = (item) =>
+    createElement("tr", {}, ...createCells(item).map((cell) => createElement("td", {}, cell)));
+  const table = createElement("table", {}, ...items.slice(0, getRowLimit(id)).map(createRow));
+  const children = [items.length ? table : createText("muted", emptyText)];
+  if (items.length > getRowLimit(id)) children.push(createElement("button", { className: "action" }, "Show more"));
+  updateChildren(id, children);
+  const button = getElement(id).querySelector(":scope > button");
+  if (button) {
+    button.onclick = () => {
+      rowLimits.set(id, getRowLimit(id) * 4);
+      renderTable(id, items, createCells, emptyText);
+    };
+  }
 }

@@ -2,20 +2,39 @@
 
 import { getJson, loadToken, removeToken, sleep } from "./api.js";
 import { getElement } from "./dom.js";
-import { formatName } from "./format.js";
+import { formatName, formatTime } from "./format.js";
 import { refreshDenials, refreshGrants } from "./grants.js";
 import { refreshRealms } from "./realms.js";
-import { refreshStation } from "./station.js";
+import { getSelection, selectCircle, setStaleReasons } from "./selection.js";
+import { refreshStation, showUnknownStation } from "./station.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-const SIGN_OUT_CODES = ["unauthenticated", "grant_revoked", "grant_expired"];
+/** A refresh that takes longer marks the page as out of date while it continues. */
+const MAX_REFRESH_DURATION_MS = 3000;
+const SIGN_OUT_MESSAGES = {
+  unauthenticated: "This sign-in link has expired, is incomplete or belongs to another organization.",
+  grant_revoked: "The key that signed this link has been revoked.",
+  grant_expired: "The key that signed this link has expired.",
+};
 
-function showError(error) {
-  Object.assign(getElement("error"), { hidden: !error, textContent: error?.message ?? "" });
+let lastRefreshTime = null;
+
+function showError(message) {
+  Object.assign(getElement("error"), { hidden: !message, textContent: message ?? "" });
 }
 
-function showSignIn() {
+function showOutdatedPage(cause) {
+  const age = lastRefreshTime ? ` This page shows the state of ${formatTime(lastRefreshTime)}.` : "";
+  showError(cause + age);
+  document.body.classList.add("outdated");
+  showUnknownStation();
+  setStaleReasons(() => "this node gives no current answer");
+}
+
+function showSignIn(message) {
   removeToken();
+  showError(message);
+  selectCircle(null, null);
   document.querySelector("main").remove();
   getElement("identity").textContent = "";
   getElement("sign-out").hidden = true;
@@ -28,17 +47,27 @@ async function refreshPanels() {
   const organization = formatName(node.organization_name, node.organization);
   getElement("identity").textContent = `${formatName(name, id)}, ${grant.kind} at ${organization}`;
   document.querySelector("main").hidden = getElement("sign-out").hidden = false;
-  await Promise.all([refreshRealms().then(refreshStation), refreshGrants(grant), refreshDenials()]);
+  getSelection()?.refresh();
+  const refreshes = [refreshRealms().then(refreshStation).then(setStaleReasons), refreshGrants(grant), refreshDenials()];
+  // No panel may be updated after a failure has been shown.
+  await Promise.allSettled(refreshes);
+  await Promise.all(refreshes);
+  lastRefreshTime = Date.now();
+  showError(null);
+  document.body.classList.remove("outdated");
 }
 
+/** Returns why the reader must sign in again. */
 async function refreshUntilSignedOut() {
   for (;;) {
+    const timer = setTimeout(showOutdatedPage, MAX_REFRESH_DURATION_MS, "The node does not answer.");
     try {
       if (!document.hidden) await refreshPanels();
-      showError(null);
     } catch (error) {
-      showError(error);
-      if (SIGN_OUT_CODES.includes(error.code)) return;
+      if (error.code in SIGN_OUT_MESSAGES) return SIGN_OUT_MESSAGES[error.code];
+      showOutdatedPage(error.code ? `The node cannot answer: ${error.message}.` : error.message);
+    } finally {
+      clearTimeout(timer);
     }
     await sleep(REFRESH_INTERVAL_MS);
   }
@@ -49,5 +78,6 @@ getElement("sign-out").onclick = () => {
   removeToken();
   location.reload();
 };
+getElement("view").oninput = () => getSelection()?.resetView();
 if (loadToken()) refreshUntilSignedOut().then(showSignIn);
-else showSignIn();
+else showSignIn(null);

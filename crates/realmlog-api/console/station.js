@@ -13,11 +13,13 @@ const PLOTS = [
 ];
 
 let samples = [];
-let directory = null;
+let directory = [];
 
+/** Returns a function that says why a realm may have events that the node lacks, or returns null. */
 export async function refreshStation(realms) {
-  directory ??= await getJson("organizations");
   const status = await getJson("status");
+  const isNamed = ({ organization }) => directory.some(({ id }) => id === organization);
+  if (!status.federation.peers.every(isNamed)) directory = await getJson("organizations");
   renderHealth(status, realms);
   renderPeers(status.federation);
   const seconds = performance.now() / 1000;
@@ -25,6 +27,23 @@ export async function refreshStation(realms) {
   samples = samples.filter((sample) => seconds - sample.seconds < PLOT_SECONDS);
   samples.push({ seconds, counters });
   updateChildren("throughput", PLOTS.flatMap(([title], index) => createPlot(title, index)));
+  return (id) => describeStaleness(status.federation, realms.find((realm) => realm.id === id));
+}
+
+/** Replaces what the node last said about its health. */
+export function showUnknownStation() {
+  samples = [];
+  for (const id of ["station", "peers", "throughput"]) {
+    updateChildren(id, [createVerdict(false, "Unknown")]);
+  }
+}
+
+function describeStaleness({ peers, realms }, { id, head, stop_reason } = {}) {
+  if (stop_reason) return stop_reason.message;
+  if (peers.some((peer) => peer.organization === head?.station && !peer.is_connected)) {
+    return `the realm's station ${findName(directory, head.station)} is unreachable`;
+  }
+  return realms.some(({ realm }) => realm === id) ? "the node is fetching commits" : null;
 }
 
 function createVerdict(isGood, text) {
@@ -52,16 +71,13 @@ function renderHealth(status, realms) {
   ]);
 }
 
-/** Only the gateway has connections to peers. */
-function renderPeers({ peers, is_gateway }) {
+function renderPeers({ peers }) {
   const rows = peers.map(({ organization, is_connected, lag_commit_count }) => {
     const lag = lag_commit_count ? `${lag_commit_count} commits behind` : "no lag";
-    const isDisconnected = is_gateway && !is_connected;
-    const isGood = !isDisconnected && !lag_commit_count;
-    const verdict = createVerdict(isGood, isDisconnected ? "disconnected" : lag);
+    const verdict = createVerdict(is_connected && !lag_commit_count, is_connected ? lag : "disconnected");
     return [findName(directory, organization), verdict];
   });
-  renderTable("peers", rows.sort(([left], [right]) => left.localeCompare(right)), "None");
+  renderTable("peers", rows.sort(([left], [right]) => left.localeCompare(right)));
 }
 
 /** Returns `[age in seconds, rate]` between consecutive samples. A new counter adds nothing. */

@@ -1,91 +1,133 @@
-// The live timeline of the selected realm or circle, newest first.
+// One page of the events of the selected realm or circle, newest first.
 
-import { getJson, sleep, streamMessages } from "./api.js";
-import { createElement, createText, getElement, updateChildren } from "./dom.js";
-import { formatAuthor, formatName, formatTime } from "./format.js";
+import { getJson } from "./api.js";
+import { createPreview, showContent } from "./content.js";
+import { createElement, createText, updateChildren } from "./dom.js";
+import { formatAuthor, formatContent, formatName, formatTime, isolateText } from "./format.js";
 import { showChain } from "./grants.js";
 
-const INITIAL_COMMIT_COUNT = 200;
-const LAST_ENTRY_INDEX = 4095;
-const MAX_ROWS = 200;
-const MAX_CONTENT_LENGTH = 1000;
-const RECONNECT_DELAY_MS = 1000;
+const PAGE_ROWS = 100;
+/** A page of large messages ends early. */
+const MAX_PAGE_CHARACTERS = 1 << 20;
+const NEWEST_PAGE = { order: "newest" };
+const OLDEST_PAGE = { order: "oldest" };
 
-let controller = new AbortController();
+export class Timeline {
+  #query = NEWEST_PAGE;
+  #page = null;
+  #selectedId = null;
 
-/** Replaces the timeline. Calls `onAuthorityChange` when circles or members may have changed. */
-export async function followTimeline(realm, circle, onAuthorityChange) {
-  controller.abort();
-  const { signal } = (controller = new AbortController());
-  updateChildren("timeline", []);
-  updateChildren("chain", [createText("muted", "Select an event.")]);
-  showStreamState("muted", "");
-  const query = new URLSearchParams(circle ? { circle } : {});
-  while (realm && !signal.aborted) {
+  constructor(selection) {
+    this.selection = selection;
+  }
+
+  /** Returns whether the page shows new events as they commit. */
+  get isFollowing() {
+    return this.#query === NEWEST_PAGE;
+  }
+
+  /** Returns the label of each paging button, and its effect or null if it is disabled. */
+  listMoves() {
+    const { events = [], hasMore = false } = this.#page ?? {};
+    const hasOlder = this.#query.order === "newest" ? hasMore : this.#query !== OLDEST_PAGE;
+    const createMove = (isEnabled, query) => (isEnabled ? () => this.#selectPage(query) : null);
+    return [
+      ["Newest", createMove(!this.isFollowing, NEWEST_PAGE)],
+      ["Newer", createMove(events.length && !this.isFollowing, { order: "oldest", after: events[0]?.cursor })],
+      ["Older", createMove(events.length && hasOlder, { order: "newest", before: events.at(-1)?.cursor })],
+      ["Oldest", createMove(hasOlder, OLDEST_PAGE)],
+    ];
+  }
+
+  /** Loads the page again if the realm has reached another commit, which may redact a row. */
+  async refresh(head) {
+    const query = this.#query;
+    if (this.#page?.commitHash !== head.commit_hash) {
+      const page = await this.#fetchPage(query, head);
+      if (query !== this.#query) return;
+      if (query.order === "oldest" && !page.hasMore) {
+        this.#selectPage(NEWEST_PAGE);
+        return this.refresh(head);
+      }
+      this.#page = page;
+    }
+    if (this.selection.isCurrent(this)) this.render();
+    await this.#refreshDetail();
+  }
+
+  render() {
+    const rows = this.#page?.events.map((event) => this.#createRow(event));
+    updateChildren("timeline", rows?.length ? rows : [createText("muted", rows ? "No events" : "Loading…")]);
+  }
+
+  #selectPage(query) {
+    [this.#query, this.#page] = [query, null];
+  }
+
+  /** Joins the node's pages. One event beyond the last row shows whether there are more. */
+  async #fetchPage(query, head) {
+    const { realm, circle } = this.selection;
+    const parameters = { ...query, circle };
+    const events = [];
+    let [hasMore, characterCount] = [true, 0];
+    while (hasMore && events.length <= PAGE_ROWS && characterCount < MAX_PAGE_CHARACTERS) {
+      parameters.limit = PAGE_ROWS + 1 - events.length;
+      const page = await getJson(`realms/${realm}/events`, parameters);
+      events.push(...page.events);
+      for (const { content } of page.events) characterCount += (content?.text ?? content?.base64 ?? "").length;
+      parameters[query.order === "newest" ? "before" : "after"] = page.cursor;
+      hasMore = page.has_more && this.selection.isCurrent(this);
+    }
+    hasMore ||= events.length > PAGE_ROWS;
+    events.splice(PAGE_ROWS);
+    if (query.order === "oldest") events.reverse();
+    return { events, hasMore, commitHash: head.commit_hash };
+  }
+
+  #createRow(event) {
+    const onclick = () => {
+      this.#selectedId = event.event_id;
+      this.render();
+      this.#refreshDetail();
+    };
+    const ariaCurrent = String(event.event_id === this.#selectedId);
+    const button = createElement(
+      "button",
+      { className: "event", title: `Position ${event.cursor}`, ariaCurrent, onclick },
+      createText("muted", formatTime(event.timestamp)),
+      createText("muted", this.selection.getCircleName(event.circle)),
+      createText("", formatAuthor(event.author)),
+      createText("action", event.action.type),
+      createPreview(this.#describeEvent(event)),
+    );
+    return createElement("li", {}, button);
+  }
+
+  /** A grant can be revoked, and a message redacted, while it is selected. */
+  async #refreshDetail() {
+    const id = this.#selectedId;
+    if (!id) return;
+    const isShown = () => id === this.#selectedId && this.selection.isCurrent(this);
     try {
-      await readStream(realm, query, signal, onAuthorityChange);
+      const detail = await getJson(`realms/${this.selection.realm}/events/${id}`);
+      if (!isShown()) return;
+      showContent(this.#describeEvent(detail.event));
+      showChain(detail);
     } catch (error) {
-      if (!signal.aborted) showStreamState("failure", error.message);
-      if (error.retryable === false) return onAuthorityChange();
-    }
-    await sleep(RECONNECT_DELAY_MS);
-  }
-}
-
-/** Advances `after` in `query`, so that the next call resumes. */
-async function readStream(realm, query, signal, onAuthorityChange) {
-  if (!query.has("after")) {
-    const start = (await getJson(`realms/${realm}/head`)).commit_number - INITIAL_COMMIT_COUNT;
-    if (start >= 0) query.set("after", `${start}.${LAST_ENTRY_INDEX}`);
-  }
-  const messages = streamMessages(`realms/${realm}/subscription?${query}`, signal);
-  for await (const [name, data] of messages) {
-    if (data.cursor) query.set("after", data.cursor);
-    if (name === "progress") showStreamState("success", "● live");
-    if (name !== "event") continue;
-    addEvent(realm, data);
-    if (!/^(message|record)\./.test(data.action.type)) onAuthorityChange();
-  }
-}
-
-function showStreamState(className, textContent) {
-  Object.assign(getElement("stream-state"), { className, textContent });
-}
-
-function addEvent(realm, event) {
-  const timeline = getElement("timeline");
-  if (event.action.type === "message.redact") {
-    for (const cell of timeline.querySelectorAll(".content")) {
-      if (cell.messageId === event.message_id) cell.textContent = "[redacted]";
+      if (!isShown()) return;
+      showContent("");
+      updateChildren("chain", [createText("failure", error.message)]);
     }
   }
-  const content = describeEvent(event).slice(0, MAX_CONTENT_LENGTH);
-  const button = createElement(
-    "button",
-    { title: `Position ${event.cursor}`, onclick: () => selectEvent(button, realm, event) },
-    createText("muted", formatTime(event.timestamp)),
-    createText("", formatAuthor(event.author)),
-    createText("action", event.action.type),
-    createElement("span", { className: "content", messageId: event.message_id }, content),
-  );
-  timeline.prepend(createElement("li", {}, button));
-  timeline.children[MAX_ROWS]?.remove();
-}
 
-function selectEvent(button, realm, event) {
-  getElement("timeline").querySelector("[aria-current]")?.removeAttribute("aria-current");
-  button.ariaCurrent = "true";
-  getJson(`realms/${realm}/events/${event.event_id}`).then(
-    (detail) => button.ariaCurrent && showChain(detail),
-    (error) => updateChildren("chain", [createText("failure", error.message)]),
-  );
-}
-
-function describeEvent({ action, body_status, content, key }) {
-  if (action.member) {
-    return formatName(null, action.member.person) + (action.role ? ` as ${action.role}` : "");
+  #describeEvent({ action, body_status, content, key }) {
+    if (action.member) {
+      return this.selection.getMemberName(action.member) + (action.role ? ` as ${action.role}` : "");
+    }
+    if (action.type === "realm.transfer") return `to ${formatName(null, action.station)}`;
+    if (action.type === "organization.remove") return formatName(null, action.organization);
+    const text = formatContent(content, body_status);
+    if (key === null) return text;
+    return action.type === "record.put" ? `\u200e${isolateText(key)} = ${text}` : isolateText(key);
   }
-  if (!content) return body_status === "none" ? "" : `[${body_status}]`;
-  const text = content.text ?? `[${atob(content.base64).length} bytes]`;
-  return action.type === "record.put" ? `${key} = ${text}` : (key ?? text);
 }

@@ -1,17 +1,25 @@
-//! Remembers the last refusals that this node returned, for `GET /v1/denials`.
+//! Remembers the last requests that this node refused for lack of authority, for `GET /v1/denials`.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
 use parking_lot::Mutex;
-use realmlog_client::get_current_time;
+use realmlog_client::{Denial, get_current_time};
 use realmlog_protocol::{
-    EvidenceId, Outcome, Permission, RealmId, Rejection, Submission, Timestamp,
+    ErrorCode, EvidenceId, GrantId, Outcome, Permission, RealmId, Rejection, Submission, Timestamp,
 };
 
-const MAX_DENIALS: usize = 1_024;
+use crate::ApiState;
+use crate::error::Result;
+use crate::extract::State;
 
-/// The part of a submission that a denial shows.
-#[derive(Clone, Copy)]
+pub(crate) const MAX_DENIALS: usize = 1_024;
+
+/// The part of a request that a denial shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Attempt {
     pub realm: RealmId,
     pub evidence_id: EvidenceId,
@@ -28,10 +36,38 @@ impl From<&Submission> for Attempt {
     }
 }
 
-/// Returns the refusals under rules V5 to V9, by index. Earlier failures do not identify the signer.
+/// Returns whether `code` says that the signer lacks authority. A failed precondition does not, and
+/// clients answer `role_newer_than_basis` by signing again.
+fn is_denial(code: ErrorCode) -> bool {
+    matches!(code.get_rule(), Some(5 | 8)) && code != ErrorCode::RoleNewerThanBasis
+        || code == ErrorCode::NotAuthor
+}
+
+/// A request's extension, which gets the signer of its token once that is verified.
+#[derive(Clone, Default)]
+pub(crate) struct TokenSigner(pub Arc<OnceLock<EvidenceId>>);
+
+/// Middleware. A client reads before it writes, so most denials happen here.
+pub(crate) async fn record_denied_read(state: State, mut request: Request, next: Next) -> Response {
+    let (signer, uri) = (TokenSigner::default(), request.uri().clone());
+    request.extensions_mut().insert(signer.clone());
+    let response = next.run(request).await;
+    if let Some(rejection) = response.extensions().get::<Rejection>()
+        && is_denial(rejection.code)
+        && let Some(&evidence_id) = signer.0.get()
+    {
+        let realm = uri.path().split('/').nth(3).and_then(|segment| segment.parse().ok());
+        let realm = realm.unwrap_or(RealmId::ZERO);
+        let attempt = Attempt { realm, evidence_id, permission: Permission::Read };
+        state.denials.record_denials(&[attempt], vec![(0, rejection.clone())]);
+    }
+    response
+}
+
+/// Returns the denials among `outcomes`, by index.
 pub(crate) fn select_denials(outcomes: &[Outcome]) -> Vec<(usize, Rejection)> {
     let select_denial = |(index, outcome): (usize, &Outcome)| match outcome {
-        Outcome::Refused(rejection) if rejection.code.get_rule() >= Some(5) => {
+        Outcome::Refused(rejection) if is_denial(rejection.code) => {
             Some((index, rejection.clone()))
         }
         _ => None,
@@ -47,13 +83,28 @@ impl DenialLog {
     pub fn record_denials(&self, attempts: &[Attempt], new_denials: Vec<(usize, Rejection)>) {
         for (index, rejection) in new_denials {
             let mut denials = self.0.lock();
+            // A client that repeats a read does not displace the other denials.
+            denials.pop_front_if(|(_, attempt, earlier)| {
+                (*attempt, earlier.code) == (attempts[index], rejection.code)
+                    && attempt.permission == Permission::Read
+            });
             denials.truncate(MAX_DENIALS - 1);
             denials.push_front((get_current_time(), attempts[index], rejection));
         }
     }
+}
 
-    /// Returns the denials, newest first.
-    pub fn list_denials(&self) -> Vec<(Timestamp, Attempt, Rejection)> {
-        self.0.lock().iter().cloned().collect()
+impl ApiState {
+    /// Returns this node's denials of requests under `grant` and the grants below it, newest first.
+    pub(crate) fn list_local_denials(&self, grant: &GrantId) -> Result<Vec<Denial>> {
+        let (entries, mut denials) = (self.denials.0.lock().clone(), Vec::new());
+        for (timestamp, Attempt { realm, evidence_id, permission }, error) in entries {
+            let Ok(signer) = self.station.resolve_bundle(&evidence_id) else { continue };
+            if signer.list_revocable_links().any(|link| link.grant_id == *grant) {
+                let (author, action) = (self.get_author(&evidence_id)?, permission.to_string());
+                denials.push(Denial { timestamp, realm, author, action, error });
+            }
+        }
+        Ok(denials)
     }
 }

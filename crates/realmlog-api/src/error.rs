@@ -1,9 +1,9 @@
 //! Turns every failure into an RFC 9457 response.
 
-use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use realmlog_client::Problem;
 use realmlog_ledger::LedgerError;
 use realmlog_protocol::{ErrorCode, RealmId, Rejection, reject};
@@ -50,7 +50,7 @@ impl From<LedgerError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        build_problem_response(self.0.into())
+        (Extension(self.0.clone()), build_problem_response(self.0.into())).into_response()
     }
 }
 

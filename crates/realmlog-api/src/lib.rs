@@ -6,11 +6,14 @@
 
 mod access;
 mod annotations;
+mod body_wait;
 mod denials;
 mod error;
+mod event_pages;
 mod extract;
 mod outbox;
 mod pipeline;
+mod read_pool;
 mod reader;
 mod routes;
 mod scan;
@@ -22,8 +25,9 @@ use std::sync::Arc;
 
 use axum::Router;
 use futures::future::BoxFuture;
-use realmlog_ledger::Ledgers;
-use realmlog_protocol::{OrganizationId, RealmId, Rejection};
+use realmlog_client::Denial;
+use realmlog_ledger::{Ledgers, SearchIndex};
+use realmlog_protocol::{GrantId, OrganizationId, RealmId, Rejection};
 use realmlog_station::Station;
 
 use crate::denials::DenialLog;
@@ -38,7 +42,16 @@ pub trait NodeView: Send + Sync + 'static {
     /// Returns the directory's names, this organization's included.
     fn list_organizations(&self) -> Vec<(OrganizationId, String)>;
     /// Returns station health and peer lag. Every authenticated client can read it.
-    fn get_status(&self) -> serde_json::Value;
+    fn fetch_status(&self) -> BoxFuture<'_, serde_json::Value>;
+    /// Returns for each of `organizations` whether it answers this organization.
+    fn check_reachability<'a>(
+        &'a self,
+        organizations: &'a [OrganizationId],
+    ) -> BoxFuture<'a, Vec<bool>>;
+    /// Returns whether the node is fetching commits of `realm` that it knows of.
+    fn is_catching_up(&self, realm: &RealmId) -> bool;
+    /// Returns [`Api::list_local_denials`] of the organization's other nodes that answer.
+    fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, Vec<Denial>>;
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
     /// Applies the commits that the node has received and deferred. Called before each read.
@@ -75,6 +88,7 @@ struct ApiState {
     body_budget: BodyBudget,
     denials: DenialLog,
     views: ViewCache,
+    search_index: SearchIndex,
 }
 
 impl Api {
@@ -82,13 +96,14 @@ impl Api {
     pub fn new(ApiConfig { station, ledgers, node, extra_routes }: ApiConfig) -> Self {
         let state = Arc::new(ApiState {
             organization: station.read_control_state(|control| control.get_organization()),
-            hub: Hub::start(station.clone(), ledgers.clone()),
+            hub: Hub::start(station.clone(), ledgers.clone(), node.clone()),
             station,
             ledgers,
             node,
             body_budget: BodyBudget::default(),
             denials: DenialLog::default(),
             views: ViewCache::default(),
+            search_index: SearchIndex::default(),
         });
         Self { router: routes::build_router(state.clone(), extra_routes), state }
     }
@@ -97,6 +112,11 @@ impl Api {
     pub fn create_reader_probe(&self) -> impl Fn() -> bool + Send + Sync + use<> {
         let hub = Arc::downgrade(&self.state.hub);
         move || hub.upgrade().is_some_and(|hub| hub.has_readers())
+    }
+
+    /// Returns this node's recent denials of requests under `grant` and the grants below it.
+    pub fn list_local_denials(&self, grant: &GrantId) -> Result<Vec<Denial>, Rejection> {
+        self.state.list_local_denials(grant).map_err(|error| error.0)
     }
 
     /// Returns the number of open subscriptions.

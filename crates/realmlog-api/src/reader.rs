@@ -16,6 +16,7 @@ use realmlog_protocol::{
 };
 use realmlog_station::AuthorityView;
 
+use crate::denials::TokenSigner;
 use crate::error::{ApiError, Result};
 use crate::{ApiState, NodeView};
 
@@ -57,6 +58,9 @@ impl FromRequestParts<Arc<ApiState>> for Reader {
             Ok(bundle)
                 if bundle.get_organization() == organization && token.is_signed_by(&bundle.key) =>
             {
+                if let Some(TokenSigner(signer)) = parts.extensions.get() {
+                    let _ = signer.set(token.evidence_id);
+                }
                 state.node.prepare_for_read().await;
                 Ok(Self { bundle, token_expiry: token.expires_at })
             }

@@ -1,6 +1,6 @@
 //! Reads a bounded range of a realm's log, for pages and subscriptions.
 
-use realmlog_client::EventView;
+use realmlog_client::{BodyStatus, EventView};
 use realmlog_ledger::{EntryAccess, EntryRequest};
 use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
 use realmlog_protocol::{Action, CircleId, Cursor, Event, require};
@@ -26,6 +26,18 @@ pub(crate) struct Scan {
     pub skipped_count: u64,
     /// The `start` of the next scan.
     pub next: Cursor,
+    /// The first of `events` whose body is in transit: its index, and `skipped_count` before it.
+    first_incomplete: Option<(usize, u64)>,
+}
+
+impl Scan {
+    /// Ends the scan before the first event whose body is in transit, and returns whether it had one.
+    pub fn stop_at_body_in_transit(&mut self) -> bool {
+        let Some((index, skipped_count)) = self.first_incomplete.take() else { return false };
+        (self.next, self.skipped_count) = (self.events[index].cursor, skipped_count);
+        self.events.truncate(index);
+        true
+    }
 }
 
 impl RealmSource<'_> {
@@ -49,15 +61,19 @@ impl RealmSource<'_> {
             EntryRequest { start, max_entries: max_events.max(MIN_SCANNED_ENTRIES), max_bytes };
         let page = self.ledger.read_entry_page(&self.realm, &entry_request, select_access)?;
         let end = Cursor { commit_number: end_commit, entry_index: 0 };
-        let mut scan =
-            Scan { events: Vec::new(), skipped_count: 0, next: page.next.min(end).max(start) };
+        let next = page.next.min(end).max(start);
+        let mut scan = Scan { events: Vec::new(), skipped_count: 0, next, first_incomplete: None };
         for entry in page.entries.into_iter().take_while(|entry| entry.position < end) {
             if scan.events.len() == max_events {
                 scan.next = entry.position;
                 break;
             }
             if is_selected(&entry.entry.event.get_body_circle(entry.event_id)) {
-                scan.events.push(self.build_event_view(entry)?);
+                let event = self.build_event_view(entry)?;
+                if event.body_status == BodyStatus::Unavailable {
+                    scan.first_incomplete.get_or_insert((scan.events.len(), scan.skipped_count));
+                }
+                scan.events.push(event);
             } else {
                 scan.skipped_count += 1;
             }
@@ -66,12 +82,17 @@ impl RealmSource<'_> {
     }
 }
 
+pub(crate) fn check_cursor(cursor: Cursor) -> Result<()> {
+    let is_in_range = cursor.commit_number < MAX_COMMIT_NUMBER
+        && (cursor.entry_index as usize) < MAX_ENTRIES_PER_COMMIT;
+    require!(is_in_range, InvalidCursor, "cursor {cursor} is out of range");
+    Ok(())
+}
+
 /// Validates a client's `after` cursor and returns the first position after it.
 pub(crate) fn find_start(after: Option<Cursor>) -> Result<Cursor> {
     let Some(after) = after else { return Ok(Cursor::default()) };
-    let is_in_range = after.commit_number < MAX_COMMIT_NUMBER
-        && (after.entry_index as usize) < MAX_ENTRIES_PER_COMMIT;
-    require!(is_in_range, InvalidCursor, "cursor {after} is out of range");
+    check_cursor(after)?;
     Ok(Cursor::from_record_version(after.to_record_version() + 1))
 }
 

@@ -6,8 +6,10 @@ use http::HeaderValue;
 use realmlog_protocol::{Cursor, RealmId};
 use serde::de::DeserializeOwned;
 
-use crate::transport::{Message, MessageDecoder, OpenStream, Request, read_chunk};
-use crate::{Client, ClientError, EventQuery, EventView, HEARTBEAT_INTERVAL, Progress, Result};
+use crate::transport::{Backoff, Message, MessageDecoder, OpenStream, Request, read_chunk};
+use crate::{
+    Client, ClientError, EventQuery, EventView, HEARTBEAT_INTERVAL, Progress, Result, StaleReason,
+};
 
 /// A stream counts as broken after this many heartbeat intervals without data.
 const MAX_MISSED_HEARTBEATS: u32 = 3;
@@ -17,7 +19,7 @@ const MAX_MISSED_HEARTBEATS: u32 = 3;
 pub enum SubscriptionItem {
     /// A committed event.
     Event(Box<EventView>),
-    /// The stream is alive and has reached this position.
+    /// The stream has reached this position, and may be stale.
     Progress(Progress),
 }
 
@@ -30,16 +32,33 @@ pub struct Subscription {
     stream: Option<(OpenStream, MessageDecoder)>,
     /// The token with which the stream was last opened.
     authorization: Option<HeaderValue>,
+    /// The last progress of any stream.
+    progress: Option<Progress>,
+    /// Set from a failure until the next message.
+    backoff: Option<Backoff>,
 }
 
 impl Subscription {
     pub(crate) fn new(client: Client, realm: RealmId, query: EventQuery) -> Self {
-        Self { client, realm, query, stream: None, authorization: None }
+        Self {
+            client,
+            realm,
+            query,
+            stream: None,
+            authorization: None,
+            progress: None,
+            backoff: None,
+        }
     }
 
     /// Returns the position after which a new subscription would continue this one.
     pub fn get_cursor(&self) -> Option<Cursor> {
         self.query.after
+    }
+
+    /// Returns why committed events may be delayed, as of the last item that was read.
+    pub fn get_stale_reason(&self) -> Option<StaleReason> {
+        self.progress?.stale_reason
     }
 
     /// Waits for the next event. Fails like [`Self::next_item`].
@@ -54,24 +73,42 @@ impl Subscription {
     /// Waits for the next message, reconnecting as needed. Fails if the reader was revoked or
     /// removed, or if no node served the stream for `retry_timeout`. A later call tries again.
     pub async fn next_item(&mut self) -> Result<SubscriptionItem> {
-        let mut backoff = None;
         loop {
-            let error =
-                match self.read_message().await.and_then(|message| self.accept_message(&message)) {
-                    Ok(Some(item)) => return Ok(item),
-                    Ok(None) => continue,
-                    Err(error) => error,
-                };
-            self.stream = None;
-            // A token or grant that has been renewed since the stream opened gets a new attempt.
-            if self.authorization == Some(self.client.get_authorization()) {
-                let transport = self.client.connection().transport();
-                backoff
-                    .get_or_insert_with(|| transport.start_backoff())
-                    .wait_or_fail(error)
-                    .await?;
+            match self.read_message().await.and_then(|message| self.accept_message(&message)) {
+                Ok(Some(item)) => {
+                    self.backoff = None;
+                    return Ok(item);
+                }
+                Ok(None) => continue,
+                Err(error) => {
+                    self.stream = None;
+                    // A token or grant that has been renewed since the stream opened gets a new attempt.
+                    if self.authorization == Some(self.client.get_authorization()) {
+                        self.wait_before_retry(error).await?;
+                        if let Some(progress) = self.report_reconnection() {
+                            return Ok(SubscriptionItem::Progress(progress));
+                        }
+                    }
+                }
             }
         }
+    }
+
+    async fn wait_before_retry(&mut self, error: ClientError) -> Result<()> {
+        let transport = self.client.connection().transport();
+        let mut backoff = self.backoff.take().unwrap_or_else(|| transport.start_backoff());
+        backoff.wait_or_fail(error).await?;
+        self.backoff = Some(backoff);
+        Ok(())
+    }
+
+    /// Returns a progress item once for each stream that had opened and then broke.
+    fn report_reconnection(&mut self) -> Option<Progress> {
+        let stale_reason = Some(StaleReason::Reconnecting);
+        let last = self.progress.filter(|progress| progress.stale_reason != stale_reason)?;
+        self.progress =
+            Some(Progress { cursor: self.query.after, skipped_count: 0, stale_reason, ..last });
+        self.progress
     }
 
     /// Advances the cursor. Returns `None` for a kind of message that this version does not know.
@@ -86,6 +123,7 @@ impl Subscription {
                 let progress: Progress = parse_data(message)?;
                 self.query.after = progress.cursor;
                 self.query.min_commit = self.query.min_commit.max(Some(progress.min_commit));
+                self.progress = Some(progress);
                 Ok(Some(SubscriptionItem::Progress(progress)))
             }
             b"close" => Err(ClientError::Api(parse_data(message)?)),

@@ -209,14 +209,14 @@ impl LocatedEntry {
 }
 
 impl RealmReader<'_> {
-    fn attach_body(&mut self, entry: LocatedEntry) -> Result<StoredEntry, StoreError> {
+    pub fn attach_body(&mut self, entry: LocatedEntry) -> Result<StoredEntry, StoreError> {
         let body = self.read_body_status(&entry)?;
         Ok(entry.into_stored_entry(body))
     }
 
     /// Offers `visit` a bounded number of entries from `start`, and returns the position of the
     /// first entry that it declined or was not offered.
-    fn scan_entries(
+    pub fn scan_entries(
         &mut self,
         start: Cursor,
         mut visit: impl FnMut(&mut Self, LocatedEntry) -> Result<ControlFlow<()>, StoreError>,

@@ -40,6 +40,7 @@ mod redactions;
 mod revocation_archive;
 mod revocation_log;
 mod scrub;
+mod search;
 mod side_record;
 
 pub use applied::{AppliedBatch, AppliedCommit, AppliedRun, CommitNotice};
@@ -65,3 +66,4 @@ pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
+pub use search::{EntryFilter, SearchIndex, SearchPage, SearchRange};

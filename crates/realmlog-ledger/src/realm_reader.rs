@@ -208,7 +208,7 @@ impl<'a> RealmReader<'a> {
     }
 
     /// Returns `None` unless the record at `location` is a chunk of this realm up to the head.
-    fn read_chunk_record(&mut self, location: u64) -> Result<Option<ChunkRecord>> {
+    pub fn read_chunk_record(&mut self, location: u64) -> Result<Option<ChunkRecord>> {
         let record = self.reader.read_record(location)?;
         let header = ChunkHeader::parse(&record.payload).filter(|header| {
             header.realm_start == self.view.start_location

@@ -3,15 +3,18 @@
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use realmlog_api::NodeView;
-use realmlog_federation::{Federation, StationLink, probe_commit_count};
+use realmlog_client::Denial;
+use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_count};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection,
+    Body, CommitCertificate, Cursor, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId, RealmId,
+    Rejection,
 };
 use realmlog_station::{PeerServices, Station};
 use realmlog_transport::{NodeId, Transport};
 
 use crate::node::Node;
+use crate::sibling_denials::fetch_denials;
 
 /// The station, as the federation layer sees it.
 pub(crate) struct StationAdapter(pub Station);
@@ -124,7 +127,26 @@ impl NodeView for Node {
         records.iter().filter_map(|record| Some((record.id, record.name.clone()?))).collect()
     }
 
-    fn get_status(&self) -> serde_json::Value {
-        serde_json::to_value(self.build_status()).unwrap_or_default()
+    fn fetch_status(&self) -> BoxFuture<'_, serde_json::Value> {
+        async { serde_json::to_value(self.probe_status().await).unwrap_or_default() }.boxed()
+    }
+
+    fn check_reachability<'a>(
+        &'a self,
+        organizations: &'a [OrganizationId],
+    ) -> BoxFuture<'a, Vec<bool>> {
+        let states = self.peer_contact.list_peer_states(organizations);
+        states.map(|states| states.iter().map(|state| state.is_reachable).collect()).boxed()
+    }
+
+    fn is_catching_up(&self, realm: &RealmId) -> bool {
+        matches!(
+            self.federation.get_realm_condition(realm),
+            Some(RealmCondition::CatchingUp { .. })
+        )
+    }
+
+    fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, Vec<Denial>> {
+        fetch_denials(&self.transport, grant).boxed()
     }
 }

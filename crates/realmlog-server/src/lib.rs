@@ -12,9 +12,11 @@ mod listener;
 mod metrics;
 mod node;
 pub mod operator;
+mod peer_contact;
 pub mod process;
 pub mod provisioning;
 mod scrub;
+mod sibling_denials;
 mod status;
 mod tasks;
 

@@ -21,8 +21,9 @@ use crate::data_lock::DataLock;
 use crate::identity::{DirectoryFile, StationSecret};
 use crate::listener::{ClientListener, bind_listener};
 use crate::operator::{self, Faults};
+use crate::peer_contact::PeerContact;
 use crate::scrub::Scrubber;
-use crate::tasks;
+use crate::{sibling_denials, tasks};
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
 const DRAIN_DURATION: Duration = Duration::from_millis(300);
@@ -61,6 +62,7 @@ pub(crate) struct Node {
     pub ledgers: Ledgers,
     pub station: Station,
     pub federation: Federation,
+    pub peer_contact: Arc<PeerContact>,
     pub scrubber: Arc<Scrubber>,
 }
 
@@ -84,6 +86,7 @@ pub async fn run_node(
         extra_routes: operator::build_router(&node, &secrets.operator_token),
     });
     node.federation.set_reader_probe(api.create_reader_probe());
+    sibling_denials::register_handler(&node.transport, api.clone());
     tasks::spawn_tasks(&node);
     node.transport.start(peer_listener);
     tokio::spawn(client_listener.serve(api));
@@ -142,6 +145,7 @@ impl Node {
             started_at,
             disk,
             clock,
+            peer_contact: PeerContact::start(transport.clone(), federation.clone()),
             transport,
             ledgers,
             station,

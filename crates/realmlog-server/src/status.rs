@@ -26,9 +26,6 @@ impl Node {
         let (disk_available_bytes, disk_size_bytes) = file_system.map_or((0, 0), |space| {
             (space.f_bavail * space.f_frsize, space.f_blocks * space.f_frsize)
         });
-        let mut links: Vec<_> =
-            self.transport.list_links().into_iter().map(|link| self.describe_link(link)).collect();
-        links.sort_by(|left, right| left.peer.cmp(&right.peer));
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             organization: record.id,
@@ -41,7 +38,7 @@ impl Node {
             uptime_seconds: self.started_at.elapsed().as_secs(),
             key_epoch: record.key_epoch,
             nodes: record.nodes.clone(),
-            links,
+            links: self.describe_links(self.transport.list_links().into_iter()),
             disk_available_bytes,
             disk_size_bytes,
             consensus,
@@ -50,10 +47,40 @@ impl Node {
         }
     }
 
+    /// Like [`Self::build_status`], but a peer or sibling counts as connected only if it answers,
+    /// and the peers are those of the gateway on every node.
+    pub async fn probe_status(&self) -> NodeStatus {
+        let mut federation = self.federation.get_status();
+        let organizations = Vec::from_iter(federation.peers.iter().map(|peer| peer.organization));
+        let states = self.peer_contact.list_peer_states(&organizations).await;
+        for (peer, state) in federation.peers.iter_mut().zip(states) {
+            (peer.is_connected, peer.lag_commit_count) =
+                (state.is_reachable, state.lag_commit_count);
+        }
+        let probe_link = |status: LinkStatus| match status.link {
+            Link::Sibling(_) => LinkStatus {
+                is_connected: self.peer_contact.is_link_responsive(status.link),
+                ..status
+            },
+            _ => status,
+        };
+        NodeStatus {
+            links: self.describe_links(self.transport.list_links().into_iter().map(probe_link)),
+            federation: serde_json::to_value(federation).unwrap_or_default(),
+            ..self.build_status()
+        }
+    }
+
     /// Returns the directory name of `organization`, or else its id.
     pub fn get_organization_name(&self, organization: &OrganizationId) -> String {
         let record = self.transport.directory().get_organization(organization);
         record.and_then(|record| record.name.clone()).unwrap_or_else(|| organization.to_string())
+    }
+
+    fn describe_links(&self, links: impl Iterator<Item = LinkStatus>) -> Vec<LinkView> {
+        let mut views = Vec::from_iter(links.map(|link| self.describe_link(link)));
+        views.sort_by(|left, right| left.peer.cmp(&right.peer));
+        views
     }
 
     fn describe_link(&self, LinkStatus { link, is_connected, last_error }: LinkStatus) -> LinkView {

@@ -239,6 +239,11 @@ impl Station {
         self.node.evidence.get_bundle(evidence_id).map_err(convert_check_error)
     }
 
+    /// Returns whether this station has learned of a revocation that ends the grant of `bundle`.
+    pub fn is_known_revoked(&self, bundle: &VerifiedBundle) -> Result<bool, Rejection> {
+        self.node.is_known_revoked(bundle)
+    }
+
     /// Returns the bundle id of one of this organization's grants.
     pub fn find_credential_id(&self, grant_id: &GrantId) -> Result<Option<EvidenceId>, Rejection> {
         self.node.find_credential_id(grant_id)

@@ -148,10 +148,32 @@ async def read_events(_: Client, circle: Circle, count: int, after: str | None =
             "cursor": event.cursor,
             "type": event.action["type"],
             "body_status": event.body_status,
-            "text": None if event.content is None else event.text,
+            "text": None if event.body_status == "none" else event.text,
         }
         for event in events
     ]
+
+
+@register_operation
+async def wait_for_stale_reason(_: Client, circle: Circle) -> Any:
+    reasons: asyncio.Queue[str | None] = asyncio.Queue()
+
+    async def read_subscription() -> None:
+        async for _ in circle.subscribe(on_stale=reasons.put_nowait):
+            pass
+
+    task = asyncio.create_task(read_subscription())
+    try:
+        return await reasons.get()
+    finally:
+        task.cancel()
+
+
+@register_operation
+async def list_events(_: Client, circle: Circle, **options: Any) -> Any:
+    page = await circle.list_events(**options)
+    texts = [event.text for event in page.events]
+    return {"texts": texts, "cursor": page.cursor, "has_more": page.has_more}
 
 
 @register_operation

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use realmlog_client::{
-    Client, ClientError, Committed, Content, Context, Credential, EventQuery, RecordView, Result,
+    Client, ClientError, Committed, Content, Context, Credential, EventOrder, EventQuery,
+    RecordView, Result,
 };
 use realmlog_protocol::{CircleId, CircleScope, ExpectedVersion, RealmId, Role, Scope, Selection};
 use serde::Deserialize;
@@ -182,6 +183,33 @@ async fn call_circle(
                 }));
             }
             events.into()
+        }
+        "wait_for_stale_reason" => {
+            let mut subscription = client.subscribe(realm, EventQuery::default());
+            while subscription.get_stale_reason().is_none() {
+                subscription.next_item().await?;
+            }
+            json!(subscription.get_stale_reason())
+        }
+        "list_events" => {
+            let is_reversed = arguments.parse::<Option<bool>>("newest_first")? == Some(true);
+            let parse_cursor = |name| arguments.0[name].as_str().map(|text| text.parse().unwrap());
+            let query = EventQuery {
+                circle: Some(circle),
+                order: if is_reversed { EventOrder::Newest } else { EventOrder::Oldest },
+                after: parse_cursor("after"),
+                before: parse_cursor("before"),
+                author: arguments.parse("author")?,
+                action: arguments.parse("action")?,
+                since: arguments.parse("since")?,
+                until: arguments.parse("until")?,
+                message: arguments.parse("message")?,
+                ..EventQuery::default()
+            };
+            let page = client.collect_events(realm, &query, arguments.parse("limit")?).await?;
+            let texts =
+                Vec::from_iter(page.events.iter().map(|event| event.content.as_ref()?.as_text()));
+            json!({ "texts": texts, "cursor": page.cursor.to_string(), "has_more": page.has_more })
         }
         "put_record" => {
             let (key, value) = (arguments.get_text("key")?, arguments.get_text("value")?);

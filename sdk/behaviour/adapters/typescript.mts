@@ -99,11 +99,35 @@ const OPERATIONS: Record<string, Operation> = {
 
   read_events: async ({ circle, count, after }) => {
     const events = [];
-    for await (const { cursor, action, body_status, content } of circle.subscribe({ after })) {
-      events.push({ cursor, type: action.type, body_status, text: content?.toString() ?? null });
+    for await (const { cursor, action, body_status, text } of circle.subscribe({ after })) {
+      events.push({
+        cursor,
+        type: action.type,
+        body_status,
+        text: body_status === "none" ? null : text,
+      });
       if (events.length === count) break;
     }
     return events;
+  },
+
+  wait_for_stale_reason: async ({ circle }) => {
+    const controller = new AbortController();
+    const { signal } = controller;
+    try {
+      for await (const _ of circle.subscribe({
+        signal,
+        onStale: (reason) => controller.abort(reason),
+      }));
+    } catch (error) {
+      if (!signal.aborted) throw error;
+    }
+    return signal.reason;
+  },
+
+  list_events: async ({ client: _, circle, newest_first: newestFirst, ...options }) => {
+    const { events, cursor, has_more } = await circle.listEvents({ newestFirst, ...options });
+    return { texts: events.map((event) => event.text), cursor, has_more };
   },
 
   put_record: async ({ circle, key, value, expected }) =>

@@ -4,6 +4,7 @@ import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
 import { RealmlogError } from "./errors.js";
 import { generateHex } from "./keys.js";
+import { fetchEvents, type ListEventsOptions } from "./pages.js";
 import {
   type Action,
   CIRCLE_DESCRIPTOR,
@@ -17,11 +18,12 @@ import {
 } from "./protocol.js";
 import { fetchRecord, fetchRecords, followRecords } from "./records.js";
 import type { RealmSession } from "./session.js";
-import { followEvents } from "./subscription.js";
+import { followEvents, type StreamOptions } from "./subscription.js";
 import {
   type Committed,
   type Content,
   createRecord,
+  type EventPage,
   type EventView,
   type Explanation,
   getTimeAfter,
@@ -44,12 +46,11 @@ export interface PutOptions extends DeleteOptions {
   holdUntil?: number | bigint | null;
 }
 
-export interface SubscribeOptions {
+export interface SubscribeOptions extends StreamOptions {
   /** The cursor to start after. The default is the start of the log. */
   after?: string;
   /** Includes every circle of the realm that the signer may read. */
   allCircles?: boolean;
-  signal?: AbortSignal;
 }
 
 /** Returns the body of a new realm or circle, with a random secret. */
@@ -120,8 +121,13 @@ export class Circle {
   }
 
   /** Yields each event once, in order, across node failures. */
-  subscribe({ after, allCircles, signal }: SubscribeOptions = {}): AsyncGenerator<RealmEvent> {
-    return followEvents(this.#session, allCircles ? undefined : this.id, after, signal);
+  subscribe({ after, allCircles, ...options }: SubscribeOptions = {}): AsyncGenerator<RealmEvent> {
+    return followEvents(this.#session, allCircles ? undefined : this.id, after, options);
+  }
+
+  /** Returns the first events that match, in log order or its reverse. */
+  listEvents(options: ListEventsOptions = {}): Promise<EventPage> {
+    return fetchEvents(this.#session, this.id, options);
   }
 
   /** Returns an event of the realm, or fails with `not_found`. */
@@ -142,8 +148,12 @@ export class Circle {
   }
 
   /** Yields the records whose key starts with `prefix`, then every change, with no gap. */
-  watchRecords(prefix = "", signal?: AbortSignal): AsyncGenerator<RealmRecord> {
-    return followRecords(this.#session, this.id, prefix, signal);
+  watchRecords(
+    prefix = "",
+    signal?: AbortSignal,
+    onStale?: StreamOptions["onStale"],
+  ): AsyncGenerator<RealmRecord> {
+    return followRecords(this.#session, this.id, prefix, { signal, onStale });
   }
 
   /** Writes a record. */
@@ -178,7 +188,7 @@ export class Circle {
 
   /** Holds `record` for `holdMs`, or extends a hold. Returns null if the claim lost. */
   claimRecord(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
-    return this.updateRecord(record, record.value ?? "", options);
+    return this.updateRecord(record, record.value ?? record.text, options);
   }
 
   /**

@@ -6,6 +6,7 @@ export { Connection, type ConnectionOptions } from "./connection.js";
 export { connect } from "./contexts.js";
 export { Credential } from "./credential.js";
 export { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
+export type { ListEventsOptions } from "./pages.js";
 export type {
   Action,
   ExpectedVersion,
@@ -15,4 +16,13 @@ export type {
   Receipt,
   Role,
 } from "./protocol.js";
-export type { Author, Committed, Explanation, Head, RealmEvent, RealmRecord } from "./types.js";
+export type {
+  Author,
+  Committed,
+  EventPage,
+  Explanation,
+  Head,
+  RealmEvent,
+  RealmRecord,
+  StaleReason,
+} from "./types.js";

@@ -2,7 +2,7 @@
 
 import { decode, encode } from "./borsh.js";
 import type { Query } from "./connection.js";
-import { convertParseErrors, InvalidResponseError, RealmlogError } from "./errors.js";
+import { convertParseErrors, InvalidResponseError } from "./errors.js";
 import { verifyStateValue } from "./proofs.js";
 import {
   type BodyDigest,
@@ -18,15 +18,12 @@ import {
   STATE_PROOF,
 } from "./protocol.js";
 import type { RealmSession } from "./session.js";
-import { followEvents } from "./subscription.js";
+import { followEvents, type StreamOptions } from "./subscription.js";
 import {
   type BodyStatus,
   type ContentView,
   createRecord,
-  type EventView,
   parseContent,
-  parseEvent,
-  type RealmEvent,
   type RealmRecord,
 } from "./types.js";
 
@@ -56,22 +53,6 @@ function parseRecord(key: string, view: RecordView): RealmRecord {
   return createRecord(key, parseContent(view.value), view.version, view.hold?.until);
 }
 
-/** Repeats a read until the node has the body of each record or event in the response. */
-async function fetchWithBodies<T>(
-  session: RealmSession,
-  path: string,
-  query: Query,
-  listViews: (response: T) => ({ body_status: BodyStatus } | null)[],
-) {
-  const backoff = session.connection.startBackoff();
-  for (;;) {
-    const response = await session.fetchJson<T>(path, query);
-    if (!listViews(response).some((view) => view?.body_status === "unavailable")) return response;
-    const message = `the node has not received a body for ${path}`;
-    await backoff.waitOrThrow(new RealmlogError("replica_behind", message, true));
-  }
-}
-
 /** Checks the record's value against its digest, and returns the hash that the state holds. */
 function computeValueHash(key: string, view: RecordView): string {
   const value = parseContent(view.value);
@@ -89,12 +70,8 @@ export async function fetchRecord(
   hashedKey: string,
 ): Promise<RealmRecord | null> {
   const minCommit = session.minCommit ?? 0;
-  const response = await fetchWithBodies(
-    session,
-    `/circles/${circle}/record`,
-    { key, proof: "true" },
-    (body: RecordResponse) => [body.record],
-  );
+  const path = `/circles/${circle}/record`;
+  const response = await session.fetchJson<RecordResponse>(path, { key, proof: "true" });
   const { record, former_station, head } = response;
   const keyHash = computeHash(RECORD_STATE_KEY, {
     variant: RECORD_VARIANT,
@@ -120,7 +97,7 @@ export async function fetchRecords(session: RealmSession, circle: string, prefix
   const query: Query = { prefix };
   let cursor: string | undefined;
   do {
-    const page = await fetchWithBodies(session, path, query, (body: RecordPage) => body.records);
+    const page = await session.fetchJson<RecordPage>(path, query);
     cursor ??= `${page.head.commit_number}.${MAX_ENTRIES_PER_COMMIT - 1}`;
     for (const view of page.records) {
       if (view.key !== null) records.set(view.hashed_key, parseRecord(view.key, view));
@@ -130,18 +107,11 @@ export async function fetchRecords(session: RealmSession, circle: string, prefix
   return { records, cursor };
 }
 
-async function waitForBody(session: RealmSession, event: RealmEvent): Promise<RealmEvent> {
-  if (event.body_status !== "unavailable") return event;
-  const path = `/events/${event.event_id}`;
-  const listViews = (body: { event: EventView }) => [body.event];
-  return parseEvent((await fetchWithBodies(session, path, {}, listViews)).event);
-}
-
 export async function* followRecords(
   session: RealmSession,
   circle: string,
   prefix: string,
-  signal?: AbortSignal,
+  options?: StreamOptions,
 ): AsyncGenerator<RealmRecord> {
   const { records, cursor } = await fetchRecords(session, circle, prefix);
   // Later pages can already reflect events after `cursor`, and a deletion need not name its key.
@@ -151,16 +121,15 @@ export async function* followRecords(
     yield record;
   }
   records.clear();
-  for await (const received of followEvents(session, circle, cursor, signal)) {
-    const { action } = received;
+  for await (const event of followEvents(session, circle, cursor, options)) {
+    const { action } = event;
     if (action.type !== "record.put" && action.type !== "record.delete") continue;
-    const event = action.type === "record.put" ? await waitForBody(session, received) : received;
     const { key, version: knownVersion } = known.get(action.key) ?? { key: event.key, version: -1 };
     const version = computeRecordVersion(event.cursor);
     if (!key?.startsWith(prefix) || version <= knownVersion) continue;
     if (action.type === "record.delete") {
       known.delete(action.key);
-      yield { ...createRecord(key, null, version), is_deleted: true };
+      yield { key, value: null, text: "", version, hold_until: null, is_deleted: true };
     } else {
       known.set(action.key, { key, version });
       yield createRecord(key, event.content, version, action.hold_until);

@@ -5,10 +5,31 @@ import type { Backoff } from "./backoff.js";
 import type { Connection, Request } from "./connection.js";
 import { ApiError, InvalidResponseError } from "./errors.js";
 import type { RealmSession } from "./session.js";
-import { parseEvent, parseJson, type RealmEvent } from "./types.js";
+import { parseEvent, parseJson, type RealmEvent, type StaleReason } from "./types.js";
 
 const IDLE_TIMEOUT_MS = 9000;
 const MAX_MESSAGE_BYTES = 16 * 1024 * 1024;
+
+export interface StreamOptions {
+  signal?: AbortSignal;
+  /**
+   * Gets the reason when committed events may be delayed, and null when that has ended. The default
+   * emits a process warning.
+   */
+  onStale?: (reason: StaleReason | null) => void;
+}
+
+/** Returns a function that takes each stale reason of a stream and reports the changes. */
+function trackStaleness(realmId: string, onStale: StreamOptions["onStale"]) {
+  let current: StaleReason | null = null;
+  return (reason: StaleReason | null) => {
+    if (reason === current) return;
+    current = reason;
+    if (onStale) onStale(reason);
+    else if (reason)
+      process.emitWarning(`the subscription to realm ${realmId} may be stale: ${reason}`);
+  };
+}
 
 /** Yields each server-sent event. It ends only with an error. */
 async function* readMessages(connection: Connection, request: Request) {
@@ -39,8 +60,9 @@ export async function* followEvents(
   session: RealmSession,
   circle?: string,
   after?: string,
-  signal?: AbortSignal,
+  { signal, onStale }: StreamOptions = {},
 ): AsyncGenerator<RealmEvent> {
+  const setStaleReason = trackStaleness(session.realmId, onStale);
   let position: { after?: string; min_commit?: number } = { after };
   let backoff: Backoff | undefined;
   for (;;) {
@@ -53,8 +75,9 @@ export async function* followEvents(
           position.after = event.cursor;
           yield event;
         } else if (message.event === "progress") {
-          const { cursor, min_commit } = JSON.parse(message.data);
+          const { cursor, min_commit, stale_reason } = JSON.parse(message.data);
           position = { after: cursor, min_commit };
+          setStaleReason(stale_reason ?? null);
         }
       }
     } catch (error) {
@@ -62,6 +85,7 @@ export async function* followEvents(
       if (request.authorization === session.signer.getAuthorization()) {
         backoff ??= session.connection.startBackoff();
         await backoff.waitOrThrow(error);
+        setStaleReason("reconnecting");
       }
     }
   }

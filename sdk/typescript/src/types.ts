@@ -4,11 +4,14 @@
  */
 
 import { parse } from "lossless-json";
+import { RealmlogError } from "./errors.js";
 import type { Action, Basis, Grant, Identity, Receipt } from "./protocol.js";
 
 export type Content = string | Uint8Array;
 export type ContentView = { text: string } | { base64: string } | null;
-export type BodyStatus = "available" | "none" | "unavailable" | "redacted" | "malformed";
+export type BodyStatus = "available" | "none" | "unavailable" | "gone" | "redacted" | "malformed";
+export type StaleReason =
+  "station_unreachable" | "catching_up" | "waiting_for_body" | "realm_stopped" | "reconnecting";
 
 /** An event's signer. Person and agent names are null outside their organization. */
 export interface Author extends Identity {
@@ -59,17 +62,30 @@ export interface RealmEvent {
   key: string | null;
   /** A message, a record's value or a new circle's name. */
   content: Buffer | null;
-  /** `content` as UTF-8 with invalid bytes replaced; empty if there is none. */
-  text: string;
+  /**
+   * `content` as UTF-8 with invalid bytes replaced, or `""` for an event without a body. It is null
+   * if the event has a body that cannot be read; `body_status` says why.
+   */
+  text: string | null;
 }
 export type EventView = Omit<RealmEvent, "content" | "text"> & { content: ContentView };
+
+/** Events in the requested order. If `has_more`, `cursor` is the next `after` or `before`. */
+export interface EventPage {
+  events: RealmEvent[];
+  cursor: string;
+  has_more: boolean;
+}
 
 /** One version of a record. */
 export interface RealmRecord {
   key: string;
-  /** Null if the record is deleted or its body is malformed. */
+  /** Null if the record is deleted, gone or malformed. */
   value: Buffer | null;
-  /** `value` as UTF-8 with invalid bytes replaced; empty if there is none. */
+  /**
+   * `value` as UTF-8 with invalid bytes replaced, or `""` if the record is deleted. Reading it
+   * throws `no_content` if the value is gone or malformed.
+   */
   text: string;
   version: number;
   hold_until: number | null;
@@ -83,7 +99,21 @@ export function createRecord(
   holdUntil: number | bigint | null = null,
 ): RealmRecord {
   const hold_until = holdUntil === null ? null : Number(holdUntil);
-  return { key, value, text: value?.toString() ?? "", version, hold_until, is_deleted: false };
+  const record = {
+    key,
+    value,
+    text: value?.toString() ?? "",
+    version,
+    hold_until,
+    is_deleted: false,
+  };
+  const throwError = () => {
+    const message = `version ${version} of record "${key}" is gone or malformed`;
+    throw new RealmlogError("no_content", message);
+  };
+  return value
+    ? record
+    : Object.defineProperty(record, "text", { get: throwError, enumerable: false });
 }
 
 /** Parses a response. An integer of 2^53 or more, such as an endless hold, becomes a `bigint`. */
@@ -101,7 +131,8 @@ export function parseContent(content: ContentView): Buffer | null {
 
 export function parseEvent(view: EventView): RealmEvent {
   const content = parseContent(view.content);
-  return { ...view, content, text: content?.toString() ?? "" };
+  const text = content?.toString() ?? (view.body_status === "none" ? "" : null);
+  return { ...view, content, text };
 }
 
 /** Returns the protocol time that is `durationMs` from now, by the local clock. */

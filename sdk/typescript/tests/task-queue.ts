@@ -43,7 +43,7 @@ test("each task completes once despite leader failure and revocation", (context)
     assert.deepEqual(results, new Map(listExpectedResults(TASK_COUNT)));
 
     const puts = await readLog(tasks, "record.put");
-    const completions = puts.filter((event) => event.text.startsWith("done "));
+    const completions = puts.filter((event) => event.text?.startsWith("done "));
     assert.deepEqual(completions.map((event) => event.key).sort(), [...results.keys()].sort());
     const agentCount = new Set(completions.map((event) => event.author.agent)).size;
     context.diagnostic(

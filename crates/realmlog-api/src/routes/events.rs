@@ -4,16 +4,17 @@ use axum::Json;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use realmlog_client::{EventDetail, EventPage, EventQuery, ReadQuery};
+use realmlog_client::{BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery};
 use realmlog_protocol::{EventId, RealmId, reject};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::access;
+use crate::body_wait::BodyWait;
 use crate::error::Result;
-use crate::extract::{MAX_PAGE_BYTES, Path, Query, State, resolve_limit};
+use crate::event_pages::PageRequest;
+use crate::extract::{Path, Query, State};
 use crate::reader::{Reader, RealmSource};
-use crate::scan::{Scan, ScanRequest, find_cursor_before, find_start};
 use crate::subscriptions::open_subscription;
 use crate::views::build_head;
 
@@ -33,35 +34,23 @@ async fn list_events(
     Path(realm): Path<RealmId>,
     Query(query): Query<EventQuery>,
 ) -> Result<Json<EventPage>> {
-    let (start, max_events) = (find_start(query.after)?, resolve_limit(query.limit)?);
-    let read = |source: &RealmSource<'_>| {
-        let (circles, head) = source.read_state(|state| {
-            Ok((
-                access::select_readable_circles(state, &reader.bundle, query.circle)?,
-                build_head(state)?,
-            ))
-        })?;
-        // A later commit could have removed the reader, so the page ends at this head.
-        let request = ScanRequest {
-            start,
-            end_commit: head.commit_number + 1,
-            max_events,
-            max_bytes: MAX_PAGE_BYTES,
-        };
-        let Scan { events, skipped_count, next } =
-            source.scan_events(&request, |circle| circles.contains(circle))?;
-        let cursor = find_cursor_before(next).ok_or_else(|| {
-            reject!(ReplicaBehind, "this node cannot read the genesis of realm {realm}")
-        })?;
-        Ok(EventPage {
-            head,
-            events,
-            cursor,
-            skipped_count,
-            has_more: next.commit_number <= head.commit_number,
+    let request = PageRequest::new(query)?;
+    let judge_access = |source: &RealmSource<'_>| {
+        source.read_state(|state| {
+            let circles = access::select_readable_circles(state, &reader.bundle, query.circle)?;
+            Ok((circles, build_head(state)?))
         })
     };
-    reader.read_realm(&state, realm, query.get_required_commit(), read).await.map(Json)
+    let wait = BodyWait::start();
+    loop {
+        let (circles, head) =
+            reader.read_realm(&state, realm, query.get_required_commit(), judge_access).await?;
+        let read = move |source: &RealmSource<'_>| source.read_event_page(&request, &circles, head);
+        match reader.read_in_pool(&state, realm, read).await? {
+            Some(page) => return Ok(Json(page)),
+            None => wait.wait_or_fail(&realm).await?,
+        }
+    }
 }
 
 /// Returns an event with its signed header and delegation chain.
@@ -97,7 +86,14 @@ async fn get_event(
         let chain = state.build_chain_view(&*state.station.resolve_bundle(&header.evidence_id)?)?;
         Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })
     };
-    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+    let wait = BodyWait::start();
+    loop {
+        let detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
+        // The header alone tells a writer its outcome, and is enough to redact a message.
+        if detail.event.body_status != BodyStatus::Unavailable || !wait.wait().await {
+            return Ok(Json(detail));
+        }
+    }
 }
 
 /// Streams the events that the caller may read. `Last-Event-ID` overrides `after`.

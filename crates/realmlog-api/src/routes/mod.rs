@@ -28,6 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) use self::submissions::{decode_batch, submit_batch};
 use crate::ApiState;
+use crate::denials::record_denied_read;
 use crate::error::{ApiError, build_problem_response};
 
 type Routes = OpenApiRouter<Arc<ApiState>>;
@@ -58,6 +59,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
             "/v1/openapi.json",
             get(([(CONTENT_TYPE, "application/json")], render_document(document))),
         )
+        .layer(axum::middleware::from_fn_with_state(state.clone(), record_denied_read))
         .with_state(state)
         .merge(console::build_router())
         .merge(extra_routes)

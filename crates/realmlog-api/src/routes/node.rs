@@ -43,7 +43,7 @@ async fn get_status(state: State, LiveReader(reader): LiveReader) -> Json<Value>
         let check = |state: &RealmState| Ok(access::check_realm(state, &reader.bundle)?);
         RealmSource::open(&state, realm).and_then(|source| source.read_state(check)).is_ok()
     };
-    let mut status = state.node.get_status();
+    let mut status = state.node.fetch_status().await;
     remove_hidden_realms(&mut status, &is_visible);
     status["counters"] = json!(state.station.get_counters());
     Json(status)

@@ -1,7 +1,5 @@
 //! Realms, heads, circles and members.
 
-use std::time::Duration;
-
 use axum::Json;
 use realmlog_client::{
     BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmQuery,
@@ -9,20 +7,15 @@ use realmlog_client::{
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, Identity, Membership, RealmId, Role};
-use tokio::time::{Instant, sleep};
 use utoipa_axum::routes;
 
 use super::Routes;
+use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
 use crate::{ApiState, access};
-
-/// An organization fetches a circle's name and secret only after its first member has joined, so a
-/// listing waits this long for them.
-const DESCRIPTOR_TIMEOUT: Duration = Duration::from_secs(3);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -142,14 +135,14 @@ async fn list_circles(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<CircleList>> {
     let read = |source: &RealmSource<'_>| build_circle_list(source, &reader.bundle);
-    let started_at = Instant::now();
+    // An organization fetches a circle's name and secret only after its first member has joined.
+    let wait = BodyWait::start();
     loop {
         let (list, lacks_descriptor) =
             reader.read_realm(&state, realm, query.min_commit, read).await?;
-        if !lacks_descriptor || started_at.elapsed() >= DESCRIPTOR_TIMEOUT {
+        if !lacks_descriptor || !wait.wait().await {
             return Ok(Json(list));
         }
-        sleep(MIN_POLL_INTERVAL + started_at.elapsed() / 4).await;
     }
 }
 

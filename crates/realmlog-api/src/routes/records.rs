@@ -1,28 +1,21 @@
 //! Records and their state proofs.
 
 use std::ops::Bound;
-use std::sync::Arc;
 
 use axum::Json;
-use futures::future::try_join_all;
 use realmlog_client::{
     BodyStatus, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
 };
 use realmlog_core::{Circle, RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, RealmId, Record, RecordKey, StateKey, reject, require};
-use tokio::sync::Semaphore;
 use utoipa_axum::routes;
 
 use super::Routes;
-use crate::ApiState;
+use crate::body_wait::BodyWait;
 use crate::error::Result;
 use crate::extract::{MAX_PAGE_BYTES, Path, Query, State, resolve_limit};
 use crate::reader::{Reader, RealmSource};
 use crate::views::build_head;
-
-/// Each record is a random read of tens of microseconds. A longer page would delay commits.
-const MAX_RECORDS_PER_TASK: usize = 128;
-const MAX_READER_THREADS: usize = 4;
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(get_record)).routes(routes!(list_records))
@@ -39,20 +32,38 @@ async fn get_record(
     Query(query): Query<RecordQuery>,
 ) -> Result<Json<RecordResponse>> {
     let read = |source: &RealmSource<'_>| read_record(source, &reader.bundle, circle, &query);
-    reader.read_realm(&state, realm, query.min_commit, read).await.map(Json)
+    let wait = BodyWait::start();
+    loop {
+        match reader.read_realm(&state, realm, query.min_commit, read).await? {
+            Some(response) if !response.record.as_ref().is_some_and(is_in_transit) => {
+                return Ok(Json(response));
+            }
+            _ => wait.wait_or_fail(&realm).await?,
+        }
+    }
 }
 
+fn is_in_transit(record: &RecordView) -> bool {
+    record.body_status == BodyStatus::Unavailable
+}
+
+/// Returns `None` if the circle's secret is in transit.
 fn read_record(
     source: &RealmSource<'_>,
     bundle: &VerifiedBundle,
     circle: CircleId,
     query: &RecordQuery,
-) -> Result<RecordResponse> {
+) -> Result<Option<RecordResponse>> {
     source.read_state(|state| Ok(state.check_read(bundle, &circle)?))?;
-    let descriptor = source.get_descriptor(circle)?.map_err(|status| match status {
-        BodyStatus::Malformed => reject!(Malformed, "circle {circle} was created without a secret"),
-        _ => reject!(ReplicaBehind, "this node has not received the secret of circle {circle}"),
-    })?;
+    let descriptor = match source.get_descriptor(circle)? {
+        Ok(descriptor) => descriptor,
+        Err(BodyStatus::Unavailable) => return Ok(None),
+        Err(_) => {
+            return Err(
+                reject!(Malformed, "the secret of circle {circle} is malformed or lost").into()
+            );
+        }
+    };
     let key = descriptor.secret.hash_record_key(&query.key);
     let read = |state: &RealmState| -> Result<_> {
         state.check_read(bundle, &circle)?;
@@ -83,10 +94,10 @@ fn read_record(
         head.commit_number
     );
     let record = record.map(|record| source.build_record_view(key, record)).transpose()?;
-    Ok(RecordResponse { head, record, proof, former_station })
+    Ok(Some(RecordResponse { head, record, proof, former_station }))
 }
 
-/// Returns a page of a circle's records. A record whose key is unavailable matches every prefix.
+/// Returns a page of a circle's records. A record whose key is unknown matches every prefix.
 #[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/records",
     params(("realm" = String, Path), ("circle" = String, Path), RecordListQuery),
     responses((status = OK, body = RecordPage)))]
@@ -104,44 +115,23 @@ async fn list_records(
         Ok((build_head(state)?, selection.unwrap_or_default()))
     };
     let read = |source: &RealmSource<'_>| source.read_state(select);
-    let (head, (selected, next)) = reader.read_realm(&state, realm, query.min_commit, read).await?;
-    let mut records = if selected.len() <= MAX_RECORDS_PER_TASK {
-        build_views(&state, realm, selected)?
-    } else {
-        let build_chunk = |chunk: &[_]| build_views_in_pool(state.0.clone(), realm, chunk.to_vec());
-        let chunks = try_join_all(selected.chunks(MAX_RECORDS_PER_TASK).map(build_chunk)).await?;
-        // A body may have arrived after the last barrier began.
-        reader.authorize(&state).await?;
-        chunks.into_iter().flatten().collect()
-    };
-    records.retain(|view| view.key.as_ref().is_none_or(|key| key.starts_with(&prefix)));
-    Ok(Json(RecordPage { head, records, next }))
-}
-
-fn build_views(
-    state: &ApiState,
-    realm: RealmId,
-    records: Vec<(RecordKey, Record)>,
-) -> Result<Vec<RecordView>> {
-    let views = RealmSource::open(state, realm).and_then(|source| {
-        records.into_iter().map(|(key, record)| source.build_record_view(key, record)).collect()
-    });
-    views.map_err(|error| error.adjust_for_known_realm(&realm))
-}
-
-/// Runs [`build_views`] on a thread that serves no connection.
-async fn build_views_in_pool(
-    state: Arc<ApiState>,
-    realm: RealmId,
-    records: Vec<(RecordKey, Record)>,
-) -> Result<Vec<RecordView>> {
-    static PERMITS: Semaphore = Semaphore::const_new(MAX_READER_THREADS);
-    let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
-    let task = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        build_views(&state, realm, records)
-    });
-    task.await.map_err(|error| reject!(Internal, "cannot read the records: {error}"))?
+    let wait = BodyWait::start();
+    loop {
+        let (head, (selected, next)) =
+            reader.read_realm(&state, realm, query.min_commit, read).await?;
+        let build_views = move |source: &RealmSource<'_>| -> Result<Vec<_>> {
+            selected
+                .into_iter()
+                .map(|(key, record)| source.build_record_view(key, record))
+                .collect()
+        };
+        let mut records = reader.read_in_pool(&state, realm, build_views).await?;
+        if !records.iter().any(is_in_transit) {
+            records.retain(|view| view.key.as_ref().is_none_or(|key| key.starts_with(&prefix)));
+            return Ok(Json(RecordPage { head, records, next }));
+        }
+        wait.wait_or_fail(&realm).await?;
+    }
 }
 
 /// Returns the records of one page, and its last key if more records follow.

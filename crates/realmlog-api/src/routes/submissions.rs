@@ -1,5 +1,7 @@
 //! Submits signed events to the station. They carry their own authority, so no token is needed.
 
+use std::cmp::Reverse;
+
 use axum::body::Body;
 use axum::response::Response;
 use axum::{Extension, Json};
@@ -11,7 +13,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use crate::ApiState;
-use crate::denials::{Attempt, select_denials};
+use crate::denials::{Attempt, MAX_DENIALS, select_denials};
 use crate::error::Result;
 use crate::extract::{JsonBody, State, check_batch_length};
 use crate::reader::LiveReader;
@@ -64,24 +66,13 @@ async fn submit_all(
     outcomes
 }
 
-/// Lists this node's recent refusals of the caller's and the caller's agents' events, newest first.
+/// Lists the recent requests of the caller and the caller's agents that lacked authority, newest first.
 #[utoipa::path(get, path = "/v1/denials", responses((status = OK, body = Vec<Denial>)))]
 async fn list_denials(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<Denial>>> {
-    let mut denials = Vec::new();
-    for (timestamp, Attempt { realm, evidence_id, permission }, error) in
-        state.denials.list_denials()
-    {
-        let Ok(signer) = state.station.resolve_bundle(&evidence_id) else { continue };
-        if signer.list_revocable_links().any(|link| link.grant_id == reader.bundle.grant_id) {
-            let author = state.get_author(&evidence_id)?;
-            denials.push(Denial {
-                timestamp,
-                realm,
-                author,
-                action: permission.to_string(),
-                error,
-            });
-        }
-    }
+    let grant = reader.bundle.grant_id;
+    let mut denials = state.node.fetch_sibling_denials(grant).await;
+    denials.extend(state.list_local_denials(&grant)?);
+    denials.sort_by_key(|denial| Reverse(denial.timestamp));
+    denials.truncate(MAX_DENIALS);
     Ok(Json(denials))
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_client::HEARTBEAT_INTERVAL;
+use realmlog_client::{HEARTBEAT_INTERVAL, StaleReason};
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
@@ -14,6 +14,8 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 
 use super::limits::{Reservation, SubscriptionCounts};
 use super::messages::RecentMessages;
+use super::staleness::StationMonitor;
+use crate::NodeView;
 use crate::error::Result;
 
 /// The streams that may read a chunk of their backlog in one round of the scheduler.
@@ -22,6 +24,7 @@ const MAX_CATCHING_UP_STREAMS: usize = 2;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time between barriers while a subscription is open. They detect a lost majority.
 const BARRIER_INTERVAL: Duration = Duration::from_millis(250);
+const STATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A heartbeat that is due within a second shares the socket write of an event.
 const EARLY_HEARTBEAT_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_sub(Duration::from_secs(1));
@@ -71,6 +74,10 @@ impl Feed {
         now - self.heartbeat.lock().1 >= HEARTBEAT_INTERVAL - BARRIER_INTERVAL
     }
 
+    fn make_heartbeat_due(&self) {
+        self.heartbeat.lock().1 = Instant::now() - HEARTBEAT_INTERVAL;
+    }
+
     /// Publishes a release and returns the number of streams that it wakes.
     fn release_commits(&self, end_commit: u64, authority: Authority) -> u32 {
         let mut heartbeat = self.heartbeat.lock();
@@ -91,6 +98,7 @@ impl Feed {
 pub(crate) struct Hub {
     station: Station,
     ledgers: Ledgers,
+    station_monitor: StationMonitor,
     state: Mutex<HubState>,
     realm_changed: Notify,
     catch_up_permits: Semaphore,
@@ -115,8 +123,9 @@ pub(super) struct FeedHandle {
 }
 
 impl Hub {
-    pub fn start(station: Station, ledgers: Ledgers) -> Arc<Self> {
+    pub fn start(station: Station, ledgers: Ledgers, node: Arc<dyn NodeView>) -> Arc<Self> {
         let hub = Arc::new(Self {
+            station_monitor: StationMonitor::new(node, station.get_organization()),
             station,
             ledgers,
             state: Mutex::default(),
@@ -182,11 +191,31 @@ impl Hub {
         let mut state = self.state.lock();
         let reservation = state.subscriptions.add_subscription(grant)?;
         if !std::mem::replace(&mut state.is_ticking, true) {
-            tokio::spawn(self.clone().run_ticks());
+            let hub = self.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = hub.run_ticks() => {}
+                    () = hub.watch_stations() => {}
+                }
+            });
         }
         let handle = self.register_reader(&mut state, realm, Some(reservation));
         let releases = handle.feed.release.subscribe();
         Ok((handle, releases))
+    }
+
+    /// Updates the reachability of the stations of `realms`. Streams report a change at once.
+    pub(super) async fn check_stations(&self, realms: &[RealmId]) {
+        let stations =
+            realms.iter().filter_map(|realm| Some(self.ledgers.get_head(realm)?.station));
+        if self.station_monitor.check_stations(stations.collect()).await {
+            self.state.lock().feeds.values().for_each(|(feed, _)| feed.make_heartbeat_due());
+        }
+    }
+
+    /// Returns why `realm` may have commits that this node lacks.
+    pub(super) fn get_stale_reason(&self, realm: &RealmId) -> Option<StaleReason> {
+        self.station_monitor.get_stale_reason(realm, self.ledgers.get_head(realm)?.station)
     }
 
     /// Waits behind the other streams that have a backlog, and then behind all runnable tasks.
@@ -221,8 +250,16 @@ impl Hub {
         }
     }
 
+    async fn watch_stations(&self) {
+        loop {
+            tokio::time::sleep(STATION_CHECK_INTERVAL).await;
+            let realms = Vec::from_iter(self.state.lock().feeds.keys().copied());
+            self.check_stations(&realms).await;
+        }
+    }
+
     /// Runs while any subscription is open.
-    async fn run_ticks(self: Arc<Self>) {
+    async fn run_ticks(&self) {
         let mut revocations = self.station.watch_revocation_count();
         let mut last_heartbeat_scan = Instant::now();
         loop {

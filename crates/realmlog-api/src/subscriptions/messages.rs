@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use realmlog_client::EventView;
+use realmlog_client::{BodyStatus, EventView};
 use realmlog_protocol::{CircleId, Cursor};
 use serde::Serialize;
 
@@ -24,6 +24,8 @@ pub(super) struct Chunk {
     pub messages: Vec<Bytes>,
     pub skipped_count: u64,
     pub next: Cursor,
+    /// Whether the body of the event at `next` is in transit.
+    pub is_waiting_for_body: bool,
 }
 
 pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Serialize) -> Bytes {
@@ -53,9 +55,10 @@ pub(super) fn render_chunk(
     end_commit: u64,
     is_selected: impl Fn(&CircleId) -> bool,
 ) -> Result<Chunk> {
-    let scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
+    let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
+    let is_waiting_for_body = scan.stop_at_body_in_transit();
     let messages = scan.events.iter().map(render_event).collect();
-    Ok(Chunk { messages, skipped_count: scan.skipped_count, next: scan.next })
+    Ok(Chunk { messages, skipped_count: scan.skipped_count, next: scan.next, is_waiting_for_body })
 }
 
 /// The rendered events of all circles in the range `start..end` of one realm.
@@ -63,12 +66,18 @@ pub(super) fn render_chunk(
 pub(super) struct RecentMessages {
     start: Cursor,
     end: Cursor,
-    messages: VecDeque<(Cursor, CircleId, Bytes)>,
+    /// An event whose body this node lacked has no rendering.
+    messages: VecDeque<(Cursor, CircleId, Option<Bytes>)>,
     byte_count: usize,
 }
 
+fn count_retained_bytes(rendering: &Option<Bytes>) -> usize {
+    rendering.as_ref().map_or(TYPICAL_MESSAGE_BYTES, Bytes::len)
+}
+
 impl RecentMessages {
-    /// Like [`render_chunk`]. Returns `None` if `start` is before the retained range.
+    /// Like [`render_chunk`]. Returns `None` if `start` is before the retained range, or if the
+    /// first selected event has no rendering.
     pub fn copy_chunk(
         &mut self,
         source: &RealmSource<'_>,
@@ -86,7 +95,8 @@ impl RecentMessages {
             self.extend_range(source, end_commit)?;
         }
         let end = self.end.min(Cursor { commit_number: end_commit, entry_index: 0 });
-        let mut chunk = Chunk { messages: Vec::new(), skipped_count: 0, next: end };
+        let mut chunk =
+            Chunk { messages: Vec::new(), skipped_count: 0, next: end, is_waiting_for_body: false };
         let mut byte_count = 0;
         let first_index = self.messages.partition_point(|(cursor, ..)| *cursor < start);
         for (cursor, circle, bytes) in self.messages.range(first_index..) {
@@ -94,11 +104,14 @@ impl RecentMessages {
                 chunk.next = end.min(*cursor);
                 break;
             }
-            if is_selected(circle) {
-                byte_count += bytes.len();
-                chunk.messages.push(bytes.clone());
-            } else {
-                chunk.skipped_count += 1;
+            match bytes {
+                _ if !is_selected(circle) => chunk.skipped_count += 1,
+                Some(bytes) => {
+                    byte_count += bytes.len();
+                    chunk.messages.push(bytes.clone());
+                }
+                None if chunk.messages.is_empty() => return Ok(None),
+                None => return Ok(Some(Chunk { next: *cursor, ..chunk })),
             }
         }
         Ok(Some(chunk))
@@ -108,13 +121,13 @@ impl RecentMessages {
         while self.byte_count > MAX_RECENT_BYTES
             && let Some((.., bytes)) = self.messages.pop_front()
         {
-            self.byte_count -= bytes.len();
+            self.byte_count -= count_retained_bytes(&bytes);
             self.start = self.messages.front().map_or(self.end, |(cursor, ..)| *cursor);
         }
         let scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
         for event in &scan.events {
-            let bytes = render_event(event);
-            self.byte_count += bytes.len();
+            let bytes = (event.body_status != BodyStatus::Unavailable).then(|| render_event(event));
+            self.byte_count += count_retained_bytes(&bytes);
             self.messages.push_back((event.cursor, event.circle, bytes));
         }
         self.end = scan.next;

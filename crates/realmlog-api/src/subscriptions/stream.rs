@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use axum::body::Body;
 use bytes::Bytes;
 use foldhash::HashSet;
-use realmlog_client::{EventQuery, Problem, Progress};
-use realmlog_protocol::{CircleId, Cursor, RealmId};
+use realmlog_client::{EventQuery, Problem, Progress, StaleReason};
+use realmlog_protocol::{CircleId, Cursor, RealmId, require};
 use tokio::sync::watch;
 
 use super::hub::{FeedHandle, Release};
 use super::messages::{Chunk, render_chunk, render_message};
+use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::scan::{find_cursor_before, find_start};
@@ -39,6 +40,8 @@ struct Subscriber {
     readable_circles: HashSet<CircleId>,
     /// The realm's last change of membership that `readable_circles` reflects.
     authority_change: Option<u64>,
+    /// Set while the body of the event at `position` is in transit.
+    body_wait: Option<BodyWait>,
     skipped_count: u64,
     reported_heartbeat: Option<u64>,
 }
@@ -50,6 +53,11 @@ pub(crate) async fn open_subscription(
     realm: RealmId,
     query: EventQuery,
 ) -> Result<Body> {
+    require!(
+        !query.needs_page(),
+        InvalidRequest,
+        "a subscription takes only `after`, `circle` and `min_commit`; the other parameters select pages"
+    );
     let position = find_start(query.after)?;
     reader.check_mirroring(&api, &realm).await?;
     let wait_result = api.hub.wait_for_commit(realm, query.get_required_commit()).await;
@@ -58,6 +66,7 @@ pub(crate) async fn open_subscription(
     let authority = Ok(Arc::new(reader.authorize(&api).await?));
     wait_result?;
     api.node.wait_for_catch_up(Some(realm)).await?;
+    api.hub.check_stations(&[realm]).await;
     let heartbeat_count = handle.feed.get_heartbeat_count();
     let mut subscriber = Box::new(Subscriber {
         api,
@@ -72,6 +81,7 @@ pub(crate) async fn open_subscription(
         last_current_time: None,
         readable_circles: HashSet::default(),
         authority_change: None,
+        body_wait: None,
         skipped_count: 0,
         reported_heartbeat: None,
     });
@@ -108,6 +118,10 @@ impl Subscriber {
     }
 
     async fn wait_for_chunk(&mut self) -> Result<Vec<Bytes>> {
+        if let Some(wait) = self.body_wait {
+            // A release ends the sleep, because it can carry a heartbeat or a revocation.
+            let _ = tokio::time::timeout(wait.get_poll_interval(), self.releases.changed()).await;
+        }
         if !self.has_backlog() && !self.releases.has_changed().unwrap_or(false) {
             self.handle.feed.waiting_stream_count.fetch_add(1, Ordering::Relaxed);
             self.releases.changed().await.expect("the handle keeps the sender alive");
@@ -129,7 +143,9 @@ impl Subscriber {
         if !self.has_backlog() {
             return Ok(Vec::new());
         }
-        let Chunk { messages, skipped_count, next } = self.read_chunk()?;
+        let Chunk { messages, skipped_count, next, is_waiting_for_body } = self.read_chunk()?;
+        let earlier_wait = self.body_wait.filter(|_| next == self.position);
+        self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
         (self.position, self.skipped_count) = (next, self.skipped_count + skipped_count);
         Ok(messages)
     }
@@ -183,8 +199,14 @@ impl Subscriber {
         self.reported_heartbeat = Some(self.release.heartbeat_count);
         let cursor = find_cursor_before(self.position);
         let min_commit = self.release.end_commit.saturating_sub(1);
-        let progress =
-            Progress { cursor, min_commit, skipped_count: std::mem::take(&mut self.skipped_count) };
+        let is_body_overdue = self.body_wait.is_some_and(BodyWait::has_timed_out);
+        let stale_reason = self.api.hub.get_stale_reason(&self.realm);
+        let progress = Progress {
+            cursor,
+            min_commit,
+            skipped_count: std::mem::take(&mut self.skipped_count),
+            stale_reason: stale_reason.or(is_body_overdue.then_some(StaleReason::WaitingForBody)),
+        };
         render_message("progress", cursor, &progress)
     }
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use realmlog_client::{BodyStatus, Content, MAX_NAME_BYTES, RecordView};
 use realmlog_ledger::{BodyStatus as StoredBody, StoredEntry};
 use realmlog_protocol::{
-    Action, CircleDescriptor, CircleId, Cursor, EventId, Record, RecordBody, RecordKey, decode,
+    Action, Body, CircleDescriptor, CircleId, Cursor, EventId, Record, RecordBody, RecordKey,
+    decode,
 };
 
 use super::MAX_CACHE_ENTRIES;
@@ -41,8 +42,9 @@ impl RealmSource<'_> {
             return Ok(Ok(descriptor.clone()));
         }
         let entry = self.ledger.read_event(&self.realm, &EventId(circle.0))?;
-        let Some(StoredBody::Present(body)) = entry.map(|entry| entry.body) else {
-            return Ok(Err(BodyStatus::Unavailable));
+        let body = match get_body(entry.as_ref()) {
+            Ok(body) => body,
+            Err(status) => return Ok(Err(status)),
         };
         let Ok(CircleDescriptor { secret, name }) = decode(&body.content) else {
             return Ok(Err(BodyStatus::Malformed));
@@ -60,12 +62,11 @@ impl RealmSource<'_> {
     pub fn build_record_view(&self, hashed_key: RecordKey, record: Record) -> Result<RecordView> {
         let entry =
             self.ledger.read_entry(&self.realm, Cursor::from_record_version(record.version))?;
-        let (body, salt) = match &entry {
-            Some(entry @ StoredEntry { body: StoredBody::Present(body), .. }) => {
-                (self.decode_body(entry)?, body.salt)
-            }
-            _ => (DecodedBody::from_status(BodyStatus::Unavailable), [0; 16]),
+        let body = match &entry {
+            Some(entry) => self.decode_body(entry)?,
+            None => DecodedBody::from_status(BodyStatus::Unavailable),
         };
+        let salt = get_body(entry.as_ref()).map_or([0; 16], |body| body.salt);
         Ok(RecordView {
             key: body.key,
             hashed_key,
@@ -80,13 +81,9 @@ impl RealmSource<'_> {
 
     pub(super) fn decode_body(&self, entry: &StoredEntry) -> Result<DecodedBody> {
         let event = &entry.entry.event;
-        let content = match &entry.body {
-            _ if event.body.is_none() => return Ok(DecodedBody::from_status(BodyStatus::None)),
-            StoredBody::Unavailable | StoredBody::Gone => {
-                return Ok(DecodedBody::from_status(BodyStatus::Unavailable));
-            }
-            StoredBody::Redacted => return Ok(DecodedBody::from_status(BodyStatus::Redacted)),
-            StoredBody::Present(body) => &body.content,
+        let content = match get_body(Some(entry)) {
+            Ok(body) => &body.content,
+            Err(status) => return Ok(DecodedBody::from_status(status)),
         };
         Ok(match &event.action {
             Action::RealmCreate(_) | Action::CircleCreate => match decode(content) {
@@ -101,6 +98,18 @@ impl RealmSource<'_> {
             }
             _ => DecodedBody::from_content(content.clone()),
         })
+    }
+}
+
+/// Returns the body of `entry`, or the reason that there is none.
+fn get_body(entry: Option<&StoredEntry>) -> Result<&Body, BodyStatus> {
+    let entry = entry.ok_or(BodyStatus::Unavailable)?;
+    match &entry.body {
+        StoredBody::Present(body) => Ok(body),
+        _ if entry.entry.event.body.is_none() => Err(BodyStatus::None),
+        StoredBody::Unavailable => Err(BodyStatus::Unavailable),
+        StoredBody::Gone => Err(BodyStatus::Gone),
+        StoredBody::Redacted => Err(BodyStatus::Redacted),
     }
 }
 

@@ -65,7 +65,13 @@ impl ApiState {
         grant: Grant,
         expires_at: Option<Timestamp>,
     ) -> Result<GrantView> {
-        Ok(GrantView { id, name: self.find_subject_name(&grant)?, grant, expires_at })
+        Ok(GrantView {
+            id,
+            name: self.find_subject_name(&grant)?,
+            grant,
+            expires_at,
+            is_revoked: false,
+        })
     }
 
     /// Returns the chain from the grant that the root issued to the grant of `bundle`.
@@ -76,7 +82,8 @@ impl ApiState {
 
     pub(crate) fn build_link_view(&self, link: &VerifiedBundle) -> Result<GrantView> {
         let expiry = Grant::find_chain_expiry(link.list_links().map(|link| &link.grant));
-        self.build_grant_view(link.grant_id, link.grant.clone(), expiry)
+        let view = self.build_grant_view(link.grant_id, link.grant.clone(), expiry)?;
+        Ok(GrantView { is_revoked: self.station.is_known_revoked(link)?, ..view })
     }
 
     fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {

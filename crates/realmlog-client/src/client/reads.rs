@@ -5,8 +5,8 @@ use realmlog_protocol::{Action, CircleId, EventId, GrantKind, Identity, Organiza
 use crate::transport::Request;
 use crate::{
     CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery, ExplainRequest,
-    Explanation, GrantQuery, Head, MemberList, OrganizationView, ReadQuery, RealmQuery, RealmView,
-    Result, Subscription, select_by_name,
+    Explanation, GrantQuery, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView, ReadQuery,
+    RealmQuery, RealmView, Result, Subscription, select_by_name,
 };
 
 impl Client {
@@ -54,12 +54,35 @@ impl Client {
         list.inspect(|MemberList { head, .. }| _ = self.observe_head(realm, head))
     }
 
-    /// Returns one page of the events that this client may read.
+    /// Returns one page of the events that this client may read. It can be short, or empty.
     pub async fn list_events(&self, realm: RealmId, query: &EventQuery) -> Result<EventPage> {
         let query =
             EventQuery { min_commit: query.min_commit.max(self.get_min_commit(realm)), ..*query };
         let page = self.get_json(&format!("/v1/realms/{realm}/events"), &query).await;
         page.inspect(|EventPage { head, .. }| _ = self.observe_head(realm, head))
+    }
+
+    /// Joins pages until there are `limit` events or no more match. It ignores `query.limit`.
+    pub async fn collect_events(
+        &self,
+        realm: RealmId,
+        query: &EventQuery,
+        limit: usize,
+    ) -> Result<EventPage> {
+        let read_page = async |query: EventQuery, limit: usize| {
+            let query = EventQuery { limit: Some(limit.min(MAX_PAGE_ITEMS)), ..query };
+            self.list_events(realm, &query).await
+        };
+        let mut result = read_page(*query, limit).await?;
+        while result.events.len() < limit
+            && let Some(query) = query.continue_after(&result)
+        {
+            let mut page = read_page(query, limit - result.events.len()).await?;
+            result.events.append(&mut page.events);
+            let skipped_count = result.skipped_count + page.skipped_count;
+            result = EventPage { events: result.events, skipped_count, ..page };
+        }
+        Ok(result)
     }
 
     /// Returns one event with its signed header and delegation chain.
@@ -86,7 +109,7 @@ impl Client {
         self.fetch_json(Request::post_json("/v1/explain", &request)).await
     }
 
-    /// Returns the node's recent refusals of events signed under this client's grant, newest first.
+    /// Returns the recent denials of requests under this client's grant, newest first.
     pub async fn list_denials(&self) -> Result<Vec<Denial>> {
         self.get_json("/v1/denials", &()).await
     }

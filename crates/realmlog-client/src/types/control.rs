@@ -137,6 +137,9 @@ pub struct GrantView {
     /// When the grant stops working: the earliest expiry from the person down to it.
     #[schema(value_type = Option<u64>)]
     pub expires_at: Option<Timestamp>,
+    /// Whether the grant, or one that it depends on, is known to be revoked.
+    #[serde(default)]
+    pub is_revoked: bool,
 }
 
 /// Selects live grants.

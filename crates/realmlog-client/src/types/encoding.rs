@@ -104,6 +104,28 @@ pub(crate) mod cursor_text {
     }
 }
 
+/// A person as `PERSON_ID@ORGANIZATION_ID`.
+mod identity_text {
+    use realmlog_protocol::Identity;
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(identity: &Identity, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&format_args!("{}@{}", identity.person, identity.organization))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Identity, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let identity = text.split_once('@').and_then(|(person, organization)| {
+            Some(Identity {
+                person: person.parse().ok()?,
+                organization: organization.parse().ok()?,
+            })
+        });
+        identity.ok_or_else(|| Error::custom(format!("{text:?} is not PERSON_ID@ORGANIZATION_ID")))
+    }
+}
+
 /// Defines a `#[serde(with)]` module for `Option<$type>` from the module for `$type`.
 macro_rules! define_optional {
     ($name:ident, $inner:literal, $type:ty) => {
@@ -131,6 +153,7 @@ macro_rules! define_optional {
 }
 
 define_optional!(optional_cursor, "cursor_text", realmlog_protocol::Cursor);
+define_optional!(optional_identity, "identity_text", realmlog_protocol::Identity);
 define_optional!(optional_bundle, "base64_borsh", realmlog_protocol::EvidenceBundle);
 define_optional!(optional_proof, "base64_borsh", realmlog_protocol::StateProof);
 

@@ -1,24 +1,52 @@
 //! Committed events: pages, single events and subscription messages.
 
-use realmlog_protocol::{Action, CircleId, Cursor, EventId, MessageId, SignedEvent, Timestamp};
+use std::fmt;
+
+use realmlog_protocol::{
+    Action, CircleId, Cursor, EventId, Identity, MessageId, Permission, SignedEvent, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::encoding::{cursor_text, optional_cursor};
+use super::encoding::{cursor_text, optional_cursor, optional_identity};
 use super::{Author, Content, GrantView, Head};
 
-/// Selects the events of a page or subscription.
+/// Selects the events of a page. A subscription takes only `after`, `circle` and `min_commit`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
-    /// Start after this cursor, `COMMIT.INDEX`. The default is the start of the log.
+    /// Only events after this cursor, `COMMIT.INDEX`. The default is the start of the log.
     #[serde(default, with = "optional_cursor")]
     #[param(value_type = Option<String>)]
     pub after: Option<Cursor>,
+    /// Only events before this cursor. The default is the end of the log.
+    #[serde(default, with = "optional_cursor")]
+    #[param(value_type = Option<String>)]
+    pub before: Option<Cursor>,
+    /// Which events come first: `oldest`, the default, or `newest`.
+    #[serde(default, skip_serializing_if = "EventOrder::is_default")]
+    #[param(value_type = Option<String>)]
+    pub order: EventOrder,
     /// Only this circle. The default is every circle that the caller may read.
     #[param(value_type = Option<String>)]
     pub circle: Option<CircleId>,
+    /// Only events of this person and their agents, as `PERSON_ID@ORGANIZATION_ID`.
+    #[serde(default, with = "optional_identity")]
+    #[param(value_type = Option<String>)]
+    pub author: Option<Identity>,
+    /// Only events with this type of action, such as `message.post`.
+    #[param(value_type = Option<String>)]
+    pub action: Option<Permission>,
+    /// Only events committed at or after this time, in milliseconds since the Unix epoch.
+    #[param(value_type = Option<u64>)]
+    pub since: Option<Timestamp>,
+    /// Only events committed before this time.
+    #[param(value_type = Option<u64>)]
+    pub until: Option<Timestamp>,
+    /// Only the post with this event id, its edits and its redaction.
+    #[param(value_type = Option<String>)]
+    pub message: Option<EventId>,
     /// The maximum number of events in a page. A subscription ignores it.
     pub limit: Option<usize>,
     /// The read reflects at least this commit, or fails with `replica_behind`.
@@ -26,9 +54,51 @@ pub struct EventQuery {
 }
 
 impl EventQuery {
-    /// Returns the commit that a node needs to serve this query: the cursor's or `min_commit`.
+    /// Returns the commit that a node needs to serve this query: a cursor's or `min_commit`.
     pub fn get_required_commit(&self) -> Option<u64> {
-        self.min_commit.max(self.after.map(|cursor| cursor.commit_number))
+        let last_before = self.before.and_then(|cursor| match cursor.entry_index {
+            0 => cursor.commit_number.checked_sub(1),
+            _ => Some(cursor.commit_number),
+        });
+        self.min_commit.max(self.after.map(|cursor| cursor.commit_number)).max(last_before)
+    }
+
+    /// Returns whether the query has `author`, `action`, `since` or `until`.
+    pub fn has_filter(&self) -> bool {
+        self.author.is_some() || self.action.is_some() || self.since.or(self.until).is_some()
+    }
+
+    /// Returns whether the query has a parameter that a subscription does not take.
+    pub fn needs_page(&self) -> bool {
+        self.has_filter()
+            || self.before.is_some()
+            || self.message.is_some()
+            || !self.order.is_default()
+    }
+
+    /// Returns the query for the page after `page`, or `None` if that was the last.
+    pub fn continue_after(&self, page: &EventPage) -> Option<Self> {
+        page.has_more.then_some(match self.order {
+            EventOrder::Oldest => Self { after: Some(page.cursor), ..*self },
+            EventOrder::Newest => Self { before: Some(page.cursor), ..*self },
+        })
+    }
+}
+
+/// Which events of a query come first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventOrder {
+    /// Log order.
+    #[default]
+    Oldest,
+    /// The reverse of log order.
+    Newest,
+}
+
+impl EventOrder {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
     }
 }
 
@@ -40,8 +110,10 @@ pub enum BodyStatus {
     Available,
     /// The event has no body.
     None,
-    /// This node has not received the body yet.
+    /// The body is still in transit. Only a read of one event by its id gives this.
     Unavailable,
+    /// The body has expired or was lost, and is not expected to arrive.
+    Gone,
     /// The message was redacted.
     Redacted,
     /// The signer's body does not have the layout or record key that the action requires.
@@ -89,18 +161,18 @@ pub struct EventDetail {
     pub chain: Vec<GrantView>,
 }
 
-/// Consecutive events that the caller may read.
+/// The events of a range of the log that match a query and that the caller may read.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct EventPage {
     pub head: Head,
     pub events: Vec<EventView>,
-    /// The `after` value for the next page.
+    /// The `after` value for the next page, or its `before` value if the newest events come first.
     #[serde(with = "cursor_text")]
     #[schema(value_type = String)]
     pub cursor: Cursor,
-    /// The number of events of other circles that this page passed over.
+    /// The number of other events that this page passed over.
     pub skipped_count: u64,
-    /// Whether `cursor` is before the end of the log. A page with more to come can be empty.
+    /// Whether the query's range continues beyond `cursor`. A page with more to come can be empty.
     pub has_more: bool,
 }
 
@@ -115,4 +187,38 @@ pub struct Progress {
     pub min_commit: u64,
     /// The number of events of other circles passed over since the last `progress` message.
     pub skipped_count: u64,
+    /// Why committed events may be delayed. Null while none is known to be.
+    pub stale_reason: Option<StaleReason>,
+}
+
+/// Why a subscription may lack committed events. It delivers them once the cause has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StaleReason {
+    /// The reader's organization gets no answer from the realm's station.
+    StationUnreachable,
+    /// The node is fetching commits.
+    CatchingUp,
+    /// The body of the next event is in transit.
+    WaitingForBody,
+    /// The realm is quarantined or has diverged.
+    RealmStopped,
+    /// The stream broke and the SDK is opening another. A node never sends this.
+    Reconnecting,
+    /// A reason that this version does not know.
+    #[serde(other)]
+    Unknown,
+}
+
+impl fmt::Display for StaleReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::StationUnreachable => "the realm's station is unreachable",
+            Self::CatchingUp => "the node is fetching commits",
+            Self::WaitingForBody => "the node is fetching the next event's body",
+            Self::RealmStopped => "the realm is stopped",
+            Self::Reconnecting => "the connection to the node is lost",
+            Self::Unknown => "the node gave an unknown reason",
+        })
+    }
 }

@@ -107,16 +107,17 @@ pub struct Explanation {
     pub remedy: Option<String>,
 }
 
-/// A recent refusal of an event of the caller's person.
+/// A recent request that was refused because its signer lacked authority.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Denial {
     /// The node's time of the refusal.
     #[schema(value_type = u64)]
     pub timestamp: Timestamp,
+    /// Zero for a read that names no realm.
     #[schema(value_type = String)]
     pub realm: RealmId,
     pub author: Author,
-    /// The action's type, such as `message.post`.
+    /// The action's type, such as `message.post`, or `read`.
     pub action: String,
     #[schema(value_type = RejectionSchema)]
     pub error: Rejection,

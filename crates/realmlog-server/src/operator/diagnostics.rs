@@ -15,7 +15,7 @@ use super::routes::NodeState;
 use super::{Finding, NodeStatus, Severity};
 use crate::node::Node;
 
-const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
+pub(crate) const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_PROBES: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;

@@ -11,6 +11,7 @@ mod station;
 mod types;
 
 pub use client::{Feed, OperatorClient};
+pub(crate) use diagnostics::CLOCK_CHANNEL;
 pub use disk::{DiskUsage, RealmDiskUsage};
 pub use realmlog_station::StationStatus;
 pub(crate) use routes::build_router;

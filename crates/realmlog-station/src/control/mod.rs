@@ -3,6 +3,7 @@
 mod authority;
 mod credentials;
 mod events;
+mod known_revocations;
 mod notices;
 
 pub use authority::AuthorityView;

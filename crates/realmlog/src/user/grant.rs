@@ -403,13 +403,17 @@ pub async fn revoke_grants(
 }
 
 pub fn format_grants(grants: &[GrantView]) -> String {
-    let rows = grants.iter().map(|GrantView { id, name, grant, expires_at }| {
+    let rows = grants.iter().map(|GrantView { id, name, grant, expires_at, is_revoked }| {
         let kind = format!("{:?}", grant.kind).to_lowercase();
         [
             name.clone().unwrap_or_default(),
             kind,
             shorten_id(id),
-            format_expiry(expires_at.or(grant.expires_at)),
+            if *is_revoked {
+                "revoked".to_owned()
+            } else {
+                format_expiry(expires_at.or(grant.expires_at))
+            },
             format_scope(&grant.scope),
         ]
     });

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use realmlog_client::{MAX_TOKEN_LIFETIME, get_time_after};
+use realmlog_client::{
+    Client, Connection, ConnectionOptions, Context, Credential, MAX_TOKEN_LIFETIME, get_time_after,
+};
 use realmlog_protocol::{GrantKind, require};
 use serde_json::json;
 
@@ -12,6 +14,8 @@ use super::Session;
 use super::grant::format_grants;
 use super::input::parse_duration;
 use crate::output::format_expiry;
+
+const ENDPOINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct ConsoleArguments {
@@ -34,7 +38,26 @@ pub async fn print_identity(session: &Session) -> Result<()> {
     session.output.print(&value, format!("{heading}\n\n{}", format_grants(&chain)))
 }
 
-pub fn print_console_link(
+/// Returns the endpoint that is the first to answer an authenticated read.
+async fn find_serving_endpoint<'a>(
+    context: &'a Context,
+    credential: &Credential,
+) -> Result<Option<&'a String>> {
+    let mut reads = Vec::new();
+    for endpoint in &context.endpoints {
+        let options = ConnectionOptions {
+            endpoints: vec![endpoint.clone()],
+            retry_timeout: Duration::ZERO,
+            ..context.load_connection_options()?
+        };
+        let client = Client::new(Connection::new(options)?, credential.clone());
+        reads.push(Box::pin(async move { client.get_own_chain().await.map(|_| endpoint) }));
+    }
+    let result = tokio::time::timeout(ENDPOINT_TIMEOUT, futures::future::select_ok(reads)).await;
+    Ok(result.ok().and_then(Result::ok).map(|(endpoint, _)| endpoint))
+}
+
+pub async fn print_console_link(
     ConsoleArguments { lifetime }: ConsoleArguments,
     session: &Session,
 ) -> Result<()> {
@@ -52,7 +75,13 @@ pub fn print_console_link(
     if !session.output.json {
         eprintln!("the link expires {}", format_expiry(Some(expires_at)));
     }
+    let endpoint = find_serving_endpoint(&context, &credential).await?.unwrap_or_else(|| {
+        let text =
+            "warning: no node serves this credential now; the link is for the first endpoint";
+        session.output.print_notice(&json!({ "warning": "unreachable" }), text);
+        &context.endpoints[0]
+    });
     // A browser does not send the fragment, so the token stays out of access logs.
-    let url = format!("{}/console/#token={token}", context.endpoints[0].trim_end_matches('/'));
+    let url = format!("{}/console/#token={token}", endpoint.trim_end_matches('/'));
     session.output.print(&json!({ "url": url, "token": token, "expires_at": expires_at }), &url)
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use realmlog_client::{Client, EventQuery};
+use realmlog_client::{Client, EventOrder, EventQuery};
 use realmlog_protocol::{ExpectedVersion, GrantKind, Role, require};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::CallToolResult;
@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::circle::list_paths;
-use super::events::{read_events, resolve_query};
+use super::events::resolve_query;
 use super::record::{claim_record, describe_put};
 use super::{Session, explain};
 use crate::exit_status::describe_error;
@@ -43,6 +43,13 @@ struct ReadParameters {
     circle: String,
     /// The `cursor` of an earlier result. The default is the start of the log.
     after: Option<String>,
+    /// Read the newest events first. To continue, pass the returned `cursor` as `before`.
+    #[serde(default)]
+    newest_first: bool,
+    /// Only events before this cursor.
+    before: Option<String>,
+    /// Only this type of action, such as `message.post`.
+    action: Option<String>,
     /// The maximum number of events. The default is 50.
     limit: Option<usize>,
 }
@@ -142,18 +149,25 @@ impl AgentTools {
         .await
     }
 
-    /// Reads committed events in order.
+    /// Reads committed events, oldest first by default.
     #[tool(name = "read", annotations(read_only_hint = true))]
     async fn read_events(&self, Parameters(input): Parameters<ReadParameters>) -> CallToolResult {
         self.run_tool(async {
             let after = input.after.map(|cursor| cursor.parse()).transpose()?;
             let (realm, query) = resolve_query(&self.client, &input.circle, after).await?;
-            Ok(json!(read_events(&self.client, realm, query, resolve_limit(input.limit)).await?))
+            let query = EventQuery {
+                order: if input.newest_first { EventOrder::Newest } else { EventOrder::Oldest },
+                before: input.before.map(|cursor| cursor.parse()).transpose()?,
+                action: input.action.map(|action| action.parse()).transpose()?,
+                ..query
+            };
+            Ok(json!(self.client.collect_events(realm, &query, resolve_limit(input.limit)).await?))
         })
         .await
     }
 
     /// Waits for the next event. Pass the returned `cursor` as `after` to miss none.
+    /// `stale_reason` is not null if events may exist that have not reached you yet.
     #[tool(name = "wait", annotations(read_only_hint = true))]
     async fn wait_for_event(
         &self,
@@ -168,7 +182,7 @@ impl AgentTools {
             let mut subscription = self.client.subscribe(realm, EventQuery { after: Some(after), ..query });
             let timeout = Duration::from_secs(input.timeout_seconds.unwrap_or(DEFAULT_WAIT_SECONDS).min(MAX_WAIT_SECONDS));
             let event = tokio::time::timeout(timeout, subscription.next_event()).await.ok().transpose()?;
-            Ok(json!({ "events": Vec::from_iter(event), "cursor": subscription.get_cursor().unwrap_or(after).to_string() }))
+            Ok(json!({ "events": Vec::from_iter(event), "cursor": subscription.get_cursor().unwrap_or(after).to_string(), "stale_reason": subscription.get_stale_reason() }))
         })
         .await
     }

@@ -115,7 +115,7 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         Command::Context(group) => context::run(group.command, &open(group.session)),
         Command::Mcp(session) => mcp::run(&open(session)).await,
         Command::Console(single) => {
-            identity::print_console_link(single.arguments, &open(single.session))
+            identity::print_console_link(single.arguments, &open(single.session)).await
         }
     }
 }

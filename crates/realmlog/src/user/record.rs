@@ -171,7 +171,7 @@ async fn read_value(
         BodyStatus::Malformed => {
             reject!(Malformed, "version {} of record {key:?} has a malformed body", view.version)
         }
-        _ => reject!(ReplicaBehind, "the node does not have the value of record {key:?}"),
+        _ => reject!(NotFound, "the value of version {} of record {key:?} is gone", view.version),
     })?;
     Ok((view, value))
 }

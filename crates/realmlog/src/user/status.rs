@@ -27,11 +27,12 @@ pub async fn print_status(session: &Session) -> Result<()> {
         ));
     }
     for peer in &federation.peers {
-        // Only the gateway connects to peers.
-        let prefix =
-            if federation.is_gateway && !peer.is_connected { "disconnected, " } else { "" };
+        let state = match peer.is_connected {
+            true => format!("{} commits to apply", peer.lag_commit_count),
+            false => "disconnected".to_owned(),
+        };
         let label = format!("peer {}", format_organization(&directory, peer.organization));
-        fields.push((label, format!("{prefix}{} commits to apply", peer.lag_commit_count)));
+        fields.push((label, state));
     }
     for realm in &federation.realms {
         fields.push((format!("realm {}", shorten_id(realm.realm)), realm.condition.to_string()));

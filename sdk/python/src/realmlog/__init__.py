@@ -10,12 +10,14 @@ from .types import (
     Author,
     Committed,
     Event,
+    EventPage,
     ExpectedVersion,
     Explanation,
     Head,
     Identity,
     Record,
     Role,
+    StaleReason,
 )
 
 __all__ = [
@@ -26,6 +28,7 @@ __all__ = [
     "Connection",
     "Credential",
     "Event",
+    "EventPage",
     "ExpectedVersion",
     "Explanation",
     "Head",
@@ -34,6 +37,7 @@ __all__ = [
     "RealmlogError",
     "Record",
     "Role",
+    "StaleReason",
     "UnknownOutcomeError",
     "connect",
 ]

@@ -8,15 +8,17 @@ from typing import Literal
 from .claims import claim_pending_records
 from .connection import Request
 from .errors import RealmlogError
+from .pages import fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
 from .records import fetch_record, fetch_records, follow_records
 from .session import RealmSession
 from .submission import Draft
-from .subscription import follow_events
+from .subscription import StaleHandler, follow_events
 from .types import (
     Committed,
     Content,
     Event,
+    EventPage,
     ExpectedVersion,
     Explanation,
     Head,
@@ -93,13 +95,52 @@ class Circle:
         return await self.send_action({"type": "member.remove", "member": member})
 
     def subscribe(
-        self, after: str | None = None, *, all_circles: bool = False
+        self,
+        after: str | None = None,
+        *,
+        all_circles: bool = False,
+        on_stale: StaleHandler | None = None,
     ) -> AsyncGenerator[Event, None]:
         """Yield each event after the cursor `after` once, in order, across node failures.
 
-        With `all_circles`, include every circle of the realm that the signer may read.
+        With `all_circles`, include every circle of the realm that the signer may read. `on_stale`
+        gets the reason when committed events may be delayed, and `None` when that has ended.
         """
-        return follow_events(self._session, None if all_circles else self.id, after)
+        return follow_events(self._session, None if all_circles else self.id, after, on_stale)
+
+    async def list_events(
+        self,
+        *,
+        limit: int = 1000,
+        newest_first: bool = False,
+        after: str | None = None,
+        before: str | None = None,
+        author: Identity | None = None,
+        action: str | None = None,
+        since: int | None = None,
+        until: int | None = None,
+        message: str | None = None,
+        all_circles: bool = False,
+    ) -> EventPage:
+        """Return the first `limit` events between the cursors `after` and `before` that match.
+
+        `author` includes the person's agents, and `action` is a type such as `message.post`. The
+        commit time is at least `since` and below `until`. `message` is a post's event id, and
+        selects the post, its edits and its redaction.
+        """
+        return await fetch_events(
+            self._session,
+            limit,
+            newest_first=newest_first,
+            after=after,
+            before=before,
+            circle=None if all_circles else self.id,
+            author=author and f"{author['person']}@{author['organization']}",
+            action=action,
+            since=since,
+            until=until,
+            message=message,
+        )
 
     async def get_event(self, event_id: str) -> Event:
         """Return an event of the realm, or fail with `not_found`."""
@@ -114,9 +155,11 @@ class Circle:
         records, _ = await fetch_records(self._session, self.id, prefix)
         return sorted(records.values(), key=lambda record: record.key)
 
-    def watch_records(self, prefix: str = "") -> AsyncGenerator[Record, None]:
+    def watch_records(
+        self, prefix: str = "", *, on_stale: StaleHandler | None = None
+    ) -> AsyncGenerator[Record, None]:
         """Yield the records whose key starts with `prefix`, then every change, with no gap."""
-        return follow_records(self._session, self.id, prefix)
+        return follow_records(self._session, self.id, prefix, on_stale)
 
     async def put_record(
         self,
@@ -159,7 +202,7 @@ class Circle:
 
     async def claim_record(self, record: Record, *, hold: float) -> Record | None:
         """Hold `record` for `hold` seconds, or extend a hold. Return `None` if the claim lost."""
-        return await self.update_record(record, record.value or b"", hold=hold)
+        return await self.update_record(record, record.get_bytes(), hold=hold)
 
     def claim_records(
         self, is_pending: Callable[[Record], bool], *, hold: float, prefix: str = ""

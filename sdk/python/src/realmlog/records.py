@@ -1,11 +1,10 @@
 """Record reads: proven lookups, listings and list-then-watch."""
 
 import base64
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 from contextlib import aclosing
-from typing import Any
 
-from .errors import InvalidResponseError, RealmlogError, convert_parse_errors
+from .errors import InvalidResponseError, convert_parse_errors
 from .proofs import verify_state_value
 from .protocol import (
     MAX_ENTRIES_PER_COMMIT,
@@ -18,29 +17,13 @@ from .protocol import (
     compute_record_version,
 )
 from .session import RealmSession
-from .subscription import follow_events
-from .types import Record, parse_content, parse_event
+from .subscription import StaleHandler, follow_events
+from .types import Record, parse_content
 
 
 def parse_record(key: str, view: Fields) -> Record:
     hold_until = view["hold"] and view["hold"]["until"]
     return Record(key, parse_content(view["value"]), view["version"], hold_until)
-
-
-async def fetch_with_bodies(
-    session: RealmSession,
-    path: str,
-    list_views: Callable[[Fields], list[Fields | None]],
-    **query: Any,
-) -> Fields:
-    """Repeat a read until the node has the body of each record or event in the response."""
-    backoff = session.connection.start_backoff()
-    while True:
-        response: Fields = await session.fetch_json(path, **query)
-        if not any(view and view["body_status"] == "unavailable" for view in list_views(response)):
-            return response
-        message = f"the node has not received a body for {path}"
-        await backoff.wait_or_raise(RealmlogError("replica_behind", message, retryable=True))
 
 
 def verify_record_body(record: Record, view: Fields) -> None:
@@ -54,9 +37,7 @@ async def fetch_record(
     session: RealmSession, circle: str, key: str, hashed_key: str
 ) -> Record | None:
     min_commit = session.min_commit or 0
-    response = await fetch_with_bodies(
-        session, f"/circles/{circle}/record", lambda body: [body["record"]], key=key, proof="true"
-    )
+    response = await session.fetch_json(f"/circles/{circle}/record", key=key, proof="true")
     view, record, state_value = response["record"], None, None
     with convert_parse_errors(f"the state proof of record {key!r}"):
         if view is not None:
@@ -80,13 +61,7 @@ async def fetch_records(
     records: dict[str, Record] = {}
     cursor = after = None
     while True:
-        page = await fetch_with_bodies(
-            session,
-            f"/circles/{circle}/records",
-            lambda body: body["records"],
-            prefix=prefix,
-            after=after,
-        )
+        page = await session.fetch_json(f"/circles/{circle}/records", prefix=prefix, after=after)
         cursor = cursor or f"{page['head']['commit_number']}.{MAX_ENTRIES_PER_COMMIT - 1}"
         for view in page["records"]:
             if view["key"] is not None:
@@ -97,23 +72,19 @@ async def fetch_records(
 
 
 async def follow_records(
-    session: RealmSession, circle: str, prefix: str
+    session: RealmSession, circle: str, prefix: str, on_stale: StaleHandler | None
 ) -> AsyncGenerator[Record, None]:
     listed, cursor = await fetch_records(session, circle, prefix)
     # Later pages can already reflect events after `cursor`, and a deletion need not name its key.
     known = {hashed_key: (record.key, record.version) for hashed_key, record in listed.items()}
     while listed:
         yield listed.popitem()[1]
-    async with aclosing(follow_events(session, circle, cursor)) as events:
+    async with aclosing(follow_events(session, circle, cursor, on_stale)) as events:
         async for event in events:
             action = event.action
             is_deleted = action["type"] == "record.delete"
             if action["type"] != "record.put" and not is_deleted:
                 continue
-            if event.body_status == "unavailable" and not is_deleted:
-                path = f"/events/{event.event_id}"
-                detail = await fetch_with_bodies(session, path, lambda body: [body["event"]])
-                event = parse_event(detail["event"])
             key, known_version = known.get(action["key"], (event.key, -1))
             version = compute_record_version(event.cursor)
             if key is None or not key.startswith(prefix) or version <= known_version:

@@ -2,7 +2,8 @@
 
 import asyncio
 import json
-from collections.abc import AsyncGenerator
+import logging
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 
 from aiohttp import ClientResponse
@@ -10,10 +11,30 @@ from aiohttp import ClientResponse
 from .connection import Connection, Request, parse_problem
 from .errors import InvalidResponseError, RealmlogError
 from .session import RealmSession
-from .types import Event, parse_event
+from .types import Event, StaleReason, parse_event
 
 IDLE_TIMEOUT_SECONDS = 9
 MAX_MESSAGE_BYTES = 16 * 1024 * 1024
+
+StaleHandler = Callable[[StaleReason | None], object]
+
+
+class StalenessTracker:
+    """Calls a handler when a stream's stale reason changes. The default one logs a warning."""
+
+    def __init__(self, realm_id: str, handler: StaleHandler | None) -> None:
+        self._realm_id, self._handler = realm_id, handler
+        self._reason: StaleReason | None = None
+
+    def set_reason(self, reason: StaleReason | None) -> None:
+        if reason == self._reason:
+            return
+        self._reason = reason
+        if self._handler is not None:
+            self._handler(reason)
+        elif reason is not None:
+            message = "the subscription to realm %s may be stale: %s"
+            logging.getLogger("realmlog").warning(message, self._realm_id, reason)
 
 
 async def parse_messages(response: ClientResponse) -> AsyncGenerator[tuple[bytes, bytes], None]:
@@ -50,10 +71,11 @@ async def read_messages(
 
 
 async def follow_events(
-    session: RealmSession, circle: str | None, after: str | None
+    session: RealmSession, circle: str | None, after: str | None, on_stale: StaleHandler | None
 ) -> AsyncGenerator[Event, None]:
     """Yield the events after the cursor `after`, until access ends or `retry_timeout` passes."""
     min_commit = backoff = None
+    staleness = StalenessTracker(session.realm_id, on_stale)
     while True:
         request = session.create_request(
             "/subscription", circle=circle, after=after, min_commit=min_commit
@@ -69,8 +91,10 @@ async def follow_events(
                     elif name == b"progress":
                         progress = json.loads(data)
                         after, min_commit = progress["cursor"], progress["min_commit"]
+                        staleness.set_reason(progress.get("stale_reason"))
         except RealmlogError as error:
             # A token or grant that has been renewed since the stream opened gets a new attempt.
             if request.authorization == session.signer.get_authorization():
                 backoff = backoff or session.connection.start_backoff()
                 await backoff.wait_or_raise(error)
+                staleness.set_reason("reconnecting")

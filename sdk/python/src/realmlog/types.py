@@ -5,12 +5,16 @@ import time
 from dataclasses import dataclass, field
 from typing import Literal, TypedDict
 
+from .errors import RealmlogError
 from .protocol import Fields, compute_record_version
 
 Content = str | bytes
 ExpectedVersion = int | Literal["any", "absent"]
 Role = Literal["reader", "writer", "admin", "owner"]
-BodyStatus = Literal["available", "none", "unavailable", "redacted", "malformed"]
+BodyStatus = Literal["available", "none", "unavailable", "gone", "redacted", "malformed"]
+StaleReason = Literal[
+    "station_unreachable", "catching_up", "waiting_for_body", "realm_stopped", "reconnecting"
+]
 
 
 class Identity(TypedDict):
@@ -97,14 +101,28 @@ class Event:
     content: bytes | None
 
     @property
-    def text(self) -> str:
-        """`content` as UTF-8 with invalid bytes replaced; empty if there is none."""
-        return (self.content or b"").decode(errors="replace")
+    def text(self) -> str | None:
+        """`content` as UTF-8 with invalid bytes replaced, or `""` for an event without a body.
+
+        It is `None` if the event has a body that cannot be read; `body_status` says why.
+        """
+        if self.content is None:
+            return "" if self.body_status == "none" else None
+        return self.content.decode(errors="replace")
+
+
+@dataclass(slots=True)
+class EventPage:
+    """Events in the requested order. If `has_more`, `cursor` is the next `after` or `before`."""
+
+    events: list[Event]
+    cursor: str
+    has_more: bool
 
 
 @dataclass(slots=True)
 class Record:
-    """One version of a record. `value` is `None` if it is deleted or its body is malformed."""
+    """One version of a record. `value` is `None` if it is deleted, gone or malformed."""
 
     key: str
     value: bytes | None
@@ -114,8 +132,15 @@ class Record:
 
     @property
     def text(self) -> str:
-        """`value` as UTF-8 with invalid bytes replaced; empty if there is none."""
-        return (self.value or b"").decode(errors="replace")
+        """`value` as UTF-8 with invalid bytes replaced, or `""` if the record is deleted."""
+        return self.get_bytes().decode(errors="replace")
+
+    def get_bytes(self) -> bytes:
+        """Return `value`, or fail with `no_content` if it is gone or malformed."""
+        if self.value is None and not self.is_deleted:
+            message = f"version {self.version} of record {self.key!r} is gone or malformed"
+            raise RealmlogError("no_content", message)
+        return self.value or b""
 
 
 def encode_content(content: Content) -> bytes:

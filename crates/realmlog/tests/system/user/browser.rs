@@ -73,23 +73,45 @@ impl Browser {
         retry_until_ok(TIMEOUT, read_text).await.unwrap()
     }
 
+    /// Opens another window and makes it the target of later commands.
+    pub async fn open_window(&self) {
+        let window = self.send_command("/window/new", json!({ "type": "window" })).await;
+        self.send_command("/window", json!({ "handle": window["handle"] })).await;
+    }
+
     /// Clicks the first button inside element `id` that contains `text`.
     pub async fn click_button(&self, id: &str, text: &str) {
-        let locator = json!({ "using": "xpath", "value": format!("//*[@id='{id}']//button[contains(., '{text}')]") });
-        let element = self.send_command("/element", locator).await;
-        let reference = element.as_object().unwrap().values().next().unwrap().as_str().unwrap();
-        self.send_command(&format!("/element/{reference}/click"), json!({})).await;
+        let xpath = format!("//*[@id='{id}']//button[contains(., '{text}')][not(@disabled)]");
+        self.send_to_element(&xpath, "click", json!({})).await;
+    }
+
+    pub async fn type_text(&self, id: &str, text: &str) {
+        self.send_to_element(&format!("//*[@id='{id}']"), "value", json!({ "text": text })).await;
+    }
+
+    /// Retries, because a refresh of the page can create or replace the element.
+    async fn send_to_element(&self, xpath: &str, command: &str, body: Value) {
+        let send = || async {
+            let locator = json!({ "using": "xpath", "value": xpath });
+            let element = self.try_command("/element", &locator).await?;
+            let reference = element.as_object().unwrap().values().next().unwrap().as_str().unwrap();
+            self.try_command(&format!("/element/{reference}/{command}"), &body).await
+        };
+        retry_until_ok(TIMEOUT, send).await.unwrap();
     }
 
     async fn send_command(&self, path: &str, body: Value) -> Value {
+        self.try_command(path, &body).await.unwrap()
+    }
+
+    async fn try_command(&self, path: &str, body: &Value) -> anyhow::Result<Value> {
         let response = create_http_client()
             .post(format!("{}{path}", self.session_url))
-            .json(&body)
+            .json(body)
             .send()
-            .await
-            .unwrap();
-        assert!(response.status().is_success(), "{body}: {:?}", response.text().await);
-        response.json::<Value>().await.unwrap()["value"].take()
+            .await?;
+        ensure!(response.status().is_success(), "{body}: {:?}", response.text().await);
+        Ok(response.json::<Value>().await?["value"].take())
     }
 }
 

@@ -130,8 +130,10 @@ async fn write_only_agent_writes_and_reads_nothing() {
         ErrorCode::OutOfScope
     );
     let sibling = project.create_agent(&project.alice, "sibling", &[Permission::Read]).await;
-    for (reader, expected_count) in [(&agent, 1), (&project.alice, 1), (&sibling, 0)] {
-        assert_eq!(reader.list_denials().await.unwrap().len(), expected_count);
+    let actions = &["message.post", "read"][..];
+    for (reader, expected) in [(&agent, actions), (&project.alice, actions), (&sibling, &[])] {
+        let denials = reader.list_denials().await.unwrap();
+        assert_eq!(Vec::from_iter(denials.iter().map(|denial| &denial.action)), expected);
     }
 }
 

@@ -1,9 +1,13 @@
 //! The web console in a real browser.
 
-use realmlog_protocol::{ExpectedVersion, MessageReference, Permission};
+use std::time::Duration;
 
-use super::Project;
+use realmlog_client::{Client, Connection, ConnectionOptions, Draft, RecordWrite};
+use realmlog_protocol::{Action, ExpectedVersion, MessageReference, Permission};
+use realmlog_testkit::Node;
+
 use super::browser::Browser;
+use super::{HOUR, Project};
 
 const MARKUP: &str = "<img src=x onerror=\"document.title='injected'\"><b>&amp;</b>";
 
@@ -62,5 +66,144 @@ async fn console_shows_live_data_as_text_until_revocation() {
 
     alice.revoke_grant(alice.credential().grant_id()).await.unwrap();
     let page = browser.wait_for_text("body", "Sign in").await;
-    assert!(page.contains("grant_revoked") && !page.contains("result"));
+    assert!(page.contains("has been revoked") && !page.contains("result"));
+}
+
+fn create_link(node: &Node, reader: &Client) -> String {
+    format!("{}/console/#token={}", node.client_url(), reader.credential().create_read_token(HOUR))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs chromium and chromedriver"]
+async fn console_at_a_follower_shows_frozen_and_killed_nodes() {
+    let project = Project::start(3).await;
+    let Project { bob, realm, private, .. } = &project;
+    let (station, own) = (project.federation.organization(0), project.federation.organization(1));
+    let leader = own.wait_for_leader().await.unwrap();
+    let followers = Vec::from_iter(own.nodes().iter().filter(|node| node.id() != leader.id()));
+    let browser = Browser::start().await;
+    browser.open_url(&create_link(followers[0], bob)).await;
+    let wait_for_health = async || {
+        browser.wait_for_text("#station", "3 of 3 connected").await;
+        browser.wait_for_text("#peers", "no lag").await;
+        browser.wait_for_text("#stream-state", "live").await;
+    };
+    let wait_for_outdated_page = async || {
+        browser.wait_for_text("#error", "The node does not answer. This page shows").await;
+        let page = browser.wait_for_text("main", "may be out of date").await;
+        for claim in ["● live", "follower", "leader", "connected", "no lag"] {
+            assert!(!page.contains(claim), "{page}");
+        }
+    };
+    wait_for_health().await;
+
+    let options = ConnectionOptions::new([followers[1].client_url()]);
+    let elsewhere = Client::new(Connection::new(options).unwrap(), bob.credential());
+    elsewhere.post_message(*realm, *private, "denied").await.unwrap_err();
+    browser.wait_for_text("#denials", "not_circle_member").await;
+
+    followers[0].pause().unwrap();
+    wait_for_outdated_page().await;
+    followers[0].resume().await.unwrap();
+    wait_for_health().await;
+
+    followers[1].pause().unwrap();
+    station.nodes().iter().for_each(|node| node.pause().unwrap());
+    browser.wait_for_text("#station", "2 of 3 connected").await;
+    browser.wait_for_text("#peers", "disconnected").await;
+    browser.wait_for_text("#stream-state", "station alpha is unreachable").await;
+
+    followers[0].kill().unwrap();
+    wait_for_outdated_page().await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn console_marks_revoked_grants_and_lists_only_denials() {
+    let project = Project::start(1).await;
+    let Project { alice, bob, realm, tasks, .. } = &project;
+    let (browser, cli) = (Browser::start().await, project.create_cli());
+    let mut agents = Vec::new();
+    for (person, text) in [(alice, "own agent"), (bob, "other agent")] {
+        let agent = project.create_agent(person, "agent", &[Permission::MessagePost]).await;
+        let post = agent.post_message(*realm, *tasks, text).await.unwrap();
+        agents.push((person, text, agent, post.event_id));
+    }
+    browser.open_url(cli.run_json("console").await["url"].as_str().unwrap()).await;
+
+    for (person, text, agent, post) in &agents {
+        browser.click_button("timeline", text).await;
+        browser.wait_for_text("#content", text).await;
+        assert!(!browser.wait_for_text("#chain", "min left").await.contains("revoked"));
+        person.revoke_grant(agent.credential().grant_id()).await.unwrap();
+        assert!(!browser.wait_for_text("#chain", "revoked").await.contains("min left"));
+        let output = cli.build_command(&format!("events shared --id {post}")).output().await;
+        assert!(String::from_utf8(output.unwrap().stdout).unwrap().contains("revoked"));
+    }
+
+    let identity = bob.credential().identity();
+    cli.run_json(&format!("invite {identity} shared/tasks")).await;
+    project.add_context(&cli, "agent", &agents[0].2);
+    cli.assert_failure("post -c agent shared/tasks late", "revoked").await;
+    assert!(!browser.wait_for_text("#denials", "grant_revoked").await.contains("already_member"));
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn console_pages_through_a_quiet_circle_and_its_records_in_many_tabs() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, private, .. } = &project;
+    let texts = (0..250).map(|number| format!("<{number}>"));
+    let texts =
+        texts.chain(["x".repeat(5_000) + "the end", "a\u{202e}b".into(), "שלום abc!".into()]);
+    let drafts = texts.map(|text| Draft::new(*tasks, Action::MessagePost, text));
+    alice.send_all(*realm, drafts.collect()).await.unwrap();
+    let hold = RecordWrite { hold: Some(Duration::from_secs(600)), ..ExpectedVersion::Any.into() };
+    alice.put_record(*realm, *tasks, "job/1", "running", hold).await.unwrap();
+    alice.put_record(*realm, *tasks, "note/1", "idle", ExpectedVersion::Any).await.unwrap();
+    for _ in 0..210 {
+        alice.post_message(*realm, *private, "noise").await.unwrap();
+    }
+    let (browser, organization) = (Browser::start().await, project.federation.organization(0));
+    for _ in 0..7 {
+        browser.open_window().await;
+        browser.open_url(&create_link(organization.node(0), alice)).await;
+        browser.wait_for_text("#stream-state", "live").await;
+    }
+
+    browser.click_button("circles", "tasks").await;
+    let rows = browser.wait_for_text("#timeline", "<249>").await;
+    assert!(
+        rows.contains("a<U+202E>b") && rows.contains("… shortened") && !rows.contains("the end")
+    );
+    let first_row = browser.wait_for_text("#timeline li", "tasks").await;
+    assert!(first_row.get(..10).unwrap().parse::<jiff::civil::Date>().is_ok(), "{first_row}");
+    let expression = "document.querySelector('.content:dir(rtl)').textContent";
+    assert_eq!(browser.evaluate_expression(expression).await, "שלום abc!");
+    browser.click_button("timeline", "shortened").await;
+    browser.wait_for_text("#content", "the end").await;
+    for (button, expected) in [
+        ("Older", "<154>"),
+        ("Older", "circle.create"),
+        ("Newer", "<154>"),
+        ("Newest", "<249>"),
+        ("Oldest", "<0>"),
+    ] {
+        browser.click_button("paging", button).await;
+        browser.wait_for_text("#timeline", expected).await;
+    }
+    browser.wait_for_text("#stream-state", "earlier events").await;
+
+    browser.evaluate_expression("document.getElementById('show-records').click()").await;
+    assert!(
+        browser
+            .wait_for_text("#timeline", "held by alice@alpha, 9 min left")
+            .await
+            .contains("idle")
+    );
+    browser.type_text("prefix", "job").await;
+    assert!(!browser.wait_for_text("#timeline", "running").await.contains("idle"));
+
+    browser.open_url(&format!("{}/console/#token=é", organization.node(0).client_url())).await;
+    browser.wait_for_text("#error", "This sign-in link has expired, is incomplete").await;
 }

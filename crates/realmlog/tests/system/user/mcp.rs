@@ -56,7 +56,7 @@ async fn agent_works_through_every_tool() {
     let cursor = &call("list", json!({})).await["cursor"];
     assert_eq!(
         call("wait", json!({ "timeout_seconds": 0 })).await,
-        json!({ "events": [], "cursor": cursor })
+        json!({ "events": [], "stale_reason": null, "cursor": cursor })
     );
     alice.put_record(*realm, *tasks, "task", "open", ExpectedVersion::Absent).await.unwrap();
     assert_eq!(call("wait", json!({ "after": cursor })).await["events"][0]["key"], "task");

@@ -1,6 +1,7 @@
 //! What people and agents use: the HTTP API, the Rust SDK, the commands, MCP and the console.
 
 mod agents;
+mod bodies;
 mod browser;
 mod commands;
 mod confidentiality;
@@ -10,8 +11,10 @@ mod example;
 mod http;
 mod mcp;
 mod mirror_policy;
+mod pages;
 mod pipelining;
 mod sdk;
+mod staleness;
 mod subscriptions;
 mod tampering;
 

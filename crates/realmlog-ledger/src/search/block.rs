@@ -1,0 +1,134 @@
+//! The circle, signer and action of a fixed range of a realm's entries.
+
+use std::hash::Hash;
+use std::ops::ControlFlow;
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use realmlog_protocol::{CircleId, Cursor, Event, EventId, EvidenceId, Identity, Permission};
+use realmlog_store::StoreError;
+
+use super::SearchIndex;
+use crate::commit_record::MAX_CHUNK_ENTRIES;
+use crate::realm_reader::RealmReader;
+
+/// Block `n` has the entries with the ordinals from `n` times this.
+pub(super) const BLOCK_ENTRIES: u64 = 4_096;
+
+/// One entry of a [`Block`].
+#[derive(Clone, Copy)]
+pub(super) struct Row {
+    pub chunk_location: u64,
+    pub chunk_offset: u8,
+    pub action: Permission,
+    pub circle_index: u16,
+    pub signer_index: u16,
+}
+
+/// A search skips a block whose tables lack its circles or its author.
+pub(super) struct Block {
+    pub rows: Vec<Row>,
+    pub circles: Vec<CircleId>,
+    pub signers: Vec<EvidenceId>,
+    /// The person of each signer, once a search by author has needed them.
+    pub authors: OnceLock<Vec<Identity>>,
+    pub start: Cursor,
+    /// Where the entries after `rows` begin.
+    pub end: Cursor,
+}
+
+impl SearchIndex {
+    /// Returns block `number` of the reader's log with at least `row_count` rows, which must exist.
+    pub(super) fn load_block(
+        &self,
+        reader: &mut RealmReader,
+        number: u64,
+        row_count: usize,
+    ) -> Result<Arc<Block>, StoreError> {
+        let key = (reader.get_log_id(), number);
+        let block = match self.blocks.get(&key) {
+            Some(block) if block.rows.len() >= row_count => return Ok(block),
+            Some(block) => block.extend_rows(reader)?,
+            None => {
+                Block::new(reader.find_position(number * BLOCK_ENTRIES)?).extend_rows(reader)?
+            }
+        };
+        let (heap_bytes, block) = (block.count_heap_bytes(), Arc::new(block));
+        self.blocks.insert(key, block.clone(), heap_bytes);
+        Ok(block)
+    }
+}
+
+impl Block {
+    fn new(start: Cursor) -> Self {
+        let (rows, circles, signers, authors) = Default::default();
+        Self { rows, circles, signers, authors, start, end: start }
+    }
+
+    /// Returns a copy that is full or reaches the reader's head.
+    fn extend_rows(&self, reader: &mut RealmReader) -> Result<Self, StoreError> {
+        let (mut circles, mut signers) = (Table::new(&self.circles), Table::new(&self.signers));
+        let (mut rows, mut end) = (self.rows.clone(), self.end);
+        let is_full = |rows: &[Row]| rows.len() as u64 == BLOCK_ENTRIES;
+        while !is_full(&rows) && end.commit_number <= reader.view.head.number {
+            end = reader.scan_entries(end, |_, entry| {
+                if is_full(&rows) {
+                    return Ok(ControlFlow::Break(()));
+                }
+                let event = &entry.stored.entry.event;
+                rows.push(Row {
+                    chunk_location: entry.chunk_location,
+                    chunk_offset: (entry.position.entry_index as usize % MAX_CHUNK_ENTRIES) as u8,
+                    action: event.action.get_permission(),
+                    circle_index: circles.insert_value(find_body_circle(event)),
+                    signer_index: signers.insert_value(event.evidence_id),
+                });
+                Ok(ControlFlow::Continue(()))
+            })?;
+        }
+        rows.shrink_to_fit();
+        let (circles, signers) = (circles.into_values(), signers.into_values());
+        let has_new_signer = signers.len() > self.signers.len();
+        let authors = if has_new_signer { OnceLock::new() } else { self.authors.clone() };
+        Ok(Self { rows, circles, signers, authors, start: self.start, end })
+    }
+
+    fn count_heap_bytes(&self) -> usize {
+        size_of_val(self.rows.as_slice())
+            + size_of_val(self.circles.as_slice())
+            + self.signers.len() * (size_of::<EvidenceId>() + size_of::<Identity>())
+    }
+}
+
+/// Hashes the event only if it can create a circle.
+fn find_body_circle(event: &Event) -> CircleId {
+    event.get_body_circle(if event.action.is_content() {
+        EventId::ZERO
+    } else {
+        event.compute_id()
+    })
+}
+
+/// Distinct values in order of insertion.
+struct Table<T> {
+    values: Vec<T>,
+    indexes: HashMap<T, u16>,
+}
+
+impl<T: Copy + Eq + Hash> Table<T> {
+    fn new(values: &[T]) -> Self {
+        Self { values: values.to_vec(), indexes: values.iter().copied().zip(0..).collect() }
+    }
+
+    fn insert_value(&mut self, value: T) -> u16 {
+        *self.indexes.entry(value).or_insert_with(|| {
+            self.values.push(value);
+            self.values.len() as u16 - 1
+        })
+    }
+
+    fn into_values(mut self) -> Vec<T> {
+        self.values.shrink_to_fit();
+        self.values
+    }
+}

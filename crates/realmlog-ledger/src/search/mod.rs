@@ -1,0 +1,49 @@
+//! Finding entries and records without reading the whole log.
+//!
+//! The indexes are derived from the log when a read needs them, and are held only in memory, so
+//! applying a commit does no work for them. Every function here may block for a long time.
+
+mod block;
+mod cache;
+mod entries;
+mod message;
+mod ordinals;
+
+use self::block::Block;
+use self::cache::SizedCache;
+pub use self::entries::{EntryFilter, SearchPage, SearchRange};
+use crate::realm_reader::RealmReader;
+
+/// The memory for the blocks of all realms. It holds about 8 million entries.
+const MAX_BLOCK_BYTES: usize = 128 << 20;
+
+/// Identifies one stored copy of a realm. Its log only grows, so an index of it stays valid.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct LogId {
+    ledger_epoch: u64,
+    start_location: u64,
+}
+
+impl RealmReader<'_> {
+    fn get_log_id(&self) -> LogId {
+        LogId { ledger_epoch: self.content.epoch, start_location: self.view.start_location }
+    }
+}
+
+/// The indexes of the recently searched realms of any number of ledgers.
+pub struct SearchIndex {
+    blocks: SizedCache<(LogId, u64), Block>,
+}
+
+impl Default for SearchIndex {
+    fn default() -> Self {
+        Self::with_capacity(MAX_BLOCK_BYTES)
+    }
+}
+
+impl SearchIndex {
+    /// Creates an index with a memory bound in bytes. The bound affects only speed.
+    pub fn with_capacity(block_bytes: usize) -> Self {
+        Self { blocks: SizedCache::new(block_bytes) }
+    }
+}

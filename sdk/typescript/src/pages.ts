@@ -1,0 +1,55 @@
+/** Pages of events, in either direction and with filters. */
+
+import type { Query } from "./connection.js";
+import type { Action, Identity } from "./protocol.js";
+import type { RealmSession } from "./session.js";
+import { type EventPage, type EventView, parseEvent, type RealmEvent } from "./types.js";
+
+const DEFAULT_PAGE_ITEMS = 1000;
+const MAX_PAGE_ITEMS = 10_000;
+
+export interface ListEventsOptions {
+  /** The maximum number of events. The default is 1,000. */
+  limit?: number;
+  newestFirst?: boolean;
+  /** Only events after this cursor. */
+  after?: string;
+  /** Only events before this cursor. */
+  before?: string;
+  /** Only events of this person and their agents. */
+  author?: Identity;
+  action?: Action["type"];
+  /** Only events committed at or after this time. */
+  since?: number;
+  /** Only events committed before this time. */
+  until?: number;
+  /** Only the post with this event id, its edits and its redaction. */
+  message?: string;
+  /** Includes every circle of the realm that the signer may read. */
+  allCircles?: boolean;
+}
+
+type PageView = Omit<EventPage, "events"> & { events: EventView[] };
+
+/** Joins the node's pages, which can be short, until there are `limit` events or no more. */
+export async function fetchEvents(
+  session: RealmSession,
+  circle: string,
+  { limit = DEFAULT_PAGE_ITEMS, newestFirst, author, allCircles, ...filters }: ListEventsOptions,
+): Promise<EventPage> {
+  const events: RealmEvent[] = [];
+  const query: Query = {
+    ...filters,
+    order: newestFirst ? "newest" : "oldest",
+    circle: allCircles ? undefined : circle,
+    author: author && `${author.person}@${author.organization}`,
+  };
+  for (;;) {
+    query.limit = Math.min(limit - events.length, MAX_PAGE_ITEMS);
+    const page = await session.fetchJson<PageView>("/events", query);
+    const { cursor, has_more } = page;
+    events.push(...page.events.map(parseEvent));
+    if (events.length >= limit || !has_more) return { events, cursor, has_more };
+    query[newestFirst ? "before" : "after"] = cursor;
+  }
+}
