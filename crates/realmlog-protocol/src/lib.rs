@@ -12,6 +12,7 @@ mod encoding;
 mod error;
 mod event;
 mod evidence;
+mod generation;
 mod grant;
 mod ids;
 mod key_standing;
@@ -35,6 +36,7 @@ pub use encoding::{Domain, FORMAT_VERSION, decode, encode};
 pub use error::{ErrorCode, Rejection};
 pub use event::{Basis, Event, SignedEvent, Submission};
 pub use evidence::{EvidenceBundle, EvidenceObject, GrantEvidence, RevocationEntry};
+pub use generation::Generation;
 pub use grant::{Grant, GrantKind, GrantTerms, hash_name};
 pub use ids::{
     Actor, AgentId, CircleId, EventId, EvidenceId, GrantId, Identity, MessageId, OrganizationId,

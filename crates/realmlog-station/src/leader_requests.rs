@@ -107,7 +107,7 @@ impl Node {
             ),
             LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
             LeaderRequest::SkipUnreachableOrganizations => encode(
-                &self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
+                &self.resume_signing(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
             ),
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
         })

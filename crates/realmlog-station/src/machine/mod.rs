@@ -5,6 +5,7 @@ mod commits;
 mod control;
 mod entries;
 mod entry_list;
+mod generations;
 mod grouping;
 mod import;
 mod proposal;
@@ -19,6 +20,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
+pub(crate) use generations::read_generation;
 pub(crate) use grouping::GroupedEntries;
 pub(crate) use proposal::{
     Applied, Command, EntryPosition, EntryWithBody, Proposal, ProposalContext, list_entry_evidence,
@@ -273,6 +275,7 @@ impl Machine {
                 self.import_run(batch, *run, bodies, is_last)?
             }
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
+            Command::BeginGenerations => self.begin_generations(batch)?,
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

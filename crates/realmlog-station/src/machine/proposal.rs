@@ -81,6 +81,8 @@ pub(crate) enum Command {
     /// Control events, each with the key under which its signatures hold and, for a `Revoke`, the
     /// agent that the leader found for its grant.
     Control(Vec<(SignedControlEvent, PublicKey, Option<AgentLineage>)>),
+    /// Marks the realms whose lost commits no peer could return, before a recovering station signs.
+    BeginGenerations,
 }
 
 impl From<Command> for Proposal {

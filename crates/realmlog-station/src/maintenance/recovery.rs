@@ -7,14 +7,17 @@ use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
-    RealmId, Rejection, decode, encode, reject, require,
+    AuthorityCheckpoint, EvidenceId, EvidenceObject, Generation, KeyEpoch, KeyStanding,
+    OrganizationId, RealmId, Rejection, decode, encode, reject, require,
 };
 use realmlog_transport::{Channel, Frame, Link, Session};
 
+use crate::Station;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{Command, Proposal, RecoveryProgress, SignedCheckpoint};
+use crate::machine::{
+    Command, Proposal, RecoveryProgress, SignedCheckpoint, StationState, read_generation,
+};
 use crate::node::Node;
 
 /// An empty request to a peer, which answers with the caller's own checkpoints that it holds.
@@ -44,13 +47,20 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
     {
         if organizations.is_empty() {
             tracing::info!("the station has recovered from all its peers");
-            return node.advance_recovery(RecoveryProgress::Completed).await;
+            return node.resume_signing(RecoveryProgress::Completed).await;
         }
         let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
         let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
         results.into_iter().collect::<Result<(), _>>()?;
     }
     Ok(())
+}
+
+impl Station {
+    /// Returns how clients' tokens derive from the commit numbers of `realm`.
+    pub fn get_generation(&self, realm: &RealmId) -> Generation {
+        read_generation(&self.node.ledgers.governed, realm)
+    }
 }
 
 impl Node {
@@ -75,7 +85,18 @@ impl Node {
         self.replicate_command(Command::Halt { max_key_epoch }, Priority::High).await.map(drop)
     }
 
-    pub async fn advance_recovery(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
+    /// Lets the station sign again with `progress`, once no realm can reuse a position unnoticed.
+    pub async fn resume_signing(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
+        require!(
+            self.has_machine_version(StationState::LINEAGE_VERSION)?,
+            StationUnavailable,
+            "a recovery ends only once every node of the station runs this version"
+        );
+        self.replicate_command(Command::BeginGenerations, Priority::High).await?;
+        self.advance_recovery(progress).await
+    }
+
+    async fn advance_recovery(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
         self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await.map(drop)
     }
 
