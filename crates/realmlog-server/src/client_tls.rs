@@ -1,7 +1,7 @@
 //! TLS for clients: the operator's certificate, or one from the organization's built-in authority.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_ASN1_SIGNING, EcdsaKeyPair};
@@ -73,10 +73,13 @@ pub(crate) struct ClientTls {
     acceptor: TlsAcceptor,
     files: Option<TlsConfig>,
     loaded_at: Instant,
+    /// Of the certificate file, before it was last loaded.
+    modified_at: Option<SystemTime>,
 }
 
 impl ClientTls {
     pub fn new(config: &NodeConfig, secrets: &NodeSecrets, client_url: &str) -> Result<Self> {
+        let modified_at = config.tls.as_ref().and_then(read_modification_time);
         let acceptor = match &config.tls {
             Some(files) => load_acceptor(files)?,
             None => {
@@ -85,15 +88,17 @@ impl ClientTls {
                 authority.issue_acceptor(list_host_names(config, client_url))?
             }
         };
-        Ok(Self { acceptor, files: config.tls.clone(), loaded_at: Instant::now() })
+        Ok(Self { acceptor, files: config.tls.clone(), loaded_at: Instant::now(), modified_at })
     }
 
-    /// Returns the acceptor for a new connection. A renewed certificate needs no restart.
+    /// Returns the acceptor for a new connection. A renewed certificate needs no restart, and is
+    /// served at once because operator commands accept no other.
     pub fn get_acceptor(&mut self) -> TlsAcceptor {
         if let Some(files) = &self.files
-            && self.loaded_at.elapsed() >= RELOAD_INTERVAL
+            && let modified_at = read_modification_time(files)
+            && (modified_at != self.modified_at || self.loaded_at.elapsed() >= RELOAD_INTERVAL)
         {
-            self.loaded_at = Instant::now();
+            (self.loaded_at, self.modified_at) = (Instant::now(), modified_at);
             match load_acceptor(files) {
                 Ok(acceptor) => self.acceptor = acceptor,
                 Err(error) => tracing::warn!("keeping the previous TLS certificate: {error:#}"),
@@ -101,6 +106,10 @@ impl ClientTls {
         }
         self.acceptor.clone()
     }
+}
+
+fn read_modification_time(files: &TlsConfig) -> Option<SystemTime> {
+    files.certificate_file.metadata().and_then(|metadata| metadata.modified()).ok()
 }
 
 /// Lists the published host, and the addresses that operator commands on this machine use.

@@ -118,11 +118,16 @@ impl IdentityDirectory {
             operator_token.len()
         );
         Ok(NodeSecrets {
-            station: read_json_file(&self.0.join(STATION_FILE))?,
+            station: self.load_station_secret().context(
+"if the station key is lost, see `realmlog station request-key` and `install-key --local`")?,
             operator_token,
             client_authority_key_pem: self.read_text(CLIENT_AUTHORITY_KEY_FILE)?,
             client_authority_certificate_pem: self.read_text(CLIENT_AUTHORITY_CERTIFICATE_FILE)?,
         })
+    }
+
+    pub fn load_station_secret(&self) -> Result<StationSecret> {
+        Ok(read_json_file(&self.0.join(STATION_FILE))?)
     }
 
     pub fn save_secrets(&self, secrets: &NodeSecrets) -> Result<()> {

@@ -1,15 +1,18 @@
 //! The client of one node's operator routes.
 
+mod pinned_certificate;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use realmlog_client::Problem;
 use realmlog_protocol::{RealmId, Rejection, decode};
-use reqwest::{Certificate, RequestBuilder, Response};
+use reqwest::{Certificate, ClientBuilder, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::pinned_certificate::build_pinned_config;
 use super::{BodyCounts, Counters, Faults, FeedRecord, HeadView, NodeStatus};
 use crate::config::NodeConfig;
 
@@ -29,18 +32,23 @@ impl OperatorClient {
     pub fn new(url: &str, token: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
         let roots =
             Certificate::from_pem_bundle(ca_certificate_pem.unwrap_or_default().as_bytes())?;
-        let builder = reqwest::Client::builder().no_proxy();
+        let builder = reqwest::Client::builder();
         let builder = if url.starts_with("https:") {
             builder.tls_certs_merge(roots)
         } else {
             // Skips loading the system's roots, which takes milliseconds.
             builder.tls_certs_only([])
         };
-        let url = url.trim_end_matches('/').to_owned();
-        Ok(Self { http: builder.build()?, url, token: token.to_owned(), timeout: DEFAULT_TIMEOUT })
+        Self::from_builder(builder, url, token)
     }
 
-    /// Creates a client of the node that `config` describes, from that node's own files.
+    fn from_builder(builder: ClientBuilder, url: &str, token: &str) -> Result<Self> {
+        let (http, url) = (builder.no_proxy().build()?, url.trim_end_matches('/').to_owned());
+        Ok(Self { http, url, token: token.to_owned(), timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// Creates a client of the node that `config` describes, from that node's own files. It uses
+    /// the listen address, because the published one may be out of date.
     pub fn from_config(config: &NodeConfig) -> Result<Self> {
         let secrets = config.identity().load_secrets()?;
         let mut address = config.client_listen_address;
@@ -49,19 +57,16 @@ impl OperatorClient {
             IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
             _ => {}
         }
-        let url = if config.tls.is_some() {
-            // The operator's certificate is valid only for the published host name.
-            let directory = config.identity().load_directory()?;
-            let nodes =
-                &directory.find_entry(secrets.station.compute_organization_id())?.addresses.nodes;
-            let node = nodes.iter().find(|node| node.index == config.node_index);
-            node.context("this node is not in its organization's directory entry")?
-                .client_url
-                .clone()
-        } else {
-            format!("{}://{address}", if config.uses_client_tls() { "https" } else { "http" })
-        };
-        Self::new(&url, &secrets.operator_token, Some(&secrets.client_authority_certificate_pem))
+        let url =
+            format!("{}://{address}", if config.uses_client_tls() { "https" } else { "http" });
+        let token = &secrets.operator_token;
+        match &config.tls {
+            Some(files) => {
+                let tls = build_pinned_config(&files.certificate_file)?;
+                Self::from_builder(ClientBuilder::new().tls_backend_preconfigured(tls), &url, token)
+            }
+            None => Self::new(&url, token, Some(&secrets.client_authority_certificate_pem)),
+        }
     }
 
     /// Returns a client whose requests fail after `timeout` instead of 30 seconds.

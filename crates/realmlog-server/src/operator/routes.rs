@@ -42,6 +42,7 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/scrub", post(async |State(node): NodeState| Json(node.scrubber.request_scrub())))
         .route("/diagnostics", get(diagnostics::run_diagnostics))
         .route("/directory", get(membership::list_members).post(membership::import_directory))
+        .route("/directory/file", get(async |State(node): NodeState| Json(node.export_directory())))
         .route("/invitations", post(membership::create_invitation).layer(invitations.clone()))
         .route("/nodes", post(membership::set_address))
         .route("/nodes/{index}/removal", post(membership::remove_node))

@@ -10,7 +10,7 @@ use realmlog_protocol::{
     KeyStanding, Signable, Signed, SigningKey, StationIdentity, judge_key, reject,
 };
 use realmlog_server::identity::DirectoryFile;
-use realmlog_server::operator::MemberView;
+use realmlog_server::operator::{MemberView, OperatorClient};
 use realmlog_transport::{
     ConsortiumMembership, ConsortiumRoot, DirectoryEntry, check_organization_name,
 };
@@ -59,7 +59,8 @@ pub enum Command {
         #[command(flatten)]
         files: ConsortiumFiles,
     },
-    /// Give a running node the directory file that admits its organization, or a later one
+    /// Give a running node the directory file that admits its organization, or a later one, and
+    /// write the organization's own addresses to the file if they have changed
     #[command(visible_alias = "update")]
     Join {
         directory_file: PathBuf,
@@ -90,11 +91,6 @@ impl ConsortiumFiles {
         );
         Ok(key)
     }
-
-    fn save_directory(&self, directory: &DirectoryFile) -> Result<()> {
-        write_json_file(&self.directory_file, directory)?;
-        Ok(make_file_public(&self.directory_file)?)
-    }
 }
 
 pub async fn run(command: Command, json: bool) -> Result<()> {
@@ -114,7 +110,12 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::Join { directory_file, config } => {
             let directory: DirectoryFile = read_json_file(&directory_file)?;
-            config.connect()?.post("/operator/directory", &directory).await?
+            let node = config.connect()?;
+            let members = node.post("/operator/directory", &directory).await?;
+            if let Err(error) = record_own_addresses(&node, directory, &directory_file).await {
+                eprintln!("the node has the file's entries, but the file lacks its own: {error:#}");
+            }
+            members
         }
         Command::List(config) => config.connect()?.get("/operator/directory").await?,
     };
@@ -129,16 +130,40 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         .print(&members, members.iter().map(format_member).collect::<Vec<_>>().join("\n"))
 }
 
+/// Organizations that have all moved can reach each other only through the file.
+async fn record_own_addresses(
+    node: &OperatorClient,
+    mut file: DirectoryFile,
+    path: &Path,
+) -> Result<()> {
+    let organization = node.get_status().await?.organization;
+    let current: DirectoryFile = node.get("/operator/directory/file").await?;
+    let addresses = &current.find_entry(organization)?.addresses;
+    let is_outdated = |entry: &&mut DirectoryEntry| {
+        entry.addresses.identity.genesis == addresses.identity.genesis
+            && entry.addresses.nodes != addresses.nodes
+    };
+    let Some(entry) = file.entries.iter_mut().find(is_outdated) else { return Ok(()) };
+    entry.addresses = addresses.clone();
+    save_directory_file(path, &file)?;
+    eprintln!("wrote this organization's new addresses to {}", path.display());
+    Ok(())
+}
+
+fn save_directory_file(path: &Path, directory: &DirectoryFile) -> Result<()> {
+    write_json_file(path, directory)?;
+    Ok(make_file_public(path)?)
+}
+
 fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
     check_path_is_unused(&files.directory_file)?;
     let key = SigningKey::generate();
     save_offline_key(&files.key_file, &key)?;
     let (entries, roots) = (Vec::new(), Vec::new());
-    files.save_directory(&DirectoryFile {
-        consortium_key: Some(key.public_key()),
-        entries,
-        roots,
-    })?;
+    save_directory_file(
+        &files.directory_file,
+        &DirectoryFile { consortium_key: Some(key.public_key()), entries, roots },
+    )?;
     let text = format!(
         "Each organization passes this to `realmlog init`:\n--consortium-key {}",
         key.public_key()
@@ -231,7 +256,7 @@ fn confirm_root(
         statement.version = statement.version.max(earlier.version.saturating_add(1));
     }
     directory.roots.push(statement.sign(&files.load_key(&directory)?));
-    files.save_directory(&directory)?;
+    save_directory_file(&files.directory_file, &directory)?;
     let text = format!(
         "Confirmed root {id}, generation {generation}, of {name}. Check with {name} that this is its root.\n\
          Then send {} to any member for `realmlog consortium update`.",
@@ -257,5 +282,5 @@ fn save_membership(
     let membership = ConsortiumMembership { organization, name, version }.sign(&key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
     directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });
-    files.save_directory(&directory)
+    save_directory_file(&files.directory_file, &directory)
 }

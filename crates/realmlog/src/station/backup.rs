@@ -50,7 +50,7 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
     let byte_count = fs::metadata(&path)?.len();
     output.print(
         &json!({ "organization": header.organization, "time": header.time, "byte_count": byte_count }),
-        format!("wrote and verified {} ({}), as of {}", path.display(), HumanBytes(byte_count), format_time(header.time)),
+        format!("wrote and verified {} ({}), as of {}\nit holds no keys: also keep a copy of each node's node.toml and identity/", path.display(), HumanBytes(byte_count), format_time(header.time)),
     )
 }
 

@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
 use realmlog_protocol::{
-    AuthorityCheckpoint, KeyEpoch, RealmId, Resume, RootRotation, Signable, Signed, SigningKey,
-    StationCertificate, StationIdentity, hash_root_key,
+    AuthorityCheckpoint, KeyEpoch, PublicKey, RealmId, Resume, RootRotation, Signable, Signed,
+    SigningKey, StationCertificate, StationIdentity, hash_root_key,
 };
+use realmlog_server::config::NodeConfig;
 use realmlog_server::identity::StationSecret;
-use realmlog_server::operator::HeadView;
+use realmlog_server::operator::{HeadView, OperatorClient};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -53,6 +54,18 @@ pub struct CertifyArguments {
     output: PathBuf,
 }
 
+/// The file that `station request-key` writes.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a file of `realmlog station request-key`")]
+enum RequestFile {
+    Station(Box<KeyRequest>),
+    /// From a node without its key file, which alone says whose node it is. It lists the identities
+    /// in the node's directory, and the root key selects one.
+    LostKey {
+        identities: Vec<StationIdentity>,
+    },
+}
+
 #[derive(Serialize, Deserialize)]
 struct KeyRequest {
     identity: StationIdentity,
@@ -76,27 +89,67 @@ impl CertifiedKey {
 }
 
 pub async fn write_request(arguments: RequestArguments, output: Output) -> Result<()> {
-    let node = arguments.config.connect()?;
+    let config = arguments.config.load()?;
+    let request = match config.identity().load_station_secret() {
+        Ok(_) => RequestFile::Station(Box::new(fetch_request(&config, arguments.resume).await?)),
+        Err(error) => {
+            ensure!(arguments.resume.is_empty(), "--resume needs a node with its key: {error:#}");
+            let entries = config.identity().load_directory()?.entries.into_iter();
+            eprintln!("{error:#}; requesting a key for a node that has lost its own");
+            let identities = entries.map(|entry| entry.addresses.content.identity).collect();
+            RequestFile::LostKey { identities }
+        }
+    };
+    write_json_file(&arguments.output, &request)?;
+    make_file_public(&arguments.output)?;
+    let path = arguments.output.display();
+    output.print(&request, format!("wrote {path}; where the root key is, run: realmlog station certify {path} --root-key FILE --output FILE"))
+}
+
+async fn fetch_request(config: &NodeConfig, resumed_realms: Vec<RealmId>) -> Result<KeyRequest> {
+    let node = OperatorClient::from_config(config)?;
     let checkpoint = get_station_status(&node).await?.checkpoint;
     let needs_recovery = is_recovery_needed(&node).await?;
     let mut resumed_heads = Vec::new();
-    for realm in arguments.resume {
+    for realm in resumed_realms {
         let head =
             node.get_head(realm).await?.filter(|head| head.station == checkpoint.organization);
         resumed_heads.push(
             head.with_context(|| format!("this organization is not the station of realm {realm}"))?,
         );
     }
-    let request = KeyRequest {
-        identity: node.get("/operator/station/identity").await?,
-        checkpoint,
-        resumed_heads,
-        needs_recovery,
+    let identity = node.get("/operator/station/identity").await?;
+    Ok(KeyRequest { identity, checkpoint, resumed_heads, needs_recovery })
+}
+
+/// Builds the request of the organization that `root_key` belongs to. The new key epoch begins with
+/// the revocations of the previous certificate, which every later log extends.
+fn build_lost_key_request(
+    identities: Vec<StationIdentity>,
+    root_key: &PublicKey,
+) -> Result<KeyRequest> {
+    let commitment = hash_root_key(root_key);
+    let has_root_key = |StationIdentity { genesis, rotations, .. }: &StationIdentity| {
+        genesis.root_key == *root_key
+            || genesis.next_root_key_hash == commitment
+            || rotations.iter().any(|rotation| rotation.next_root_key_hash == commitment)
     };
-    write_json_file(&arguments.output, &request)?;
-    make_file_public(&arguments.output)?;
-    let path = arguments.output.display();
-    output.print(&request, format!("wrote {path}; where the root key is, run: realmlog station certify {path} --root-key FILE --output FILE"))
+    let mut matches = identities.into_iter().filter(has_root_key);
+    let identity =
+        matches.next().context("--root-key belongs to no organization of the request")?;
+    // Another organization can commit to any public key.
+    ensure!(
+        matches.next().is_none(),
+        "several organizations name --root-key; delete the others from the request"
+    );
+    let station = identity.verify()?;
+    let checkpoint = AuthorityCheckpoint {
+        organization: station.organization,
+        station_certificate: station.certificate_id,
+        revocation_count: identity.certificate.revocation_count,
+        revocation_hash: identity.certificate.revocation_hash,
+    };
+    Ok(KeyRequest { identity, checkpoint, resumed_heads: Vec::new(), needs_recovery: None })
 }
 
 pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()> {
@@ -105,12 +158,18 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         arguments.rotate_root.as_ref() != Some(&arguments.output),
         "--rotate-root and --output name the same file"
     );
-    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery } =
-        read_json_file(&arguments.request)?;
-    let previous = identity.verify()?;
-    let next_root = arguments.rotate_root.as_ref().map(|path| (path, SigningKey::generate()));
+    let file: RequestFile = read_json_file(&arguments.request)?;
+    let is_key_lost = matches!(file, RequestFile::LostKey { .. });
     let (mut root_path, mut root_key) =
         (&arguments.root_key, load_offline_key(&arguments.root_key)?);
+    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery } = match file {
+        RequestFile::Station(request) => *request,
+        RequestFile::LostKey { identities } => {
+            build_lost_key_request(identities, &root_key.public_key())?
+        }
+    };
+    let previous = identity.verify()?;
+    let next_root = arguments.rotate_root.as_ref().map(|path| (path, SigningKey::generate()));
     let mut successor = next_root.clone();
     // Signatures are deterministic, so the same two keys give the same rotation.
     for path in &arguments.repeat_rotation {
@@ -162,6 +221,7 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         .map(|head| format!("resumes realm {} after commit {}\n", head.realm, head.commit_number))
         .collect();
     let command = match needs_recovery {
+        _ if is_key_lost => format!("install-key {path} --local\nand the same on every other node"),
         Some(true) => format!("recover {path}"),
         Some(false) => format!("install-key {path}"),
         None => format!(

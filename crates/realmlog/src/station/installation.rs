@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use realmlog_client::files::read_json_file;
 use realmlog_server::config::NodeConfig;
@@ -52,6 +52,8 @@ pub async fn install_key(arguments: Arguments, output: Output) -> Result<()> {
 
 async fn install_locally(key: &CertifiedKey, config: &NodeConfig) -> Result<()> {
     if DataLock::find_owner(&config.data_directory)?.is_some() {
+        let secret = config.identity().load_station_secret();
+        secret.context("stop the node to replace a key file that it has lost")?;
         return OperatorClient::from_config(config)?
             .post("/operator/station/key", &key.station)
             .await;
@@ -63,8 +65,8 @@ async fn install_locally(key: &CertifiedKey, config: &NodeConfig) -> Result<()> 
         "the private key does not match its certificate"
     );
     // The present key file may be the one that was lost.
-    let installed = match files.load_secrets() {
-        Ok(secrets) => secrets.station.identity,
+    let installed = match files.load_station_secret() {
+        Ok(secret) => secret.identity,
         Err(_) => files.load_directory()?.find_entry(new.organization)?.addresses.identity.clone(),
     };
     key.station.identity.check_succession(&installed)?;

@@ -1,5 +1,7 @@
 //! The set-up and node commands of `docs/operations.md`, without `dev` or the test kit's provisioning.
 
+mod keys_and_addresses;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
