@@ -52,7 +52,7 @@ async fn send_payload(
 }
 
 /// Shows that `station` can still extend its realm, on whichever session it has now.
-async fn expect_progress(
+pub(super) async fn expect_progress(
     harness: &Harness,
     station: &MockPeer,
     target: &Organization,

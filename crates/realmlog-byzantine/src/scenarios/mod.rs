@@ -1,5 +1,6 @@
 //! Exchanges of several steps. Each has its own mocks, and includes the valid twin of each step.
 
+mod bounds;
 mod confidentiality;
 mod delivery;
 mod forks;
@@ -27,6 +28,10 @@ macro_rules! declare_scenarios {
 }
 
 declare_scenarios! {
+    bounds::check_deep_evidence,
+    bounds::check_stripped_certificate,
+    bounds::check_empty_commit_flood,
+    bounds::check_pushed_root_flood,
     confidentiality::check_circle_bodies_stay_in_circle,
     confidentiality::check_outsider_gets_nothing,
     confidentiality::check_proof_discloses_no_foreign_bundle,

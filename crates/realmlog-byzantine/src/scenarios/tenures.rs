@@ -9,7 +9,7 @@ use realmlog_federation::wire::{HeadsKind, Message, MisbehaviourProof};
 use realmlog_protocol::{
     Action, CommitHeader, ErrorCode, Outcome, Resume, Signable, SigningKey, Transfer,
 };
-use realmlog_testkit::retry_until_ok;
+use realmlog_testkit::{Organization, retry_until_ok};
 use realmlog_transport::Link;
 
 use super::forks::build_fork_proof;
@@ -206,6 +206,21 @@ pub async fn check_former_station_cannot_fork(harness: &Harness, seed: u64) -> R
     harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
 
+/// Returns a transfer of the realm of `fixture` that the real `station` has accepted.
+pub(super) async fn build_accepted_transfer(
+    fixture: &mut Fixture,
+    station: &Organization,
+) -> Result<Action> {
+    let identity = &station.directory_entry().addresses.identity;
+    fixture.owner_organization.publish_evidence(identity.list_evidence());
+    let request_acceptance = || async {
+        let leader = station.wait_for_leader().await?;
+        leader.operator().post("/operator/station/transfer-acceptance", &fixture.realm.id).await
+    };
+    let transfer: Transfer = retry_until_ok(TIMEOUT, request_acceptance).await?;
+    Ok(Action::RealmTransfer(Box::new(transfer)))
+}
+
 /// A real station takes over a mock's realm only if an owner signed the transfer.
 pub async fn check_transfer_to_real_station(harness: &Harness, seed: u64) -> Result<()> {
     let (former, station) = (harness.start_peer(seed, "station").await?, &harness.alpha);
@@ -213,14 +228,8 @@ pub async fn check_transfer_to_real_station(harness: &Harness, seed: u64) -> Res
         let mut fixture = harness
             .publish_realm(&former, station, &[harness.beta.id()], derive_seed(seed, label))
             .await?;
-        let identity = &station.directory_entry().addresses.identity;
-        fixture.owner_organization.publish_evidence(identity.list_evidence());
-        let request_acceptance = || async {
-            let leader = station.wait_for_leader().await?;
-            leader.operator().post("/operator/station/transfer-acceptance", &fixture.realm.id).await
-        };
-        let transfer: Transfer = retry_until_ok(TIMEOUT, request_acceptance).await?;
-        anyhow::Ok((fixture, Action::RealmTransfer(Box::new(transfer))))
+        let transfer = build_accepted_transfer(&mut fixture, station).await?;
+        anyhow::Ok((fixture, transfer))
     };
     let (mut invalid, transfer) = prepare_transfer("invalid").await?;
     let entries = vec![invalid.build_entry(transfer, |_| {})];

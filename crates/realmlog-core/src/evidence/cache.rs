@@ -214,7 +214,8 @@ impl EvidenceCache {
     pub(super) fn resolve_root(&self, id: &EvidenceId) -> Result<Arc<RootAuthority>, CheckError> {
         let mut objects = self.objects.write();
         let found = objects.by_id.get(id).cloned();
-        if let Some(CachedObject::Root(_)) = found {
+        // Each root of a new lineage verifies the next, which does not show that it is needed again.
+        if matches!(found, Some(CachedObject::Root(_))) && objects.root_queue.back() != Some(id) {
             objects.used_roots.insert(*id);
         }
         drop(objects);

@@ -20,6 +20,7 @@
 //! ```
 
 mod churn;
+mod deep_evidence;
 mod lineage;
 mod organization;
 mod realm;

@@ -198,6 +198,20 @@ fn the_cache_evicts_the_oldest_bundles() {
 }
 
 #[test]
+fn the_cache_evicts_keys_except_roots_in_use() {
+    let cache = Arc::new(EvidenceCache::with_capacity(2));
+    let mut organization = TestOrganization::new(1, &cache);
+    let roots = organization.build_root_forks(3_000);
+    assert!(cache.verify_and_insert(&roots).iter().all(|(_, verdict)| verdict.is_ok()));
+    assert_eq!(roots.iter().filter(|root| cache.contains(&root.compute_id())).count(), 1_024);
+
+    cache.verify_and_insert(&organization.evidence);
+    let first_certificate = organization.control.get_checkpoint().station_certificate;
+    (0..1_024).for_each(|_| organization.rotate_station_key());
+    assert!(!cache.contains(&first_certificate));
+}
+
+#[test]
 fn rotations_name_their_predecessor_and_are_limited() {
     let key = SigningKey::from_seed([1; 32]);
     let (root_key, next_root_key_hash) = (key.public_key(), hash_root_key(&key.public_key()));
