@@ -7,7 +7,7 @@ use clap::Subcommand;
 use serde_json::json;
 
 use crate::checker::{Report, check_history};
-use crate::deployment::{HostArguments, list_files, start_local_federation};
+use crate::deployment::{HostArguments, StorageSettings, list_files, start_local_federation};
 use crate::faults::ScheduleArguments;
 use crate::history::{Record, load_history, save_history};
 use crate::run::{LoadArguments, record_history};
@@ -61,12 +61,22 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Faults { load, schedule, output_directory } => {
             output_directory.as_deref().map(create_empty_directory).transpose()?;
             let federation = start_local_federation(load.seed, output_directory.clone()).await?;
-            (record_history(&federation, &load, Some(&schedule)).await?, output_directory)
+            let settings = StorageSettings::from_seed(load.seed);
+            (
+                record_history(&federation, &settings, &load, Some(&schedule)).await?,
+                output_directory,
+            )
         }
         Command::Clients { hosts, load, output_directory } => {
             output_directory.as_deref().map(create_empty_directory).transpose()?;
             (
-                record_history(&hosts.provision_federation(None)?, &load, None).await?,
+                record_history(
+                    &hosts.provision_federation(None)?,
+                    &StorageSettings::SEPARATE_HOSTS,
+                    &load,
+                    None,
+                )
+                .await?,
                 output_directory,
             )
         }

@@ -8,12 +8,46 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use realmlog_testkit::{FederationOptions, ListenAddresses, LocalFederation, OrganizationSpec};
 
+use crate::history::{SECOND, Time};
+
 pub const ORGANIZATION_COUNT: usize = 3;
 /// The limit of every wait for something that must happen: twice the promised catch-up time.
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Makes checkpoints, log truncation and snapshot transfers happen within a short run.
 const FREQUENT_CHECKPOINTS: &str =
-    "[storage]\ncheckpoint_log_bytes = 262144\ncheckpoint_interval_seconds = 2\n";
+    "checkpoint_log_bytes = 262144\ncheckpoint_interval_seconds = 2\n";
+const RETENTION: Time = 3 * SECOND;
+
+/// The `[storage]` settings of a run.
+pub struct StorageSettings {
+    pub has_frequent_checkpoints: bool,
+    /// Per organization, its `message_retention`.
+    pub retentions: [Option<Time>; ORGANIZATION_COUNT],
+}
+
+impl StorageSettings {
+    pub const SEPARATE_HOSTS: Self =
+        Self { has_frequent_checkpoints: true, retentions: [None; ORGANIZATION_COUNT] };
+
+    /// One pair of seeds in four keeps the default checkpoint settings. Of the others, each
+    /// multiple of 5 sets a retention at one organization or at all.
+    pub fn from_seed(seed: u64) -> Self {
+        let has_frequent_checkpoints = seed / 2 % 4 != 3;
+        let selection = (seed / 5 % 7) as usize;
+        let retentions = std::array::from_fn(|index| {
+            let is_selected = selection == index || selection >= ORGANIZATION_COUNT;
+            (has_frequent_checkpoints && seed.is_multiple_of(5) && is_selected).then_some(RETENTION)
+        });
+        Self { has_frequent_checkpoints, retentions }
+    }
+
+    fn format_table(&self, organization: usize) -> String {
+        let checkpoints = if self.has_frequent_checkpoints { FREQUENT_CHECKPOINTS } else { "" };
+        let retention = self.retentions[organization]
+            .map(|duration| format!("message_retention = \"{}s\"\n", duration / SECOND));
+        format!("[storage]\n{checkpoints}{}", retention.unwrap_or_default())
+    }
+}
 
 /// Where the nodes of a run on separate machines listen.
 #[derive(Args)]
@@ -31,16 +65,14 @@ pub struct HostArguments {
 
 fn list_specs(
     five_node_organization: Option<usize>,
-    has_frequent_checkpoints: bool,
+    settings: &StorageSettings,
 ) -> Vec<OrganizationSpec> {
     let mut specs = OrganizationSpec::list_uniform(ORGANIZATION_COUNT, 3);
     if let Some(index) = five_node_organization {
         specs[index].nodes.resize(5, Default::default());
     }
-    for node in specs.iter_mut().flat_map(|spec| &mut spec.nodes) {
-        if has_frequent_checkpoints {
-            node.extra_config = FREQUENT_CHECKPOINTS.to_owned();
-        }
+    for (index, spec) in specs.iter_mut().enumerate() {
+        spec.nodes.iter_mut().for_each(|node| node.extra_config = settings.format_table(index));
     }
     specs
 }
@@ -50,15 +82,14 @@ fn create_options(directory: Option<PathBuf>, key_seed: Option<u64>) -> Result<F
     Ok(FederationOptions { directory, seed: key_seed, ready_timeout: LIVENESS_TIMEOUT, ..defaults })
 }
 
-/// Starts all nodes here. An odd `seed` gives one station five nodes, and one pair of seeds in
-/// four keeps the default checkpoint settings.
+/// Starts all nodes here. An odd `seed` gives one station five nodes.
 pub async fn start_local_federation(
     seed: u64,
     directory: Option<PathBuf>,
 ) -> Result<LocalFederation> {
     let five_node_organization =
         (seed % 2 == 1).then_some((seed % ORGANIZATION_COUNT as u64) as usize);
-    let specs = list_specs(five_node_organization, seed / 2 % 4 != 3);
+    let specs = list_specs(five_node_organization, &StorageSettings::from_seed(seed));
     let federation = LocalFederation::provision(create_options(directory, None)?, specs)?;
     federation.start_organizations(0..ORGANIZATION_COUNT).await?;
     Ok(federation)
@@ -73,7 +104,8 @@ impl HostArguments {
         let (host_count, (local_index, directory)) = (self.hosts.len(), local_node.unzip());
         ensure!([9, 11].contains(&host_count), "--hosts has {host_count} items, expected 9 or 11");
         ensure!(local_index < Some(host_count), "--node-index must be below {host_count}");
-        let mut specs = list_specs((host_count == 11).then_some(0), true);
+        let mut specs =
+            list_specs((host_count == 11).then_some(0), &StorageSettings::SEPARATE_HOSTS);
         for (index, node) in specs.iter_mut().flat_map(|spec| &mut spec.nodes).enumerate() {
             let (host, port) = (self.hosts[index].as_str(), self.base_port + 2 * index as u16);
             let peer =

@@ -8,8 +8,8 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use realmlog_protocol::{
-    Action, Basis, CircleId, Cursor, ErrorCode, EventId, GrantId, Hash, Identity, OrganizationId,
-    RealmId, Scope, Timestamp,
+    Action, AgentId, Basis, CircleId, Cursor, ErrorCode, EventId, GrantId, Hash, Hold, Identity,
+    OrganizationId, RealmId, RecordKey, Scope, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,11 @@ pub enum Record {
         organizations: Vec<OrganizationId>,
         time: Time,
     },
+    /// The nodes of `organization` remove message bodies at the age `duration`.
+    Retention {
+        organization: OrganizationId,
+        duration: Time,
+    },
     Grant(IssuedGrant),
     /// One attempt to revoke `grant`.
     Revocation {
@@ -48,14 +53,23 @@ pub enum Record {
         stations: Vec<OrganizationId>,
         time: Time,
     },
-    /// The grants that a node listed as live at the end of the run.
+    /// The grants that a node listed as live at the end of the run, by `time`.
     LiveGrants {
         node: NodeIndex,
+        time: Time,
         grants: Vec<GrantId>,
     },
     Event(SentEvent),
     Request(Request),
     Read(Read),
+    /// A read that a node answered with an error that is not retryable.
+    ReadRefusal {
+        node: NodeIndex,
+        grant: GrantId,
+        realm: RealmId,
+        interval: Interval,
+        code: ErrorCode,
+    },
     /// Commits from a node's operator feed. An entry count of 0 is unknown.
     Applied {
         node: NodeIndex,
@@ -73,11 +87,13 @@ pub enum Record {
         realm: RealmId,
         body_count: u64,
     },
-    /// A node's files hold the content of a message of `circle`.
-    BodyOnDisk {
+    /// After `time`, some files of a node held these message bodies. Erasure from those files may
+    /// take `max_erasure_time`.
+    BodiesOnDisk {
         node: NodeIndex,
-        realm: RealmId,
-        circle: CircleId,
+        time: Time,
+        max_erasure_time: Time,
+        serial_numbers: Vec<u64>,
     },
     /// The whole log, through an event that was signed after every other observation.
     FinalLog {
@@ -98,7 +114,17 @@ pub enum Record {
         organization: OrganizationId,
         interval: Interval,
     },
-    /// Every fault has been removed.
+    /// From `time` until the next heal, a clock of this organization is behind.
+    SlowClock {
+        organization: OrganizationId,
+        time: Time,
+    },
+    /// What its siblings reported after the removal of `node` was confirmed, and before it joined.
+    NodeRemoval {
+        node: NodeIndex,
+        reports: Vec<VoterReport>,
+    },
+    /// Every fault has been removed, and every operator procedure has ended.
     Healed {
         time: Time,
     },
@@ -121,11 +147,22 @@ impl Interval {
     }
 }
 
+/// Whether the last membership in a replica's Raft log has a removed node as a voter.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VoterReport {
+    pub is_voter: bool,
+    pub applied_index: u64,
+    pub last_log_index: u64,
+}
+
 /// A person's or agent's grant whose commit was confirmed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IssuedGrant {
     pub id: GrantId,
     pub person: Identity,
+    pub agent: AgentId,
+    /// The earliest expiry in `chain`.
+    pub expires_at: Option<Timestamp>,
     /// The grants from the person's down to this one.
     pub chain: Vec<(GrantId, Scope)>,
     pub interval: Interval,
@@ -143,6 +180,8 @@ pub struct SentEvent {
     pub action: Action,
     /// The CRC-32 of the content that readers must get.
     pub content_checksum: Option<u32>,
+    /// Identifies the body of a post or edit in a node's files.
+    pub serial_number: Option<u64>,
     /// No copy was submitted before this time.
     pub signed_at: Time,
 }
@@ -177,7 +216,7 @@ pub struct ReceiptSummary {
     pub station: Option<OrganizationId>,
 }
 
-/// A page of events, or all that one subscription delivered.
+/// A page of events, a listing of records, or all that one subscription delivered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub node: NodeIndex,
@@ -186,11 +225,13 @@ pub struct Read {
     pub interval: Interval,
     pub after: Option<Cursor>,
     pub min_commit: Option<u64>,
-    /// The commit that a page reflects. A subscription has none.
+    /// The commit that a page or listing reflects. A subscription has none.
     pub head: Option<Basis>,
     /// The server claims to have sent every readable event through this cursor.
     pub through: Option<Cursor>,
     pub events: Vec<ReadEvent>,
+    /// For a listing, the circle and all its records.
+    pub records: Option<(CircleId, Vec<ReadRecord>)>,
 }
 
 /// An event as a reader received it.
@@ -199,7 +240,30 @@ pub struct ReadEvent {
     pub cursor: Cursor,
     pub id: EventId,
     pub timestamp: Timestamp,
-    pub content_checksum: Option<u32>,
+    pub body: ReadBody,
+}
+
+/// What a reader received of an event's body.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadBody {
+    /// The event has no body.
+    None,
+    /// The CRC-32 of the content.
+    Content(u32),
+    InTransit,
+    Redacted,
+    Gone,
+    Malformed,
+}
+
+/// A record as a reader received it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadRecord {
+    pub key: RecordKey,
+    pub version: u64,
+    pub hold: Option<Hold>,
+    pub value_checksum: Option<u32>,
 }
 
 /// Collects the records of a run in memory.

@@ -9,7 +9,8 @@ use futures::future::join_all;
 use realmlog_testkit::LocalFederation;
 
 use crate::clients::{RecordedApi, Workload};
-use crate::faults::{FaultInjector, ScheduleArguments};
+use crate::deployment::StorageSettings;
+use crate::faults::{Schedule, ScheduleArguments};
 use crate::history::Record;
 
 #[derive(Args)]
@@ -25,43 +26,51 @@ pub struct LoadArguments {
     write_rate: u32,
 }
 
-/// Runs the workload and returns its history. Without `schedule`, faults come from outside and
+/// Runs the workload and returns its history. Without `arguments`, faults come from outside and
 /// must have been removed when the duration ends.
 pub async fn record_history(
     federation: &LocalFederation,
+    settings: &StorageSettings,
     load: &LoadArguments,
-    schedule: Option<&ScheduleArguments>,
+    arguments: Option<&ScheduleArguments>,
 ) -> Result<Vec<Record>> {
     let api = Arc::new(RecordedApi::new(federation)?);
+    for (organization, retention) in api.organizations.iter().zip(settings.retentions) {
+        if let Some(duration) = retention {
+            api.recorder
+                .add_record(Record::Retention { organization: organization.id(), duration });
+        }
+    }
     let workload = Arc::new(Workload::create(api.clone()).await?);
     workload.wait_for_members().await?;
     api.recorder.print_progress(&format!("the load starts on {} nodes", api.nodes.len()));
-    let mut injector = FaultInjector::new(federation, &workload);
+    let schedule = Schedule::new(federation, &workload);
     let result = tokio::select! {
-        result = run_under_load(&workload, &mut injector, load, schedule) => result,
+        result = run_under_load(&workload, &schedule, settings, load, arguments) => result,
         never = workload.generate_load(load.seed, load.write_rate) => match never {},
         never = api.observe_nodes() => match never {},
     };
     let final_results = tokio::select! {
         results = join_all(workload.realms.iter().map(|realm| workload.record_final_log(realm))) => results,
-        never = injector.supervise_nodes() => match never {},
+        never = schedule.supervise_nodes() => match never {},
     };
     for error in [result].into_iter().chain(final_results).filter_map(Result::err) {
         api.recorder.add_failure(format!("{error:#}"));
     }
-    injector.check_node_logs();
+    schedule.injector.lock().await.check_node_logs();
     Ok(api.recorder.take_records())
 }
 
 async fn run_under_load(
     workload: &Workload,
-    injector: &mut FaultInjector<'_>,
+    schedule: &Schedule<'_>,
+    settings: &StorageSettings,
     load: &LoadArguments,
-    schedule: Option<&ScheduleArguments>,
+    arguments: Option<&ScheduleArguments>,
 ) -> Result<()> {
     let duration = Duration::from_secs(load.duration.into());
-    let result = match schedule {
-        Some(schedule) => injector.run_schedule(schedule, load.seed, duration).await,
+    let result = match arguments {
+        Some(arguments) => schedule.run_episodes(arguments, load.seed, duration).await,
         None => {
             tokio::time::sleep(duration).await;
             workload.wait_for_recovery().await
@@ -69,14 +78,18 @@ async fn run_under_load(
     };
     if result.is_err() {
         save_statuses(&workload.api).await;
-        injector.remove_faults().await?;
+        schedule.heal().await?;
     }
     // The guard is never released, so no operation starts after the running ones have finished.
     std::mem::forget(workload.load_gate.write().await);
     result?;
+    let record_nodes = async {
+        workload.record_node_states().await?;
+        workload.record_stored_bodies(settings).await
+    };
     let result = tokio::select! {
-        result = workload.record_node_states() => result,
-        never = injector.supervise_nodes() => match never {},
+        result = record_nodes => result,
+        never = schedule.supervise_nodes() => match never {},
     };
     save_statuses(&workload.api).await;
     result

@@ -3,12 +3,10 @@
 use foldhash::HashMap;
 use realmlog_protocol::{Basis, Cursor, Hash, RealmId};
 
+use super::index::CLOCK_TOLERANCE;
 use super::log_model::{LogModel, Logs};
 use super::{HistoryIndex, Report, check_rule};
 use crate::history::{Read, ReadEvent, Record};
-
-/// How far the correct clocks of other machines may be ahead of the clients' clock.
-const CLOCK_TOLERANCE_MS: u64 = 1_000;
 
 pub fn check_commits(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
     check_digests(history, logs, report);
@@ -101,7 +99,7 @@ fn check_commit_hashes(history: &HistoryIndex, report: &mut Report) {
 fn check_final_log(history: &HistoryIndex, log: &LogModel, report: &mut Report) {
     let mut previous: Option<&ReadEvent> = None;
     for entry in &log.entries {
-        let ReadEvent { id, cursor, timestamp, content_checksum } = *entry.read;
+        let ReadEvent { id, cursor, timestamp, .. } = *entry.read;
         check_rule!(
             report,
             "P2 gap",
@@ -111,16 +109,9 @@ fn check_final_log(history: &HistoryIndex, log: &LogModel, report: &mut Report) 
             )),
             "event {id} at {cursor} does not follow the entry before it"
         );
-        check_rule!(
-            report,
-            "P1 lost_body",
-            content_checksum == entry.sent.content_checksum,
-            "the final log lacks the content that event {id} at {cursor} was sent with"
-        );
         let confirmed_at = history.confirmation_times.get(&id);
-        let max_timestamp = confirmed_at.map_or(u64::MAX, |time| {
-            history.start_unix_time_ms + time / 1_000 + CLOCK_TOLERANCE_MS
-        });
+        let max_timestamp = confirmed_at
+            .map_or(u64::MAX, |time| history.start_unix_time_ms + (time + CLOCK_TOLERANCE) / 1_000);
         let min_timestamp = previous.map_or(0, |previous| previous.timestamp);
         check_rule!(
             report,
@@ -146,6 +137,15 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
         "{name} served realm {realm} below min_commit {:?}",
         read.min_commit
     );
+    if let (Some(head), Some((circle, records))) = (read.head, &read.records) {
+        check_rule!(
+            report,
+            "P2 wrong_records",
+            log.records.matches_listing(*circle, head.commit_number, records),
+            "{name} listed {records:?} in circle {circle} at commit {}",
+            head.commit_number
+        );
+    }
     let mut previous = read.after;
     for event in &read.events {
         let ReadEvent { id, cursor, .. } = *event;
@@ -155,10 +155,8 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
             previous.replace(cursor) < Some(cursor),
             "{name} repeated or reordered {cursor} of realm {realm}"
         );
-        // A body may arrive after its commit.
         let is_in_log = log.find_entry(id).is_some_and(|entry| {
             (cursor, event.timestamp) == (entry.read.cursor, entry.read.timestamp)
-                && [None, entry.sent.content_checksum].contains(&event.content_checksum)
         });
         check_rule!(
             report,

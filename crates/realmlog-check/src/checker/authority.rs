@@ -19,16 +19,15 @@ pub fn check_revocations(history: &HistoryIndex, logs: &Logs, report: &mut Repor
                     keep_earliest(&mut storage_times, (*grant, *station), *time);
                 }
             }
-            Record::LiveGrants { node, grants } => {
-                check_live_grants(history, *node, grants, report)
+            Record::LiveGrants { node, time, grants } => {
+                check_live_grants(history, *node, *time, grants, report)
             }
             _ => {}
         }
     }
     logs.values().for_each(|log| check_log(history, log, &storage_times, report));
     for read in history.list_reads() {
-        let events = read.events.iter().filter_map(|event| history.events.get(&event.id));
-        let served_after = events.map(|event| event.signed_at).fold(read.interval.start, Time::max);
+        let served_after = history.find_last_start(read);
         check_rule!(
             report,
             "P5 read_after_revocation",
@@ -83,6 +82,7 @@ fn check_log(
 fn check_live_grants(
     history: &HistoryIndex,
     node: NodeIndex,
+    time: Time,
     live_grants: &[GrantId],
     report: &mut Report,
 ) {
@@ -93,7 +93,7 @@ fn check_live_grants(
         check_rule!(
             report,
             "P1 lost_grant",
-            is_live || history.may_be_revoked(id),
+            is_live || history.may_be_revoked(id) || history.may_be_expired(id, time),
             "{name} does not list the confirmed grant {id}"
         );
         check_rule!(

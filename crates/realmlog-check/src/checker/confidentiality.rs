@@ -13,14 +13,18 @@ pub fn check_disclosures(history: &HistoryIndex, logs: &Logs, report: &mut Repor
             Record::Read(read) if logs.contains_key(&read.realm) => {
                 check_read(history, read, &logs[&read.realm], report);
             }
-            Record::BodyOnDisk { node, realm, circle } if logs.contains_key(realm) => {
+            Record::BodiesOnDisk { node, serial_numbers, .. } => {
                 let (name, organization) = &history.nodes[*node];
-                check_rule!(
-                    report,
-                    "P6 body_on_foreign_disk",
-                    logs[realm].was_entitled(*organization, *circle),
-                    "the files of {name} hold a body of circle {circle}"
-                );
+                let messages = history.list_messages(serial_numbers);
+                let circles: HashSet<_> = messages.map(|sent| (sent.realm, sent.circle)).collect();
+                for (realm, circle) in circles {
+                    check_rule!(
+                        report,
+                        "P6 body_on_foreign_disk",
+                        logs.get(&realm).is_none_or(|log| log.was_entitled(*organization, circle)),
+                        "the files of {name} hold a body of circle {circle}"
+                    );
+                }
             }
             Record::BodyCount { node, realm, body_count } if logs.contains_key(realm) => {
                 let ((name, organization), log) = (&history.nodes[*node], &logs[realm]);
@@ -45,15 +49,31 @@ pub fn check_disclosures(history: &HistoryIndex, logs: &Logs, report: &mut Repor
 fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut Report) {
     let (grant, name, realm) =
         (history.grants[&read.grant], history.get_node_name(read.node), read.realm);
-    let is_readable = |entry: &LogEntry, is_in_force: &dyn Fn(&RolePeriod) -> bool| {
-        log.is_in_scope(grant, realm, entry.circle, Permission::Read)
-            && log.list_periods(entry.circle, grant.person, Role::Reader).any(is_in_force)
+    let is_readable = |circle, is_in_force: &dyn Fn(&RolePeriod) -> bool| {
+        log.is_in_scope(grant, realm, circle, Permission::Read)
+            && log.list_periods(circle, grant.person, Role::Reader).any(is_in_force)
     };
+    let reflected_commit = history.served_commits.get_reflected_commit(read);
+    if let Some((circle, _)) = read.records {
+        check_rule!(
+            report,
+            "P6 read_by_outsider",
+            is_readable(circle, &|period| covers_commit(period, reflected_commit)),
+            "{name} listed the records of circle {circle} to grant {} ({:?})",
+            grant.id,
+            read.interval
+        );
+    }
     for entry in read.events.iter().filter_map(|event| log.find_entry(event.id)) {
         check_rule!(
             report,
             "P6 read_by_outsider",
-            is_readable(entry, &|period| may_cover_read(period, read, entry)),
+            is_readable(entry.circle, &|period| may_cover_read(
+                period,
+                read,
+                entry,
+                reflected_commit
+            )),
             "{name} served {} of realm {realm} to grant {}, which may not read its circle ({:?})",
             entry.read.cursor,
             grant.id,
@@ -66,7 +86,7 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
             report,
             "P2 omitted_event",
             received.contains(&entry.sent.id)
-                || !is_readable(entry, &|period| must_cover_read(period, read, entry)),
+                || !is_readable(entry.circle, &|period| must_cover_read(period, read, entry)),
             "{name} omitted {} of realm {realm} for grant {} ({:?})",
             entry.read.cursor,
             grant.id,
@@ -76,13 +96,19 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
 }
 
 /// A page is judged at its head. A subscription is judged at an unreported head, which is at or
-/// after the entry's commit and holds no event signed after the subscription ended.
-fn may_cover_read(period: &RolePeriod, read: &Read, entry: &LogEntry) -> bool {
+/// after the entry's commit and `reflected_commit`, and holds no event signed after its end.
+fn may_cover_read(
+    period: &RolePeriod,
+    read: &Read,
+    entry: &LogEntry,
+    reflected_commit: u64,
+) -> bool {
     match read.head {
         Some(head) => covers_commit(period, head.commit_number),
         None => {
+            let min_head = reflected_commit.max(entry.read.cursor.commit_number);
             period.start.signed_at <= read.interval.end
-                && period.end.is_none_or(|end| end.commit_number > entry.read.cursor.commit_number)
+                && period.end.is_none_or(|end| end.commit_number > min_head)
         }
     }
 }

@@ -2,11 +2,15 @@
 
 use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
-use realmlog_protocol::{EventId, GrantId, OrganizationId, Timestamp};
+use realmlog_protocol::{Action, EventId, GrantId, OrganizationId, Timestamp};
 
+use super::served_order::ServedCommits;
 use crate::history::{
-    Answer, IssuedGrant, NodeIndex, Read, ReceiptSummary, Record, Request, SentEvent, Time,
+    Answer, IssuedGrant, NodeIndex, Read, ReceiptSummary, Record, Request, SECOND, SentEvent, Time,
 };
+
+/// How far the correct clocks of other machines may be from the clients' clock.
+pub const CLOCK_TOLERANCE: Time = SECOND;
 
 #[derive(Default)]
 pub struct HistoryIndex<'a> {
@@ -17,6 +21,9 @@ pub struct HistoryIndex<'a> {
     pub events: HashMap<EventId, &'a SentEvent>,
     /// When a client first learned that an event had committed, from a receipt or a read.
     pub confirmation_times: HashMap<EventId, Time>,
+    pub served_commits: ServedCommits,
+    /// The posts and edits by the serial number of their body.
+    messages: HashMap<u64, &'a SentEvent>,
     revocation_times: HashMap<GrantId, Time>,
     revocation_attempts: HashSet<GrantId>,
 }
@@ -35,6 +42,7 @@ impl<'a> HistoryIndex<'a> {
             );
             index.insert_record(record);
         }
+        index.served_commits = ServedCommits::build(index.list_reads());
         Ok(index)
     }
 
@@ -43,14 +51,17 @@ impl<'a> HistoryIndex<'a> {
         match record {
             Record::Event(event) => self.grants.contains_key(&event.grant),
             Record::Revocation { grant, .. } => self.grants.contains_key(grant),
-            Record::Read(read) => has_node(&read.node) && self.grants.contains_key(&read.grant),
+            Record::Read(Read { node, grant, .. }) | Record::ReadRefusal { node, grant, .. } => {
+                has_node(node) && self.grants.contains_key(grant)
+            }
             Record::Request(Request { node, answers, .. }) => {
                 has_node(node) && answers.iter().all(|(id, _)| self.events.contains_key(id))
             }
             Record::Applied { node, .. }
             | Record::Heads { node, .. }
             | Record::BodyCount { node, .. }
-            | Record::BodyOnDisk { node, .. }
+            | Record::BodiesOnDisk { node, .. }
+            | Record::NodeRemoval { node, .. }
             | Record::LiveGrants { node, .. } => has_node(node),
             _ => true,
         }
@@ -59,7 +70,10 @@ impl<'a> HistoryIndex<'a> {
     fn insert_record(&mut self, record: &'a Record) {
         match record {
             Record::Grant(grant) => _ = self.grants.insert(grant.id, grant),
-            Record::Event(event) => _ = self.events.insert(event.id, event),
+            Record::Event(event) => {
+                self.events.insert(event.id, event);
+                self.messages.extend(event.serial_number.map(|number| (number, event)));
+            }
             Record::Revocation { grant, interval, is_committed } => {
                 self.revocation_attempts.insert(*grant);
                 if *is_committed {
@@ -107,6 +121,33 @@ impl<'a> HistoryIndex<'a> {
     /// Returns whether any client tried to revoke `grant` or an ancestor.
     pub fn may_be_revoked(&self, grant: GrantId) -> bool {
         self.list_chain(grant).any(|id| self.revocation_attempts.contains(id))
+    }
+
+    /// Returns when `grant` or an ancestor expires.
+    pub fn find_expiry(&self, grant: GrantId) -> Option<Time> {
+        let expires_at = self.grants[&grant].expires_at?;
+        Some(expires_at.saturating_sub(self.start_unix_time_ms).saturating_mul(1_000))
+    }
+
+    /// Returns whether a correct clock could have reached the expiry of `grant` by `time`.
+    pub fn may_be_expired(&self, grant: GrantId, time: Time) -> bool {
+        self.find_expiry(grant).is_some_and(|expiry| expiry <= time + CLOCK_TOLERANCE)
+    }
+
+    /// Returns a time after which the node sent the last part of `read`.
+    pub fn find_last_start(&self, read: &Read) -> Time {
+        let events = read.events.iter().filter_map(|event| self.events.get(&event.id));
+        events.map(|event| event.signed_at).fold(read.interval.start, Time::max)
+    }
+
+    /// If `event` redacts a post through another circle than the post's, returns that post.
+    pub fn find_misdirected_post(&self, event: &SentEvent) -> Option<&'a SentEvent> {
+        let Action::MessageRedact(message) = event.action else { return None };
+        self.events.get(&message.post).copied().filter(|post| post.circle != event.circle)
+    }
+
+    pub fn list_messages(&self, serial_numbers: &[u64]) -> impl Iterator<Item = &'a SentEvent> {
+        serial_numbers.iter().filter_map(|number| self.messages.get(number).copied())
     }
 
     pub fn list_requests(&self) -> impl Iterator<Item = &'a Request> {

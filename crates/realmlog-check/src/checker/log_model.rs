@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use realmlog_protocol::{
-    Action, CircleId, Cursor, EventId, ExpectedVersion, Identity, OrganizationId, Permission,
-    RealmId, RecordKey, Role, Selection,
+    Action, Actor, CircleId, Cursor, EventId, Identity, OrganizationId, Permission, RealmId, Role,
+    Selection,
 };
 
+use super::record_model::RecordModel;
 use super::{HistoryIndex, Report, check_rule};
 use crate::history::{IssuedGrant, ReadEvent, Record, SentEvent, Time};
 
-const RECORD_VERSIONS_PER_COMMIT: u64 = 4096;
+/// The circle, the author and the post of a message.
+type MessageKey = (CircleId, Identity, EventId);
 
 pub type Logs<'a> = BTreeMap<RealmId, LogModel<'a>>;
 
@@ -22,6 +24,8 @@ pub struct LogEntry<'a> {
     pub circle: CircleId,
     /// The index in [`LogModel::stations`] of the station that ordered the event.
     pub tenure: usize,
+    /// The message that holds the body of a post or edit.
+    message: Option<MessageKey>,
 }
 
 /// The entry that began or ended a [`RolePeriod`].
@@ -46,7 +50,9 @@ pub struct LogModel<'a> {
     pub stations: Vec<OrganizationId>,
     parents: HashMap<CircleId, CircleId>,
     periods: HashMap<(CircleId, Identity), Vec<RolePeriod>>,
-    record_versions: HashMap<(CircleId, RecordKey), u64>,
+    pub records: RecordModel,
+    /// The index in `entries` of each message's first redaction.
+    redactions: HashMap<MessageKey, usize>,
 }
 
 pub fn replay_logs<'a>(history: &HistoryIndex<'a>, report: &mut Report) -> Logs<'a> {
@@ -71,6 +77,11 @@ pub fn replay_logs<'a>(history: &HistoryIndex<'a>, report: &mut Report) -> Logs<
 impl<'a> LogModel<'a> {
     pub fn find_entry(&self, id: EventId) -> Option<&LogEntry<'a>> {
         self.entry_indexes.get(&id).map(|index| &self.entries[*index])
+    }
+
+    /// Returns the first redaction that covers the body of `entry`. It can precede `entry`.
+    pub fn find_redaction(&self, entry: &LogEntry) -> Option<&LogEntry<'a>> {
+        self.redactions.get(&entry.message?).map(|index| &self.entries[*index])
     }
 
     /// Returns the entries after `after` and through `through`.
@@ -136,7 +147,14 @@ impl<'a> LogModel<'a> {
         let tenure = self.stations.len().saturating_sub(1);
         let creates_circle = matches!(sent.action, Action::RealmCreate(_) | Action::CircleCreate);
         let circle = if creates_circle { CircleId(id.0) } else { sent.circle };
-        self.entries.push(LogEntry { read, sent, circle, tenure });
+        let message = match sent.action {
+            Action::MessagePost => Some((circle, grant.person, id)),
+            Action::MessageEdit(message) => Some((circle, message.author, message.post)),
+            _ => None,
+        };
+        self.entries.push(LogEntry { read, sent, circle, tenure, message });
+        let actor = Actor { identity: grant.person, agent: grant.agent };
+        self.records.apply_event(read, sent, actor, report);
         self.apply_action(cursor, sent, circle, grant.person);
     }
 
@@ -148,7 +166,7 @@ impl<'a> LogModel<'a> {
         report: &mut Report,
     ) {
         let (ReadEvent { id, cursor, timestamp, .. }, basis) = (*read, sent.basis.commit_number);
-        let (role, permission) = get_requirements(&sent.action);
+        let (role, permission) = get_requirements(&sent.action, grant.person);
         let mut periods = self.list_periods(sent.circle, grant.person, role);
         check_rule!(
             report,
@@ -169,16 +187,12 @@ impl<'a> LogModel<'a> {
             sent.not_after.is_none_or(|not_after| timestamp <= not_after),
             "event {id} committed at time {timestamp}, after its not_after"
         );
-        if let Action::RecordPut { key, expected, .. } = sent.action {
-            let version = self.record_versions.get(&(sent.circle, key));
-            let actual = version.copied().map_or(ExpectedVersion::Absent, ExpectedVersion::Exact);
-            check_rule!(
-                report,
-                "P3 version_conflict",
-                expected == ExpectedVersion::Any || expected == actual,
-                "event {id} at {cursor} expects version {expected:?}, but the record has {actual:?}"
-            );
-        }
+        check_rule!(
+            report,
+            "P3 edit_by_other_person",
+            !matches!(sent.action, Action::MessageEdit(message) if message.author != grant.person),
+            "event {id} at {cursor} edits another person's message"
+        );
     }
 
     fn apply_action(
@@ -206,12 +220,10 @@ impl<'a> LogModel<'a> {
             Action::OrganizationRemove { organization } => {
                 self.remove_members(circle, change, |person| person.organization == *organization);
             }
-            Action::RecordPut { key, .. } => {
-                let first_version = cursor.commit_number * RECORD_VERSIONS_PER_COMMIT;
-                let version = first_version + u64::from(cursor.entry_index);
-                self.record_versions.insert((circle, *key), version);
+            Action::MessageRedact(message) => {
+                let key = (circle, message.author, message.post);
+                self.redactions.entry(key).or_insert(self.entries.len() - 1);
             }
-            Action::RecordDelete { key, .. } => _ = self.record_versions.remove(&(circle, *key)),
             _ => {}
         }
     }
@@ -253,7 +265,8 @@ fn is_selected<T>(selection: &Selection<T>, predicate: impl Fn(&T) -> bool) -> b
 }
 
 /// Returns the least role and the permission that `action` needs.
-fn get_requirements(action: &Action) -> (Role, Permission) {
+fn get_requirements(action: &Action, signer: Identity) -> (Role, Permission) {
+    let get_content_role = |overrides: bool| if overrides { Role::Admin } else { Role::Writer };
     match action {
         Action::RealmCreate(_) => (Role::Owner, Permission::RealmCreate),
         Action::RealmClose => (Role::Owner, Permission::RealmClose),
@@ -267,8 +280,14 @@ fn get_requirements(action: &Action) -> (Role, Permission) {
         Action::CircleCreate => (Role::Admin, Permission::CircleCreate),
         Action::MessagePost => (Role::Writer, Permission::MessagePost),
         Action::MessageEdit(_) => (Role::Writer, Permission::MessageEdit),
-        Action::MessageRedact(_) => (Role::Writer, Permission::MessageRedact),
-        Action::RecordPut { .. } => (Role::Writer, Permission::RecordPut),
-        Action::RecordDelete { .. } => (Role::Writer, Permission::RecordDelete),
+        Action::MessageRedact(message) => {
+            (get_content_role(message.author != signer), Permission::MessageRedact)
+        }
+        Action::RecordPut { override_hold, .. } => {
+            (get_content_role(*override_hold), Permission::RecordPut)
+        }
+        Action::RecordDelete { override_hold, .. } => {
+            (get_content_role(*override_hold), Permission::RecordDelete)
+        }
     }
 }

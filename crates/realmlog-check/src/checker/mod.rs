@@ -6,12 +6,17 @@
 mod agreement;
 mod authority;
 mod availability;
+mod bodies;
 mod confidentiality;
+mod expiry;
 mod index;
 mod log_model;
 mod outcomes;
+mod record_model;
+mod served_order;
 #[cfg(test)]
 mod tests;
+mod voters;
 
 use std::collections::BTreeMap;
 
@@ -19,7 +24,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use self::index::HistoryIndex;
-use crate::history::{Answer, Record};
+use crate::history::{Answer, Read, Record};
 
 /// Further violations of a rule are only counted.
 const MAX_EXAMPLES_PER_RULE: usize = 3;
@@ -38,7 +43,7 @@ pub struct Report {
     /// Per killed leader, the time until its station confirmed a new event of another organization.
     /// It includes the effect of any overlapping fault.
     pub failover_seconds: Vec<f64>,
-    /// The number of answers, reads and control events by kind.
+    /// The number of answers, reads, committed events and control events by kind.
     pub observations: BTreeMap<String, u64>,
 }
 
@@ -67,6 +72,9 @@ impl Report {
             Record::Grant(_) => add_count("grants", 1),
             Record::Revocation { is_committed: true, .. } => add_count("revocations", 1),
             Record::Applied { commits, .. } => add_count("applied_commits", commits.len()),
+            Record::Read(Read { records: Some((_, records)), .. }) => {
+                add_count("listed_records", records.len())
+            }
             Record::Read(read) if read.head.is_some() => {
                 add_count("page_events", read.events.len())
             }
@@ -104,7 +112,15 @@ pub fn check_history(records: &[Record]) -> Result<Report> {
     let history = HistoryIndex::build(records)?;
     let logs = log_model::replay_logs(&history, &mut report);
     report.committed_event_count = logs.values().map(|log| log.entries.len()).sum();
+    for entry in logs.values().flat_map(|log| &log.entries) {
+        let name = format!("committed_{}", entry.sent.action.get_permission());
+        *report.observations.entry(name).or_default() += 1;
+    }
     agreement::check_commits(&history, &logs, &mut report);
+    served_order::check_served_order(&history, &logs, &mut report);
+    bodies::check_bodies(&history, &logs, &mut report);
+    expiry::check_expiries(&history, &logs, &mut report);
+    voters::check_removals(&history, &mut report);
     outcomes::check_requests(&history, &logs, &mut report);
     authority::check_revocations(&history, &logs, &mut report);
     confidentiality::check_disclosures(&history, &logs, &mut report);

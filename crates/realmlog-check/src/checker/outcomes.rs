@@ -1,7 +1,7 @@
 //! P1 and P7: each answer to a submission is true of the final log.
 
 use foldhash::HashMap;
-use realmlog_protocol::{ErrorCode, EventId, Hash};
+use realmlog_protocol::{Action, ErrorCode, EventId, Hash};
 
 use super::log_model::{LogModel, Logs};
 use super::{HistoryIndex, Report, check_rule};
@@ -98,7 +98,13 @@ fn check_refusal(
         // These depend on the position at which the station judged the event, which is not reported.
         NotRealmMember | NotCircleMember | InsufficientRole | RoleNewerThanBasis | OutOfScope
         | AlreadyMember | UnknownMember | NotParentMember | VersionConflict | InvalidTransfer
-        | UnknownRealm => true,
+        | UnknownRealm | RecordHeld | UnknownRecord => true,
+        NotAuthor => matches!(
+            event.action,
+            Action::MessageEdit(message) if message.author != history.grants[&event.grant].person
+        ),
+        InvalidRequest => history.find_misdirected_post(event).is_some(),
+        GrantExpired => history.may_be_expired(event.grant, request.interval.end),
         GrantRevoked => history.may_be_revoked(event.grant),
         WrongBasisDigest => event.basis.state_digest == Hash::ZERO,
         EventExpired => event.not_after.is_some(),

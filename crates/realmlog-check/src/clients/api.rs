@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use realmlog_client::{
-    Client, ClientError, Connection, ConnectionOptions, Credential, EventPage, EventQuery,
-    EventView, GrantRequest, SubscriptionItem,
+    BodyStatus, Client, ClientError, Connection, ConnectionOptions, Content, Credential, EventPage,
+    EventQuery, EventView, GrantRequest, RecordView, SubscriptionItem,
 };
 use realmlog_protocol::{
     Action, Basis, Body, CircleId, Cursor, Event, GrantId, GrantKind, Outcome, RealmId, Receipt,
@@ -17,8 +17,8 @@ use realmlog_testkit::{LocalFederation, Node, Organization};
 use tokio::time::{Instant, timeout_at};
 
 use crate::history::{
-    Answer, IssuedGrant, NodeIndex, Read, ReadEvent, ReceiptSummary, Record, Recorder, Request,
-    SentEvent,
+    Answer, IssuedGrant, NodeIndex, Read, ReadBody, ReadEvent, ReadRecord, ReceiptSummary, Record,
+    Recorder, Request, SentEvent,
 };
 
 /// An event before it is signed.
@@ -31,11 +31,22 @@ pub struct EventDraft {
     pub body: Option<Vec<u8>>,
     /// The checksum of the part of `body` that readers get as content.
     pub content_checksum: Option<u32>,
+    /// The number in the body of a post or edit.
+    pub serial_number: Option<u64>,
 }
 
 impl EventDraft {
     pub fn new(realm: RealmId, circle: CircleId, basis: Basis, action: Action) -> Self {
-        Self { realm, circle, basis, not_after: None, action, body: None, content_checksum: None }
+        Self {
+            realm,
+            circle,
+            basis,
+            not_after: None,
+            action,
+            body: None,
+            content_checksum: None,
+            serial_number: None,
+        }
     }
 
     pub fn with_body(self, body: Vec<u8>, content: &[u8]) -> Self {
@@ -75,6 +86,18 @@ impl RecordedApi {
         first..first + self.organizations[organization].nodes().len()
     }
 
+    /// Lists every node with the index of its organization.
+    pub fn list_nodes(&self) -> impl Iterator<Item = (usize, NodeIndex)> {
+        (0..self.organizations.len()).flat_map(|organization| {
+            self.list_node_indexes(organization).map(move |node| (organization, node))
+        })
+    }
+
+    pub fn find_node_index(&self, node: &Node) -> Result<NodeIndex> {
+        let index = self.nodes.iter().position(|other| other.id() == node.id());
+        index.with_context(|| format!("node {node} is not in the federation"))
+    }
+
     pub fn get_organization_index(&self, credential: &Credential) -> usize {
         let id = credential.organization_id();
         let index = self.organizations.iter().position(|organization| organization.id() == id);
@@ -87,8 +110,8 @@ impl RecordedApi {
     }
 
     pub fn sign_event(&self, signer: &Credential, draft: EventDraft) -> Submission {
-        let EventDraft { realm, circle, basis, not_after, action, body, content_checksum } = draft;
-        let body = body.map(Body::new);
+        let EventDraft { realm, circle, basis, not_after, action, content_checksum, .. } = draft;
+        let body = draft.body.map(Body::new);
         let event = Event {
             realm,
             circle,
@@ -109,6 +132,7 @@ impl RecordedApi {
             not_after,
             action,
             content_checksum,
+            serial_number: draft.serial_number,
             signed_at: self.recorder.get_time(),
         }));
         Submission { event: event.sign(signer.key()), body }
@@ -166,12 +190,16 @@ impl RecordedApi {
         node: NodeIndex,
         issuer: &Credential,
         scope: Scope,
+        lifetime: Option<Duration>,
     ) -> Result<Credential> {
         let is_administrator = issuer.grant().kind == GrantKind::Administrator;
         let kind = if is_administrator { GrantKind::Person } else { GrantKind::Agent };
         let (key, start) = (SigningKey::generate(), self.recorder.get_time());
-        let request =
+        let mut request =
             GrantRequest::new(kind, format!("signer-{start}"), key.public_key()).with_scope(scope);
+        if let Some(lifetime) = lifetime {
+            request = request.with_lifetime(lifetime);
+        }
         let credential = self.create_client(node, issuer).issue_credential(key, request).await?;
         let links = credential
             .bundle()
@@ -180,6 +208,8 @@ impl RecordedApi {
         self.recorder.add_record(Record::Grant(IssuedGrant {
             id: credential.grant_id(),
             person: credential.identity(),
+            agent: credential.grant().agent,
+            expires_at: credential.bundle().list_grants().filter_map(|link| link.expires_at).min(),
             chain: links.map(|grant| (grant.compute_id(), grant.scope.clone())).collect(),
             interval: self.recorder.get_interval_since(start),
         }));
@@ -227,7 +257,8 @@ impl RecordedApi {
         query: EventQuery,
     ) -> Result<EventPage> {
         let read = self.start_read(node, reader, realm, query);
-        let page = self.create_client(node, reader).list_events(realm, &query).await?;
+        let page = self.create_client(node, reader).list_events(realm, &query).await;
+        let page = page.inspect_err(|error| self.record_refusal(&read, error))?;
         let events = page.events.iter().map(summarize_event).collect();
         self.finish_read(Read {
             head: Some(page.head.get_basis()),
@@ -236,6 +267,23 @@ impl RecordedApi {
             ..read
         });
         Ok(page)
+    }
+
+    /// Lists all records of `circle`, which fit one page.
+    pub async fn read_records(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: RealmId,
+        circle: CircleId,
+    ) -> Result<Vec<ReadRecord>> {
+        let read = self.start_read(node, reader, realm, EventQuery::default());
+        let page = self.create_client(node, reader).list_records(realm, circle, "").await;
+        let page = page.inspect_err(|error| self.record_refusal(&read, error))?;
+        let records: Vec<_> = page.records.iter().map(summarize_record).collect();
+        let head = Some(page.head.get_basis());
+        self.finish_read(Read { head, records: Some((circle, records.clone())), ..read });
+        Ok(records)
     }
 
     /// Subscribes for `duration` or until the stream fails. Returns the cursor to resume from.
@@ -280,6 +328,18 @@ impl RecordedApi {
             head: None,
             through: None,
             events: Vec::new(),
+            records: None,
+        }
+    }
+
+    fn record_refusal(
+        &self,
+        &Read { node, grant, realm, interval, .. }: &Read,
+        error: &ClientError,
+    ) {
+        let (interval, code) = (self.recorder.get_interval_since(interval.start), error.code());
+        if !code.is_retryable() {
+            self.recorder.add_record(Record::ReadRefusal { node, grant, realm, interval, code });
         }
     }
 
@@ -289,11 +349,23 @@ impl RecordedApi {
     }
 }
 
+fn compute_checksum(content: Option<&Content>) -> Option<u32> {
+    content.map(|content| crc32fast::hash(&content.0))
+}
+
 pub fn summarize_event(event: &EventView) -> ReadEvent {
-    ReadEvent {
-        cursor: event.cursor,
-        id: event.event_id,
-        timestamp: event.timestamp,
-        content_checksum: event.content.as_ref().map(|content| crc32fast::hash(&content.0)),
-    }
+    let body = match (compute_checksum(event.content.as_ref()), event.body_status) {
+        (Some(checksum), _) => ReadBody::Content(checksum),
+        (None, BodyStatus::None) => ReadBody::None,
+        (None, BodyStatus::Unavailable) => ReadBody::InTransit,
+        (None, BodyStatus::Gone) => ReadBody::Gone,
+        (None, BodyStatus::Redacted) => ReadBody::Redacted,
+        (None, BodyStatus::Available | BodyStatus::Malformed) => ReadBody::Malformed,
+    };
+    ReadEvent { cursor: event.cursor, id: event.event_id, timestamp: event.timestamp, body }
+}
+
+fn summarize_record(record: &RecordView) -> ReadRecord {
+    let RecordView { hashed_key: key, version, hold, .. } = *record;
+    ReadRecord { key, version, hold, value_checksum: compute_checksum(record.value.as_ref()) }
 }

@@ -1,35 +1,26 @@
 //! Records what every node holds at the end of a run, and each realm's final log.
 
-use std::collections::BTreeSet;
-use std::fs;
-
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use memchr::memmem;
 use realmlog_client::{BodyStatus, Credential, EventQuery, GrantQuery};
 use realmlog_testkit::retry_until_ok;
 
 use super::api::summarize_event;
-use super::writes::{CONTENT_MARKER, format_marker};
 use super::{Realm, Workload};
-use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT, list_files};
+use crate::deployment::LIVENESS_TIMEOUT;
 use crate::history::{NodeIndex, ReadEvent, Record};
 
 impl Workload {
-    /// Reads every log, with its bodies, and the live grants from every node.
+    /// Reads every log, with its bodies, the records and the live grants from every node.
     pub async fn record_node_states(&self) -> Result<()> {
         try_join_all(self.realms.iter().map(|realm| self.wait_for_temporary_members(realm)))
             .await?;
-        let nodes = (0..ORGANIZATION_COUNT).flat_map(|organization| {
-            self.api.list_node_indexes(organization).map(move |node| (organization, node))
-        });
         let record_node = async |(organization, node): (usize, NodeIndex)| {
             let result = self.record_node_state(organization, node).await;
             result
                 .with_context(|| format!("cannot read the final state of {}", self.api.nodes[node]))
         };
-        try_join_all(nodes.map(record_node)).await?;
-        (0..self.api.nodes.len()).try_for_each(|node| self.scan_files(node))
+        try_join_all(self.api.list_nodes().map(record_node)).await.map(drop)
     }
 
     async fn wait_for_temporary_members(&self, realm: &Realm) -> Result<()> {
@@ -55,6 +46,9 @@ impl Workload {
                 let min_commit = self.get_confirmed_head(realm.id).commit_number;
                 retry_until_ok(LIVENESS_TIMEOUT, || self.read_log(node, reader, realm, min_commit))
                     .await?;
+                let read_records =
+                    || self.api.read_records(node, reader, realm.id, realm.circles[0]);
+                retry_until_ok(LIVENESS_TIMEOUT, read_records).await?;
             }
             // A node that never had the realm answers with an error.
             if let Ok(counts) = self.api.nodes[node].operator().count_bodies(realm.id).await {
@@ -69,12 +63,13 @@ impl Workload {
         let list_grants = || async { Ok(client.list_grants(GrantQuery::default()).await?) };
         let grants = retry_until_ok(LIVENESS_TIMEOUT, list_grants).await?;
         let grants = grants.iter().map(|view| view.id).collect();
-        self.api.recorder.add_record(Record::LiveGrants { node, grants });
+        let time = self.api.recorder.get_time();
+        self.api.recorder.add_record(Record::LiveGrants { node, time, grants });
         Ok(())
     }
 
     /// Fails if a body that `reader` may read is unavailable.
-    async fn read_log(
+    pub async fn read_log(
         &self,
         node: NodeIndex,
         reader: &Credential,
@@ -100,39 +95,6 @@ impl Workload {
                 return Ok(events);
             }
         }
-    }
-
-    /// Records the circles whose messages occur in the files of `node`, if it is on this machine.
-    fn scan_files(&self, node: NodeIndex) -> Result<()> {
-        let marker_length = format_marker(self.realms[0].circles[0]).len();
-        let mut markers = BTreeSet::new();
-        for path in list_files(&self.api.nodes[node].data_directory()) {
-            // The node may delete a file at any time.
-            let content = fs::read(path).unwrap_or_default();
-            let offsets = memmem::find_iter(&content, CONTENT_MARKER);
-            markers.extend(
-                offsets
-                    .filter_map(|offset| content.get(offset..offset + marker_length))
-                    .map(<[u8]>::to_vec),
-            );
-        }
-        for realm in &self.realms {
-            for &circle in &realm.circles {
-                if markers.contains(format_marker(circle).as_bytes()) {
-                    self.api.recorder.add_record(Record::BodyOnDisk {
-                        node,
-                        realm: realm.id,
-                        circle,
-                    });
-                }
-            }
-        }
-        let node = &self.api.nodes[node];
-        ensure!(
-            !node.spec().is_local || !markers.is_empty(),
-            "the scan found no body in the files of {node}"
-        );
-        Ok(())
     }
 
     /// Commits one more event and records the log through it. The event's basis is read from a

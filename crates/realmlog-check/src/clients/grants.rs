@@ -1,11 +1,13 @@
-//! Grant churn: new persons, agents and sub-agents, and revocations at every link.
+//! Grant churn: new persons, agents and sub-agents, short lifetimes, and revocations at every link.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use realmlog_client::{Credential, EventQuery};
+use realmlog_client::{Credential, EventQuery, get_current_time};
 use realmlog_protocol::{CircleScope, GrantKind, Permission, Scope, Selection};
 
 use super::Workload;
@@ -15,10 +17,19 @@ use crate::history::NodeIndex;
 
 /// Beyond this many, the oldest revoked signer stops sending requests.
 const MAX_REVOKED_SIGNERS: usize = 6;
+/// How long an expired signer keeps sending requests.
+const EXPIRED_SIGNER_ACTIVITY_MS: u64 = 4_000;
 
 impl Workload {
     pub(super) fn add_signer(&self, credential: Credential) {
-        self.signers.lock().push_back(Signer { credential, is_revoked: false });
+        let (mut signers, now) = (self.signers.lock(), get_current_time());
+        signers.retain(|signer| {
+            signer
+                .credential
+                .find_expiry()
+                .is_none_or(|time| now < time + EXPIRED_SIGNER_ACTIVITY_MS)
+        });
+        signers.push_back(Signer { credential, is_revoked: false });
     }
 
     pub(super) fn list_live_signers(&self) -> Vec<Credential> {
@@ -55,9 +66,10 @@ impl Workload {
             true => (self.get_administrator(&parent), Scope::ANY),
             false => (&parent, self.choose_scope(rng)),
         };
-        if let Ok(credential) =
-            self.api.issue_grant(self.choose_own_node(issuer, rng), issuer, scope).await
-        {
+        let lifetime =
+            rng.random_bool(0.3).then(|| Duration::from_millis(rng.random_range(500..6_000)));
+        let node = self.choose_own_node(issuer, rng);
+        if let Ok(credential) = self.api.issue_grant(node, issuer, scope, lifetime).await {
             self.add_signer(credential);
         }
     }

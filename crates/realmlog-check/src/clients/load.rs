@@ -23,7 +23,10 @@ enum Operation {
     ChangeMembership,
     IssueGrant,
     RevokeGrant,
+    ChangeMessage,
     ReadPage,
+    ReadHead,
+    ListRecords,
     Subscribe,
 }
 
@@ -33,9 +36,12 @@ impl Workload {
         let rates = [
             (Operation::WriteBatch, f64::from(write_rate)),
             (Operation::ChangeMembership, 8.0),
-            (Operation::IssueGrant, 2.5),
+            (Operation::IssueGrant, 3.5),
             (Operation::RevokeGrant, 1.0),
+            (Operation::ChangeMessage, 12.0),
             (Operation::ReadPage, 15.0),
+            (Operation::ReadHead, 30.0),
+            (Operation::ListRecords, 6.0),
             (Operation::Subscribe, 1.5),
         ];
         let total_rate: f64 = rates.iter().map(|(_, rate)| rate).sum();
@@ -73,6 +79,9 @@ impl Workload {
             Operation::IssueGrant => self.issue_random_grant(&mut rng).await,
             Operation::RevokeGrant => self.revoke_random_grant(&mut rng).await,
             Operation::ReadPage => self.read_random_page(&mut rng).await,
+            Operation::ChangeMessage => self.change_random_message(&mut rng).await,
+            Operation::ReadHead => self.read_random_head(&mut rng).await,
+            Operation::ListRecords => self.list_random_records(&mut rng).await,
             Operation::Subscribe => self.follow_random_subscription(&mut rng).await,
         }
     }

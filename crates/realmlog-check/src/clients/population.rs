@@ -19,16 +19,20 @@ use realmlog_protocol::{
 use realmlog_testkit::retry_until_ok;
 use tokio::sync::RwLock;
 
+use super::messages::MessageTable;
 use super::{EventDraft, RecordedApi};
 use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
 use crate::history::{NodeIndex, Record};
 
 pub(super) const CIRCLE_SECRET: CircleSecret = CircleSecret([7; 32]);
 const INITIAL_TEMPORARY_PERSON_COUNT: usize = 6;
+/// Each realm starts with more commits and more bytes than one page of history holds.
+const INITIAL_POST_COUNT: usize = 36;
+const INITIAL_POST_BYTES: usize = 32 << 10;
 
 /// A realm's shape. Organizations are given by index.
 pub struct RealmPlan {
-    station: usize,
+    pub station: usize,
     /// The share of the traffic.
     weight: u32,
     /// The organizations whose permanent person is a member. The first has the owner, and the first
@@ -93,7 +97,9 @@ pub struct Workload {
     pub(super) signers: Mutex<VecDeque<Signer>>,
     /// Per realm, the newest commits that receipts named, oldest first.
     pub(super) recent_commits: Mutex<HashMap<RealmId, VecDeque<Basis>>>,
-    pub(super) record_versions: Mutex<HashMap<(CircleId, RecordKey), u64>>,
+    /// Per record, the newest version that a receipt named, and whether that write deleted it.
+    pub(super) record_versions: Mutex<HashMap<(CircleId, RecordKey), (u64, bool)>>,
+    pub(super) messages: Mutex<MessageTable>,
     attempt_count: AtomicUsize,
 }
 
@@ -110,6 +116,7 @@ impl Workload {
             signers: Mutex::default(),
             recent_commits: Mutex::default(),
             record_versions: Mutex::default(),
+            messages: Mutex::default(),
             attempt_count: AtomicUsize::new(0),
         };
         for organization in &api.organizations {
@@ -158,6 +165,10 @@ impl Workload {
                 });
             try_join_all(additions).await?;
         }
+        for depth in (0..realm.circles.len()).cycle().take(INITIAL_POST_COUNT) {
+            let draft = self.draft_post(&realm, depth, INITIAL_POST_BYTES);
+            self.require_commit(&realm.owner, draft).await?;
+        }
         let organizations =
             plan.members.iter().map(|index| self.api.organizations[*index].id()).collect();
         let time = self.api.recorder.get_time();
@@ -173,11 +184,12 @@ impl Workload {
 
     /// Issues an unrestricted grant below `issuer`, or fails after the liveness timeout.
     pub async fn require_grant(&self, issuer: &Credential) -> Result<Credential> {
-        self.retry_on_nodes(issuer, |node| self.api.issue_grant(node, issuer, Scope::ANY)).await
+        self.retry_on_nodes(issuer, |node| self.api.issue_grant(node, issuer, Scope::ANY, None))
+            .await
     }
 
     /// Repeats `attempt` on the nodes of `caller`'s organization until the liveness timeout.
-    pub(super) async fn retry_on_nodes<T, F: Future<Output = Result<T>>>(
+    pub async fn retry_on_nodes<T, F: Future<Output = Result<T>>>(
         &self,
         caller: &Credential,
         attempt: impl Fn(NodeIndex) -> F,

@@ -1,13 +1,15 @@
-//! Pages and subscriptions, by members, former members, revoked signers and outsiders.
+//! Pages, record listings and subscriptions, by members, former members, revoked signers and outsiders.
 
 use std::time::Duration;
 
+use anyhow::Result;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use realmlog_client::EventQuery;
 use realmlog_protocol::{Cursor, RealmId};
 
-use super::Workload;
+use super::{Realm, Workload};
+use crate::history::NodeIndex;
 
 const NODES_PER_SUBSCRIPTION: usize = 3;
 
@@ -26,6 +28,33 @@ impl Workload {
         };
         // A failed read discloses nothing and promises nothing.
         let _ = self.api.read_page(node, &reader, realm, query).await;
+    }
+
+    /// Frequent reads that always have the authority, so that a step back of a node is seen.
+    pub(super) async fn read_random_head(&self, rng: &mut StdRng) {
+        let realm = &self.realms[rng.random_range(0..self.realms.len())];
+        let organization = realm.plan.members[rng.random_range(0..realm.plan.members.len())];
+        let node = rng.random_range(self.api.list_node_indexes(organization));
+        let _ = self.read_head(node, organization, realm).await;
+    }
+
+    /// Reads the first event of `realm`, with the head, as the permanent person of `organization`.
+    pub async fn read_head(
+        &self,
+        node: NodeIndex,
+        organization: usize,
+        realm: &Realm,
+    ) -> Result<()> {
+        let (reader, limit) = (&self.permanent_persons[organization], Some(1));
+        let query = EventQuery { limit, ..EventQuery::default() };
+        self.api.read_page(node, reader, realm.id, query).await.map(drop)
+    }
+
+    pub(super) async fn list_random_records(&self, rng: &mut StdRng) {
+        let (realm, reader) = (self.choose_realm(rng), self.choose_signer(rng));
+        let circle = realm.circles[rng.random_range(0..realm.circles.len())];
+        let node = self.choose_own_node(&reader, rng);
+        let _ = self.api.read_records(node, &reader, realm.id, circle).await;
     }
 
     /// Follows a realm, and resumes from the last cursor on other nodes.

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use realmlog_client::{Credential, get_time_after};
 use realmlog_protocol::{
-    Action, Basis, CircleId, EventId, ExpectedVersion, GrantKind, Hash, RealmId, RecordBody, Role,
+    Action, Basis, EventId, ExpectedVersion, GrantKind, Hash, RealmId, RecordBody, Role,
     Submission, encode,
 };
 use tokio::time::sleep;
@@ -18,15 +18,9 @@ use super::population::CIRCLE_SECRET;
 use super::{EventDraft, Realm, Workload};
 use crate::history::{Answer, NodeIndex, ReceiptSummary};
 
-/// Precedes the circle id in every message, so that a scan of a node's files finds it.
-pub(super) const CONTENT_MARKER: &str = "message of circle ";
 const MAX_RECENT_COMMITS: usize = 128;
 const MAX_ATTEMPTS: usize = 4;
 const RECORD_KEY_COUNT: usize = 3;
-
-pub(super) fn format_marker(circle: CircleId) -> String {
-    format!("{CONTENT_MARKER}{circle}")
-}
 
 impl Workload {
     /// Returns the newest commit of `realm` that a receipt has named.
@@ -44,11 +38,9 @@ impl Workload {
         EventDraft::new(realm.id, realm.circles[depth], self.get_confirmed_head(realm.id), action)
     }
 
-    /// Drafts a post of about 100 bytes plus `padding_length`.
+    /// Drafts a post of about 40 bytes plus `padding_length`.
     pub fn draft_post(&self, realm: &Realm, depth: usize, padding_length: usize) -> EventDraft {
-        let (marker, time) = (format_marker(realm.circles[depth]), self.api.recorder.get_time());
-        let content = format!("{marker} at {time}{}", ".".repeat(padding_length)).into_bytes();
-        self.draft_event(realm, depth, Action::MessagePost).with_body(content.clone(), &content)
+        self.add_message_body(self.draft_event(realm, depth, Action::MessagePost), padding_length)
     }
 
     /// Signs a short post in the root circle.
@@ -59,6 +51,7 @@ impl Workload {
     /// Sends one request, and uses its receipts for later events.
     pub async fn submit_events(&self, node: NodeIndex, submissions: &[Submission]) -> Vec<Answer> {
         let answers = self.api.submit_events(node, submissions).await;
+        self.messages.lock().observe_answers(submissions, &answers, self.api.recorder.get_time());
         for (submission, answer) in submissions.iter().zip(&answers) {
             if let Answer::Committed(receipt) = answer {
                 self.observe_receipt(submission, receipt);
@@ -77,10 +70,11 @@ impl Workload {
         if commits.len() > MAX_RECENT_COMMITS {
             commits.pop_front();
         }
-        if let Action::RecordPut { key, .. } = event.action {
+        if let Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } = event.action {
             let mut versions = self.record_versions.lock();
-            let version = versions.entry((event.circle, key)).or_default();
-            *version = receipt.cursor.to_record_version().max(*version);
+            let latest = versions.entry((event.circle, key)).or_default();
+            let is_deleted = matches!(event.action, Action::RecordDelete { .. });
+            *latest = (receipt.cursor.to_record_version(), is_deleted).max(*latest);
         }
     }
 
@@ -120,6 +114,7 @@ impl Workload {
         let submissions: Vec<_> = (0..event_count)
             .map(|_| self.api.sign_event(&signer, self.draft_random_event(realm, rng)))
             .collect();
+        self.messages.lock().add_posts(&signer, &submissions);
         self.submit_with_duplicates(&signer, &submissions, rng).await;
     }
 
@@ -127,7 +122,7 @@ impl Workload {
         let depth = [0, 0, 1, 2][rng.random_range(0..4)];
         let mut draft = match rng.random_range(0..200) {
             0 => self.draft_post(realm, depth, 20_000),
-            1..20 => self.draft_record_put(realm, depth, rng),
+            1..30 => self.draft_record_write(realm, depth, rng),
             _ => self.draft_post(realm, depth, rng.random_range(0..300)),
         };
         match rng.random_range(0..100) {
@@ -142,15 +137,25 @@ impl Workload {
         draft
     }
 
-    fn draft_record_put(&self, realm: &Realm, depth: usize, rng: &mut StdRng) -> EventDraft {
+    fn draft_record_write(&self, realm: &Realm, depth: usize, rng: &mut StdRng) -> EventDraft {
         let body = RecordBody {
             key: format!("key-{}", rng.random_range(0..RECORD_KEY_COUNT)),
             value: rng.random::<u64>().to_string().into(),
         };
         let key = CIRCLE_SECRET.hash_record_key(&body.key);
-        let version = self.record_versions.lock().get(&(realm.circles[depth], key)).copied();
-        let expected = version.map_or(ExpectedVersion::Absent, ExpectedVersion::Exact);
-        let action = Action::RecordPut { key, expected, hold_until: None, override_hold: false };
+        let expected = match self.record_versions.lock().get(&(realm.circles[depth], key)) {
+            _ if rng.random_bool(0.3) => ExpectedVersion::Any,
+            Some(&(version, false)) => ExpectedVersion::Exact(version),
+            _ => ExpectedVersion::Absent,
+        };
+        let override_hold = rng.random_bool(0.15);
+        if rng.random_bool(0.15) {
+            let action = Action::RecordDelete { key, expected, override_hold };
+            return self.draft_event(realm, depth, action);
+        }
+        let hold = Duration::from_millis(rng.random_range(0..1_500));
+        let hold_until = rng.random_bool(0.4).then(|| get_time_after(hold));
+        let action = Action::RecordPut { key, expected, hold_until, override_hold };
         self.draft_event(realm, depth, action).with_body(encode(&body), &body.value)
     }
 
@@ -183,7 +188,7 @@ impl Workload {
     }
 
     /// Retries undecided requests, repeats some decided ones, and sends some to two nodes at once.
-    async fn submit_with_duplicates(
+    pub(super) async fn submit_with_duplicates(
         &self,
         signer: &Credential,
         submissions: &[Submission],

@@ -19,8 +19,11 @@ impl FaultInjector<'_> {
         kind: FaultKind,
         target: &Target,
         rng: &mut StdRng,
-    ) -> Result<String> {
+    ) -> Result<Option<String>> {
         let node = &target.nodes[0];
+        if !self.is_expendable(node) {
+            return Ok(None);
+        }
         match kind {
             // A signal fails only if the process has already ended, which `check_exit` judges.
             FaultKind::Pause => _ = node.pause(),
@@ -39,7 +42,7 @@ impl FaultInjector<'_> {
         if kind == FaultKind::Restart || (kind == FaultKind::PowerLoss && rng.random()) {
             self.start_node(node)?;
         }
-        Ok(node.to_string())
+        Ok(Some(node.to_string()))
     }
 
     pub(super) async fn partition_network(
@@ -81,12 +84,23 @@ impl FaultInjector<'_> {
         self.api.nodes.iter().filter(is_foreign).cloned().collect()
     }
 
-    pub(super) async fn skew_clock(&mut self, target: &Target, rng: &mut StdRng) -> Result<String> {
+    pub(super) async fn skew_clock(
+        &mut self,
+        target: &Target,
+        rng: &mut StdRng,
+    ) -> Result<Option<String>> {
+        if self.fragile_organizations.contains(&target.organization_index) {
+            return Ok(None);
+        }
         let node = select_within_minority(target, |name| self.skewed_nodes.contains(name));
         let offset_ms = CLOCK_OFFSETS_MS[rng.random_range(0..CLOCK_OFFSETS_MS.len())];
         self.skewed_nodes.insert(node.to_string());
+        if offset_ms < 0 {
+            let (organization, time) = (target.organization.id(), self.api.recorder.get_time());
+            self.api.recorder.add_record(Record::SlowClock { organization, time });
+        }
         node.update_faults(|faults| faults.clock_offset_ms = offset_ms).await?;
-        Ok(format!("{node} by {offset_ms} ms"))
+        Ok(Some(format!("{node} by {offset_ms} ms")))
     }
 
     /// Slows, fills or fails the disks of any number of a station's nodes.
@@ -97,11 +111,13 @@ impl FaultInjector<'_> {
         rng: &mut StdRng,
     ) -> Result<String> {
         let node_count = if rng.random() { 1 } else { rng.random_range(1..=target.nodes.len()) };
-        let (nodes, sync_delay_ms) = (&target.nodes[..node_count], rng.random_range(20..1_500));
+        let (mut nodes, sync_delay_ms) =
+            (target.nodes[..node_count].to_vec(), rng.random_range(20..1_500));
         if kind != FaultKind::SlowDisk {
+            nodes.retain(|node| !self.protected_nodes.contains(&node.to_string()));
             self.failing_nodes.extend(nodes.iter().map(|node| node.to_string()));
         }
-        for node in nodes {
+        for node in &nodes {
             node.update_faults(|faults| match kind {
                 FaultKind::SlowDisk => faults.disk.sync_delay_ms = sync_delay_ms,
                 FaultKind::FullDisk => faults.disk.is_full = true,
@@ -109,7 +125,7 @@ impl FaultInjector<'_> {
             })
             .await?;
         }
-        Ok(format_nodes(nodes))
+        Ok(format_nodes(&nodes))
     }
 }
 

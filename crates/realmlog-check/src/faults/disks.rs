@@ -2,8 +2,9 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -26,8 +27,13 @@ impl FaultInjector<'_> {
         kind: FaultKind,
         target: &Target,
         rng: &mut StdRng,
-    ) -> Result<String> {
+    ) -> Result<Option<String>> {
         let node = select_within_minority(target, |name| self.damaged_nodes.contains_key(name));
+        if !self.is_expendable(node)
+            || self.fragile_organizations.contains(&target.organization_index)
+        {
+            return Ok(None);
+        }
         let description = if matches!(kind, FaultKind::WipedDisk | FaultKind::StaleDisk) {
             self.replace_disk(node, kind == FaultKind::StaleDisk)?;
             node.to_string()
@@ -38,7 +44,15 @@ impl FaultInjector<'_> {
             damage_random_file(node, kind, rng)?
         };
         self.start_node(node)?;
-        Ok(description)
+        Ok(Some(description))
+    }
+
+    pub(super) fn find_intact_node<'n>(
+        &self,
+        mut nodes: impl Iterator<Item = &'n Arc<Node>>,
+    ) -> Result<Arc<Node>> {
+        let node = nodes.find(|node| !self.damaged_nodes.contains_key(&node.to_string()));
+        node.cloned().context("every node is damaged")
     }
 
     /// Kills `node` and gives it an empty disk, or the last copy of its disk.

@@ -25,12 +25,15 @@ pub enum FaultKind {
     TruncatedDisk,
     CorruptDisk,
     InterruptedRecovery,
-    // This kind and all below it need a healthy federation.
     StationKeyRotation,
     RootKeyRotation,
     RealmTransfer,
+    StationResize,
+    NodeReplacement,
+    // This kind and all below it need a healthy federation.
     StationRestore,
     StationPowerLoss,
+    IsolatedRestart,
     MajorityRestart,
     EmptyVoter,
     StaleVoter,
@@ -49,6 +52,11 @@ impl FaultKind {
 
     /// Returns whether the fault has steps that must succeed, so that it can only open an episode.
     pub fn needs_healthy_federation(self) -> bool {
-        self as u8 >= Self::StationKeyRotation as u8
+        self as u8 >= Self::StationRestore as u8
+    }
+
+    /// Returns whether an operator performs it, while later faults are applied.
+    pub fn is_procedure(self) -> bool {
+        (Self::StationKeyRotation as u8..=Self::StationRestore as u8).contains(&(self as u8))
     }
 }

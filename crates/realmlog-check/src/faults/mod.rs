@@ -1,51 +1,28 @@
-//! The seeded fault schedule.
-//!
-//! A run is a series of episodes. Each applies a few overlapping faults, removes them, and waits
-//! until the federation has recovered. The seed fixes each episode's kinds, targets and delays;
-//! which node leads, and how many episodes fit, depend on timing.
+//! Faults and operator procedures, and the limits within which they stay.
 
 mod basic;
 mod disks;
 mod kinds;
 mod node_logs;
-mod operations;
+mod procedures;
 mod scenarios;
+mod schedule;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
-use clap::{Args, ValueEnum};
+use anyhow::Result;
 use futures::future::try_join_all;
+use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
-use rand::{RngExt, SeedableRng};
+use rand::seq::SliceRandom;
 use realmlog_testkit::{Faults, LocalFederation, Node, Organization};
-use tokio::time::{Instant, sleep};
 
 use self::disks::Damage;
 use self::kinds::FaultKind;
+pub use self::schedule::{Schedule, ScheduleArguments};
 use crate::clients::{RecordedApi, Workload};
-use crate::deployment::ORGANIZATION_COUNT;
-use crate::history::Record;
-
-const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Args)]
-pub struct ScheduleArguments {
-    /// Apply only these kinds of fault [default: all]
-    #[arg(long, value_delimiter = ',', value_name = "KIND")]
-    kinds: Vec<FaultKind>,
-    /// The most faults in one episode
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=100))]
-    max_overlap: u32,
-    /// Keep each episode's faults for this long [default: up to 3 s]
-    #[arg(long, value_name = "SECONDS")]
-    hold: Option<u32>,
-}
 
 /// The station that a fault applies to.
 struct Target {
@@ -77,11 +54,17 @@ pub struct FaultInjector<'a> {
     failing_nodes: BTreeSet<String>,
     /// The nodes that are down because a fault ended their process.
     killed_nodes: BTreeSet<String>,
-    root_generations: [usize; ORGANIZATION_COUNT],
+    /// The nodes that are down while a procedure writes their files.
+    reserved_nodes: BTreeSet<String>,
+    /// The nodes that hold what a recovering station has lost, and so keep running.
+    protected_nodes: BTreeSet<String>,
+    /// The stations that shrink or recover in this episode, and so tolerate no damaged disk and no
+    /// wrong clock.
+    fragile_organizations: BTreeSet<usize>,
 }
 
 impl<'a> FaultInjector<'a> {
-    pub fn new(federation: &'a LocalFederation, workload: &'a Workload) -> Self {
+    fn new(federation: &'a LocalFederation, workload: &'a Workload) -> Self {
         Self {
             federation,
             workload,
@@ -91,78 +74,35 @@ impl<'a> FaultInjector<'a> {
             skewed_nodes: BTreeSet::new(),
             failing_nodes: BTreeSet::new(),
             killed_nodes: BTreeSet::new(),
-            root_generations: [0; ORGANIZATION_COUNT],
+            reserved_nodes: BTreeSet::new(),
+            protected_nodes: BTreeSet::new(),
+            fragile_organizations: BTreeSet::new(),
         }
     }
 
-    /// Starts episodes until `duration` has passed, and finishes the last one.
-    pub async fn run_schedule(
-        &mut self,
-        arguments: &ScheduleArguments,
-        seed: u64,
-        duration: Duration,
-    ) -> Result<()> {
-        self.save_root_keys()?;
-        for node in &self.api.nodes {
-            self.copy_disk(node).await?;
-        }
-        let (mut rng, deadline) = (StdRng::seed_from_u64(seed), Instant::now() + duration);
-        while Instant::now() < deadline {
-            self.run_episode(arguments, &mut rng).await?;
-        }
-        Ok(())
-    }
-
-    async fn run_episode(&mut self, arguments: &ScheduleArguments, rng: &mut StdRng) -> Result<()> {
-        for kind in choose_kinds(arguments, rng) {
-            let max_delay_ms = if rng.random() { 100 } else { 1_500 };
-            sleep(Duration::from_millis(rng.random_range(0..max_delay_ms))).await;
-            let result = self.inject_fault(kind, &mut StdRng::from_rng(rng)).await;
-            result.with_context(|| format!("{} failed", kind.get_name()))?;
-        }
-        let random_hold = Duration::from_millis(rng.random_range(200..3_000));
-        sleep(arguments.hold.map_or(random_hold, |seconds| Duration::from_secs(seconds.into())))
-            .await;
-        self.remove_faults().await?;
-        self.api.recorder.print_progress("healed");
-        tokio::select! {
-            result = self.workload.wait_for_recovery() => result?,
-            never = self.supervise_nodes() => match never {},
-        }
-        self.api.recorder.print_progress("recovered");
+    fn end_episode(&mut self) {
         self.damaged_nodes.retain(|_, damage| *damage == Damage::Latent);
         self.skewed_nodes.clear();
         self.failing_nodes.clear();
-        Ok(())
+        self.protected_nodes.clear();
+        self.fragile_organizations.clear();
     }
 
-    async fn inject_fault(&mut self, kind: FaultKind, rng: &mut StdRng) -> Result<()> {
-        let target = self.choose_target(kind, rng).await;
-        let time = self.api.recorder.get_time();
-        if kind.needs_healthy_federation() {
-            self.api.recorder.print_progress(&format!(
-                "{} starts at {}",
-                kind.get_name(),
-                target.organization.name()
-            ));
-        }
-        let description = self.apply_fault(kind, &target, rng).await?;
-        self.api.recorder.print_progress(&format!("{}: {description}", kind.get_name()));
-        self.api.recorder.add_record(Record::Fault { kind: kind.get_name(), description, time });
-        Ok(())
-    }
-
-    /// Returns a description of what was done.
+    /// Returns a description of what was done, or nothing if a running procedure rules it out.
     async fn apply_fault(
         &mut self,
         kind: FaultKind,
         target: &Target,
         rng: &mut StdRng,
-    ) -> Result<String> {
+    ) -> Result<Option<String>> {
         use FaultKind::*;
-        match kind {
+        let description = match kind {
             Kill | KillLeader | Pause | Restart | PowerLoss => {
-                self.interrupt_process(kind, target, rng).await
+                return self.interrupt_process(kind, target, rng).await;
+            }
+            ClockSkew => return self.skew_clock(target, rng).await,
+            WipedDisk | StaleDisk | TruncatedDisk | CorruptDisk => {
+                return self.damage_disk(kind, target, rng);
             }
             NodePartition
             | OneWayNodePartition
@@ -170,16 +110,10 @@ impl<'a> FaultInjector<'a> {
             | OrganizationPartition
             | OneWayOrganizationPartition => self.partition_network(kind, target, rng).await,
             LinkDelay => basic::delay_links(target, rng).await,
-            ClockSkew => self.skew_clock(target, rng).await,
             SlowDisk | FullDisk | FailedSync => self.degrade_disks(kind, target, rng).await,
-            WipedDisk | StaleDisk | TruncatedDisk | CorruptDisk => {
-                self.damage_disk(kind, target, rng)
-            }
             InterruptedRecovery => self.remove_faults().await.map(|()| "all faults removed".into()),
-            StationKeyRotation | RootKeyRotation => self.rotate_key(kind, target, rng).await,
-            RealmTransfer => self.transfer_realm(rng).await,
-            StationRestore => self.restore_station(target).await,
             StationPowerLoss => self.cut_station_power(target).await,
+            IsolatedRestart => self.restart_in_isolation(target, rng).await,
             MajorityRestart => self.restart_bare_majority(target).await,
             EmptyVoter | StaleVoter | StaleVoterCopiedDuringPartition => {
                 self.roll_back_voter(kind, target).await
@@ -189,7 +123,10 @@ impl<'a> FaultInjector<'a> {
             PartitionedRevocation => self.revoke_during_partition(target).await,
             InFlightRevocation => self.revoke_in_flight_event().await,
             LostReply => self.retry_after_lost_reply().await,
-        }
+            StationKeyRotation | RootKeyRotation | RealmTransfer | StationResize
+            | NodeReplacement | StationRestore => unreachable!("{kind:?} is a procedure"),
+        };
+        description.map(Some)
     }
 
     async fn choose_target(&self, kind: FaultKind, rng: &mut StdRng) -> Target {
@@ -207,7 +144,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Clears every injected fault, and resumes or starts every node.
-    pub async fn remove_faults(&mut self) -> Result<()> {
+    async fn remove_faults(&mut self) -> Result<()> {
         let clear_faults = async |node: &Arc<Node>| {
             node.update_faults(|faults| *faults = Faults::default()).await?;
             if node.is_running() && node.is_paused() { node.resume().await } else { Ok(()) }
@@ -221,18 +158,34 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Starts nodes that exit, as a service manager does, until it is dropped.
-    pub async fn supervise_nodes(&self) -> Infallible {
-        loop {
-            for node in self.federation.list_local_nodes().iter().filter(|node| !node.is_running())
-            {
-                self.check_exit(node);
+    fn start_exited_nodes(&self) {
+        for node in self.federation.list_local_nodes() {
+            if !node.is_running() && !self.reserved_nodes.contains(&node.to_string()) {
+                self.check_exit(&node);
                 if let Err(error) = node.start() {
                     self.api.recorder.add_failure(format!("{error:#}"));
                 }
             }
-            sleep(SUPERVISION_INTERVAL).await;
         }
+    }
+
+    /// Returns whether a fault may end the process of `node`.
+    fn is_expendable(&self, node: &Node) -> bool {
+        let name = node.to_string();
+        !self.reserved_nodes.contains(&name) && !self.protected_nodes.contains(&name)
+    }
+
+    /// Kills `node`, and keeps it down until [`Self::release_node`].
+    fn reserve_node(&mut self, node: &Node) -> Result<()> {
+        self.kill_node(node)?;
+        self.killed_nodes.remove(&node.to_string());
+        self.reserved_nodes.insert(node.to_string());
+        Ok(())
+    }
+
+    fn release_node(&mut self, node: &Node) -> Result<()> {
+        self.reserved_nodes.remove(&node.to_string());
+        node.start()
     }
 
     /// Records a failure if `node` has exited by itself without a disk fault.
@@ -269,21 +222,6 @@ impl<'a> FaultInjector<'a> {
     fn get_scratch_path(&self, name: &str) -> PathBuf {
         self.federation.directory().join("scratch").join(name)
     }
-}
-
-fn choose_kinds(arguments: &ScheduleArguments, rng: &mut StdRng) -> Vec<FaultKind> {
-    let enabled =
-        if arguments.kinds.is_empty() { FaultKind::value_variants() } else { &arguments.kinds };
-    let (opening, overlapping): (Vec<FaultKind>, Vec<_>) =
-        enabled.iter().partition(|kind| kind.needs_healthy_federation());
-    let mut kinds = Vec::new();
-    if overlapping.is_empty() || rng.random_bool(0.6) {
-        kinds.extend(opening.choose(rng));
-    }
-    for _ in kinds.len()..rng.random_range(1..=arguments.max_overlap) as usize {
-        kinds.extend(overlapping.choose(rng));
-    }
-    kinds
 }
 
 /// Returns the first node of `target` that can be affected without exceeding a minority.

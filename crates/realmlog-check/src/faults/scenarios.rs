@@ -2,9 +2,11 @@
 //! They only create the situation; the history checker judges the answers.
 
 use std::slice;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use realmlog_testkit::{
@@ -15,7 +17,7 @@ use tokio::time::sleep;
 use super::{FaultInjector, FaultKind, Target, format_nodes, select_within_minority};
 use crate::clients::Realm;
 use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
-use crate::history::{NodeIndex, Record, Time};
+use crate::history::{Record, Time};
 
 /// Several election timeouts.
 const OUTAGE_DURATION: Duration = Duration::from_secs(4);
@@ -33,6 +35,41 @@ impl FaultInjector<'_> {
         self.cut_power(&target.nodes).await?;
         target.nodes.iter().try_for_each(|node| self.start_node(node))?;
         Ok(format_nodes(&target.nodes))
+    }
+
+    /// All nodes of an organization end at once, and restart while no peer is reachable. They may
+    /// serve no older state, and after SIGKILL with intact disks they must serve one.
+    pub(super) async fn restart_in_isolation(
+        &mut self,
+        target: &Target,
+        rng: &mut StdRng,
+    ) -> Result<String> {
+        let (workload, index) = (self.workload, target.organization_index);
+        let realms = workload.realms.iter().filter(|realm| realm.plan.members.contains(&index));
+        let read_all_heads = || {
+            join_all(workload.api.list_node_indexes(index).flat_map(|node| {
+                realms.clone().map(move |realm| workload.read_head(node, index, realm))
+            }))
+        };
+        workload.require_commits_from_all_members().await?;
+        read_all_heads().await;
+        let is_power_loss = rng.random();
+        match is_power_loss {
+            true => self.cut_power(&target.nodes).await?,
+            false => target.nodes.iter().try_for_each(|node| self.kill_node(node))?,
+        }
+        partition_nodes(&target.nodes, &self.list_foreign_nodes(target)).await?;
+        target.nodes.iter().try_for_each(|node| self.start_node(node))?;
+        let is_damaged = |node: &Arc<Node>| self.damaged_nodes.contains_key(&node.to_string());
+        if is_power_loss || target.nodes.iter().any(is_damaged) {
+            sleep(OUTAGE_DURATION).await;
+        } else {
+            for realm in realms {
+                let read_head = |node| workload.read_head(node, index, realm);
+                workload.retry_on_nodes(&workload.permanent_persons[index], read_head).await?;
+            }
+        }
+        Ok(format!("{}, is_power_loss {is_power_loss}", target.organization.name()))
     }
 
     /// A majority is killed, and one of its nodes restarts intact: commits must resume.
@@ -112,7 +149,7 @@ impl FaultInjector<'_> {
     ) -> Result<String> {
         let agent = self.workload.require_agent(target.organization_index).await?;
         let leader = target.organization.wait_for_leader().await?;
-        let leader_index = self.get_node_index(&leader)?;
+        let leader_index = self.api.find_node_index(&leader)?;
         self.workload.probe_nodes(&agent, [leader_index]).await;
         if rng.random_bool(0.75) {
             partition_nodes(slice::from_ref(&leader), &target.nodes).await?;
@@ -150,7 +187,7 @@ impl FaultInjector<'_> {
         let (_, signer_index) = self.find_station_and_peer(realm).await?;
         let agent = workload.require_agent(signer_index).await?;
         let leader = self.api.organizations[signer_index].wait_for_leader().await?;
-        let leader_index = self.get_node_index(&leader)?;
+        let leader_index = self.api.find_node_index(&leader)?;
         leader
             .update_faults(|faults| {
                 faults.link.egress_bytes_per_second = Some(SLOW_LINK_BYTES_PER_SECOND)
@@ -200,10 +237,5 @@ impl FaultInjector<'_> {
             self.api.organizations.iter().position(|organization| organization.id() == station);
         let index = index.with_context(|| format!("station {station} is not in the federation"))?;
         Ok((index, (index + 1) % ORGANIZATION_COUNT))
-    }
-
-    fn get_node_index(&self, node: &Node) -> Result<NodeIndex> {
-        let index = self.api.nodes.iter().position(|other| other.id() == node.id());
-        index.with_context(|| format!("node {node} is not in the federation"))
     }
 }

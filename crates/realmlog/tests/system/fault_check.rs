@@ -12,7 +12,7 @@ const LIGHT_LOAD: &str = "--write-rate 20";
 async fn run_check(cli: &Cli, arguments: &str) -> Value {
     let report = cli.run_json(&format!("check faults {LIGHT_LOAD} {arguments}")).await;
     assert_eq!(report["violation_count"], 0);
-    for name in ["receipts", "applied_commits", "page_events"] {
+    for name in ["receipts", "applied_commits", "page_events", "committed_message.edit"] {
         assert!(report["observations"][name].as_u64() > Some(0), "no {name} in {report}");
     }
     report
@@ -64,6 +64,19 @@ async fn retry_of_a_revoked_signer_gets_the_receipt_that_was_lost() {
 #[tokio::test]
 async fn restored_station_keeps_a_revocation_that_only_idle_peers_received() {
     run_scenario("station_restore", 2).await;
+}
+
+#[tokio::test]
+async fn organization_that_restarts_in_isolation_serves_no_older_state() {
+    run_scenario("isolated_restart", 2).await;
+}
+
+#[tokio::test]
+async fn overlapping_procedures_keep_every_promise() {
+    let kinds = "realm_transfer,root_key_rotation,station_resize,node_replacement,kill_leader";
+    let arguments = format!("--kinds {kinds} --seed 8 --duration 1 --max-overlap 12");
+    let report = run_check(&Cli::new(), &arguments).await;
+    assert!(report["faults"].as_object().unwrap().len() > 2, "{report}");
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! Builds small valid histories for tests to alter.
 
 use realmlog_protocol::{
-    Action, Basis, CircleId, Cursor, EventId, Genesis, GrantId, Hash, Identity, OrganizationId,
-    PersonId, RealmId, Role, Scope,
+    Action, AgentId, Basis, CircleId, Cursor, ErrorCode, EventId, Genesis, GrantId, Hash, Identity,
+    MessageReference, OrganizationId, PersonId, RealmId, Role, Scope,
 };
 
 use crate::history::*;
@@ -69,6 +69,8 @@ impl HistoryBuilder {
             let grant = IssuedGrant {
                 id,
                 person: get_identity(person),
+                agent: AgentId::ZERO,
+                expires_at: None,
                 chain: vec![(id, Scope::ANY)],
                 interval,
             };
@@ -102,6 +104,7 @@ impl HistoryBuilder {
             not_after: None,
             action,
             content_checksum: Some(1),
+            serial_number: Some(self.event_count as u64 - 1),
             signed_at: self.advance_time().start,
         }
     }
@@ -112,7 +115,7 @@ impl HistoryBuilder {
 
     pub fn append_event(&mut self, event: SentEvent, answer: Answer) {
         let (id, cursor) = (event.id, create_receipt(self.log.len()).cursor);
-        self.log.push(ReadEvent { cursor, id, timestamp: 10, content_checksum: Some(1) });
+        self.log.push(ReadEvent { cursor, id, timestamp: 10, body: ReadBody::Content(1) });
         self.records.push(Record::Event(event));
         self.add_request(vec![(id, answer)]);
     }
@@ -196,9 +199,48 @@ impl HistoryBuilder {
             head: Some(get_basis(self.log.len() - 1)),
             through: Some(self.log[POST].cursor),
             events: [0, 1, POST].map(|number| self.log[number]).to_vec(),
+            records: None,
         };
         alter(&mut read, &self.log);
         self.records.push(Record::Read(read));
+    }
+
+    /// Makes the member's grant expire one second after the start.
+    pub fn set_expiry(&mut self) {
+        let Record::Grant(grant) = &mut self.records[1 + MEMBER] else { unreachable!() };
+        grant.expires_at = Some(1_000);
+    }
+
+    pub fn get_message(&self) -> MessageReference {
+        MessageReference { author: get_identity(MEMBER), post: self.log[POST].id }
+    }
+
+    pub fn redact_post(&mut self) {
+        self.commit_action(MEMBER, ROOT_CIRCLE, Action::MessageRedact(self.get_message()));
+    }
+
+    pub fn add_retention(&mut self, duration: Time) {
+        let organization = get_identity(MEMBER).organization;
+        self.records.push(Record::Retention { organization, duration });
+    }
+
+    /// After `delay`, the member's node holds the body of commit `number`, with 80 s for an erasure.
+    pub fn add_stored_body(&mut self, delay: Time, number: usize) {
+        self.records.push(Record::BodiesOnDisk {
+            node: MEMBER,
+            time: self.time + delay,
+            max_erasure_time: 80 * SECOND,
+            serial_numbers: vec![number as u64],
+        });
+    }
+
+    pub fn add_live_grants(&mut self, grants: Vec<GrantId>) {
+        self.records.push(Record::LiveGrants { node: MEMBER, time: self.time, grants });
+    }
+
+    pub fn add_read_refusal(&mut self, code: ErrorCode) {
+        let (node, grant, interval) = (MEMBER, get_grant(MEMBER), self.advance_time());
+        self.records.push(Record::ReadRefusal { node, grant, realm: REALM, interval, code });
     }
 
     pub fn add_applied_commit(&mut self, commit: Basis, entry_count: u32) {

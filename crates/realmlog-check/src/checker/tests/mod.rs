@@ -1,10 +1,14 @@
 //! Each rule must report a valid history that was altered to break it.
 
+mod bodies;
 mod builder;
+mod expiry;
+mod records;
+mod served_order;
 
 use realmlog_protocol::{
-    Action, Basis, CircleScope, ErrorCode, EventId, ExpectedVersion, GrantId, Hash, Permission,
-    RealmId, RecordKey, Role, Scope, Selection,
+    Action, AgentId, Basis, CircleScope, ErrorCode, EventId, ExpectedVersion, GrantId, Hash,
+    Permission, RealmId, RecordKey, Role, Scope, Selection,
 };
 
 use self::builder::*;
@@ -26,17 +30,15 @@ fn permitted_behaviour_is_no_violation() {
         history.retry_with_receipt(|_| {});
         history.retry_post(Answer::Refused(ErrorCode::Overloaded, String::new()));
         history.append_post(Answer::Unknown(ErrorCode::Timeout, String::new()));
-        history.add_read(|read, _| read.events[2].content_checksum = None);
+        history.add_read(|read, _| read.events[2].body = ReadBody::InTransit);
         history.add_read(|read, _| read.head = None);
         history.add_applied_commit(get_basis(POST), 1);
         history.add_catch_up(29 * SECOND, POST);
         history.add_outage(OWNER, |history| history.retry_with_receipt(|_| {}));
         history.commit_post_after(|history, _| history.revoke_grant(MEMBER));
-        history.records.extend([
-            Record::BodyOnDisk { node: MEMBER, realm: REALM, circle: ROOT_CIRCLE },
-            Record::BodyCount { node: MEMBER, realm: REALM, body_count: 5 },
-            Record::LiveGrants { node: MEMBER, grants: Vec::new() },
-        ]);
+        history.add_stored_body(100 * SECOND, POST);
+        history.records.push(Record::BodyCount { node: MEMBER, realm: REALM, body_count: 5 });
+        history.add_live_grants(Vec::new());
     });
 }
 
@@ -49,7 +51,7 @@ fn lost_and_forked_data_violates_p1() {
     assert_violations(&["P1 lost_commit"], |history| {
         history.add_applied_commit(get_basis(POST), 2)
     });
-    assert_violations(&["P1 lost_body"], |history| history.log[POST].content_checksum = None);
+    assert_violations(&["P1 lost_body"], |history| history.log[POST].body = ReadBody::InTransit);
     assert_violations(&["P1 fork"], |history| {
         history.retry_with_receipt(|receipt| receipt.commit_hash = Hash::ZERO)
     });
@@ -65,11 +67,11 @@ fn lost_and_forked_data_violates_p1() {
         });
     });
     assert_violations(&["P1 lost_grant"], |history| {
-        history.records.push(Record::LiveGrants { node: MEMBER, grants: Vec::new() });
+        history.add_live_grants(Vec::new());
     });
     assert_violations(&["P1 lost_revocation"], |history| {
         history.revoke_grant(MEMBER);
-        history.records.push(Record::LiveGrants { node: MEMBER, grants: vec![get_grant(MEMBER)] });
+        history.add_live_grants(vec![get_grant(MEMBER)]);
     });
 }
 
@@ -170,6 +172,8 @@ fn events_outside_their_scope_or_preconditions_violate_p3() {
         let sibling = IssuedGrant {
             id: GrantId::ZERO,
             person: get_identity(MEMBER),
+            agent: AgentId::ZERO,
+            expires_at: None,
             chain: Vec::new(),
             interval: history.advance_time(),
         };
@@ -195,7 +199,7 @@ fn success_without_a_majority_and_slow_catch_up_violate_p4() {
     assert_violations(&["P4 slow_catch_up"], |history| history.add_catch_up(31 * SECOND, POST));
     assert_violations(&["P4 slow_catch_up"], |history| history.add_catch_up(0, POST - 1));
     assert_violations(&["P4 uncommitted_read"], |history| {
-        history.add_read(|read, _| read.events[2].content_checksum = Some(2))
+        history.add_read(|read, _| read.events[2].timestamp = 11)
     });
     assert_violations(&["P4 uncommitted_read"], |history| {
         let cursor = create_receipt(POST + 1).cursor;
@@ -203,6 +207,19 @@ fn success_without_a_majority_and_slow_catch_up_violate_p4() {
             read.events.push(ReadEvent { id: EventId::ZERO, cursor, ..log[POST] })
         });
     });
+}
+
+#[test]
+fn removed_node_that_votes_again_violates_p4() {
+    for (applied_index, expected) in [(7, &[][..]), (8, &["P4 removed_node_votes"])] {
+        assert_violations(expected, |history| {
+            let reports = vec![
+                VoterReport { is_voter: false, applied_index: 6, last_log_index: 8 },
+                VoterReport { is_voter: true, applied_index, last_log_index: applied_index },
+            ];
+            history.records.push(Record::NodeRemoval { node: MEMBER, reports });
+        });
+    }
 }
 
 #[test]
@@ -247,11 +264,8 @@ fn disclosure_outside_a_circle_violates_p6() {
         });
     }
     assert_violations(&["P6 body_on_foreign_disk"], |history| {
-        history.records.push(Record::BodyOnDisk {
-            node: MEMBER,
-            realm: REALM,
-            circle: CHILD_CIRCLE,
-        });
+        history.commit_action(OWNER, CHILD_CIRCLE, Action::MessagePost);
+        history.add_stored_body(0, POST + 1);
     });
     assert_violations(&["P6 excess_bodies"], |history| {
         history.records.push(Record::BodyCount { node: MEMBER, realm: REALM, body_count: 4 });
@@ -281,7 +295,14 @@ fn failures_and_unfounded_refusals_violate_liveness() {
     assert_violations(&["liveness failure"], |history| {
         history.records.push(Record::Failure { message: String::new() })
     });
-    for code in [ErrorCode::GrantRevoked, ErrorCode::WrongBasisDigest, ErrorCode::Quarantined] {
+    for code in [
+        ErrorCode::GrantRevoked,
+        ErrorCode::GrantExpired,
+        ErrorCode::NotAuthor,
+        ErrorCode::InvalidRequest,
+        ErrorCode::WrongBasisDigest,
+        ErrorCode::Quarantined,
+    ] {
         assert_violations(&["liveness unfounded_refusal"], |history| {
             let post = history.sign_post();
             history.records.push(Record::Event(post.clone()));
