@@ -27,6 +27,8 @@ impl Reader {
             read(&RealmSource::open(&api, realm)?)
         });
         let result = task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?;
+        // A later commit than the caller's head may have redacted a body.
+        state.station.record_served(&[realm]).await?;
         // A body may have arrived after the last barrier began.
         self.authorize(state).await?;
         result.map_err(|error| error.adjust_for_known_realm(&realm))

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use futures::future::try_join;
 use parking_lot::Mutex;
 use realmlog_client::{HEARTBEAT_INTERVAL, StaleReason};
 use realmlog_ledger::{AppliedBatch, Ledgers};
@@ -38,7 +39,8 @@ type Authority = Result<Arc<AuthorityView>, Rejection>;
 /// What subscribers of one realm may send.
 #[derive(Clone)]
 pub(super) struct Release {
-    /// The commits below this number arrived before the barrier of `authority` began.
+    /// The commits below this number arrived before the barrier of `authority` began, and are
+    /// recorded as served.
     pub end_commit: u64,
     pub authority: Authority,
     pub heartbeat_count: u64,
@@ -299,24 +301,26 @@ impl Hub {
         changed_realms.extend(selected.map(|(realm, _)| realm));
     }
 
-    /// Returns the changed and marked feeds, each with its realm's commit count.
-    fn take_feeds(&self) -> Vec<(Arc<Feed>, u64)> {
+    /// Returns the changed and marked realms, and the feed and commit count of each.
+    fn take_feeds(&self) -> (Vec<RealmId>, Vec<(Arc<Feed>, u64)>) {
         let feeds: Vec<_> = {
             let HubState { feeds, changed_realms, .. } = &mut *self.state.lock();
             let realms = std::mem::take(changed_realms).into_iter();
             realms.filter_map(|realm| Some((realm, feeds.get(&realm)?.0.clone()))).collect()
         };
-        feeds.into_iter().map(|(realm, feed)| (feed, self.get_commit_count(&realm))).collect()
+        let count_commits = |(realm, feed)| (realm, (feed, self.get_commit_count(&realm)));
+        feeds.into_iter().map(count_commits).unzip()
     }
 
-    /// Makes one barrier, publishes its result and returns the number of woken streams. A failure
-    /// goes to every feed.
+    /// Makes one barrier and records the served commits, publishes the result and returns the
+    /// number of woken streams. A failure goes to every feed.
     async fn release_commits(&self) -> u32 {
-        let mut feeds = self.take_feeds();
-        let authority = self.station.read_authority().await.map(Arc::new);
+        let (realms, mut feeds) = self.take_feeds();
+        let result = try_join(self.station.read_authority(), self.station.record_served(&realms));
+        let authority = result.await.map(|(authority, ())| Arc::new(authority));
         if authority.is_err() {
             self.mark_feeds(|_| true);
-            feeds = self.take_feeds();
+            (_, feeds) = self.take_feeds();
         }
         let release = |(feed, end_commit): (Arc<Feed>, u64)| {
             feed.release_commits(end_commit, authority.clone())

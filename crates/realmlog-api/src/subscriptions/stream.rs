@@ -85,7 +85,9 @@ pub(crate) async fn open_subscription(
         skipped_count: 0,
         reported_heartbeat: None,
     });
-    subscriber.check_access()?;
+    let access = subscriber.check_access();
+    subscriber.record_served().await?;
+    access?;
     Ok(Body::from_stream(futures::stream::unfold(Some(subscriber), produce_chunk)))
 }
 
@@ -95,7 +97,11 @@ async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>,
     let mut subscriber = state?;
     Some(match subscriber.wait_for_messages().await {
         Ok(bytes) => (Ok(bytes), Some(subscriber)),
-        Err(error) => {
+        Err(mut error) => {
+            // A removal is judged at the head, which can be after the last release.
+            if !error.0.code.is_retryable() {
+                error = subscriber.record_served().await.err().unwrap_or(error);
+            }
             let problem = Problem::from(error.adjust_for_known_realm(&subscriber.realm).0);
             (Ok(render_message("close", None, &problem)), None)
         }
@@ -103,6 +109,10 @@ async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>,
 }
 
 impl Subscriber {
+    async fn record_served(&self) -> Result<()> {
+        Ok(self.api.station.record_served(&[self.realm]).await?)
+    }
+
     async fn wait_for_messages(&mut self) -> Result<Bytes> {
         let mut messages = Vec::new();
         loop {

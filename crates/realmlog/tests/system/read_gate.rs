@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::ensure;
-use realmlog_client::{Client, Connection, ConnectionOptions};
+use realmlog_client::{Client, Connection, ConnectionOptions, EventQuery};
 use realmlog_protocol::{ErrorCode, Role};
 use realmlog_testkit::{Node, partition_nodes, retry_until_ok};
 
@@ -140,6 +140,26 @@ async fn two_wiped_nodes_and_a_power_loss_of_all_undo_no_removal() {
     for node in nodes {
         partners.assert_next_answer(&guest, node, Err(ErrorCode::NotRealmMember)).await;
     }
+}
+
+#[tokio::test]
+async fn commit_that_only_a_subscriber_received_is_not_undone_by_a_power_loss() {
+    let partners = Partners::start(1).await;
+    let guest = partners.add_guest(1).await;
+    let (realm, node) = (partners.realm, partners.organizations[1].node(0));
+    let after = Some(guest.get_head(realm).await.unwrap().get_cursor());
+    let mut subscription = guest.subscribe(realm, EventQuery { after, ..EventQuery::default() });
+    subscription.next_item().await.unwrap();
+    let post = partners.persons[0].post_message(realm, realm.get_root_circle(), "live").await;
+    subscription.next_event().await.unwrap();
+
+    partners.isolate_organization(1).await;
+    node.cut_power().await.unwrap();
+    partners.organizations[1].start().await.unwrap();
+
+    assert_eq!(partners.read_head(&guest, node).await, Err(ErrorCode::ReplicaBehind));
+    partners.federation.heal_partitions().await.unwrap();
+    partners.assert_next_answer(&guest, node, Ok(post.unwrap().commit_number)).await;
 }
 
 #[tokio::test]
