@@ -30,9 +30,9 @@ async def create_queue(owner: realmlog.Client, *guests: realmlog.Client) -> real
     realm = await owner.create_realm("queue")
     tasks = await realm.create_circle("tasks")
     for guest in guests:
-        await realm.add_member(guest.credential.identity, "reader")
-        added = await tasks.add_member(guest.credential.identity, "writer")
-        await guest.get_circle(realm.id).get_head(min_commit=added.commit_number)
+        await owner.invite_member(guest.credential.identity, [tasks])
+        head = await tasks.get_head()
+        await guest.get_circle(realm.id).get_head(min_commit=head["commit_number"])
     return tasks
 
 

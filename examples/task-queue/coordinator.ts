@@ -15,9 +15,9 @@ async function createQueue([owner, ...guests]: Client[]): Promise<Circle> {
   const realm = await owner.createRealm("queue");
   const tasks = await realm.createCircle("tasks");
   for (const guest of guests) {
-    await realm.addMember(guest.credential.identity, "reader");
-    const added = await tasks.addMember(guest.credential.identity, "writer");
-    await guest.getCircle(realm.id).getHead(added.commit_number);
+    await owner.inviteMember(guest.credential.identity, [tasks]);
+    const head = await tasks.getHead();
+    await guest.getCircle(realm.id).getHead(head.commit_number);
   }
   return tasks;
 }

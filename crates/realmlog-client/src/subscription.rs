@@ -83,7 +83,11 @@ impl Subscription {
                 Err(error) => {
                     self.stream = None;
                     // A token or grant that has been renewed since the stream opened gets a new attempt.
-                    if self.authorization == Some(self.client.get_authorization()) {
+                    let is_renewed = match &self.authorization {
+                        Some(used) => self.client.wait_for_authorization(used, error.code()).await,
+                        None => false,
+                    };
+                    if !is_renewed {
                         self.wait_before_retry(error).await?;
                         if let Some(progress) = self.report_reconnection() {
                             return Ok(SubscriptionItem::Progress(progress));

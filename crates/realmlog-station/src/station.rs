@@ -16,9 +16,7 @@ use realmlog_transport::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::control::{
-    check_annotation_limits, measure_control_request, register_notice_handler, run_notice_sender,
-};
+use crate::control::{check_annotation_limits, register_notice_handler, run_notice_sender};
 use crate::counters::Counters;
 use crate::errors::{convert_check_error, convert_ledger_error};
 use crate::keys::KeyRing;
@@ -185,10 +183,7 @@ impl Station {
         events: Vec<SignedControlEvent>,
     ) -> Vec<Result<ControlReceipt, Rejection>> {
         let event_count = events.len();
-        let results = async {
-            measure_control_request(&events)?;
-            self.node.call_leader_and_apply(LeaderRequest::SubmitControl(client, events)).await
-        };
+        let results = self.node.submit_control_events(client, events);
         results.await.unwrap_or_else(|rejection| vec![Err(rejection); event_count])
     }
 

@@ -6,6 +6,7 @@ export { Connection, type ConnectionOptions } from "./connection.js";
 export { connect } from "./contexts.js";
 export { Credential } from "./credential.js";
 export { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
+export type { InvitationOptions } from "./invitations.js";
 export type { ListEventsOptions } from "./pages.js";
 export type {
   Action,
@@ -16,6 +17,7 @@ export type {
   Receipt,
   Role,
 } from "./protocol.js";
+export type { RenewalOptions } from "./renewal.js";
 export type {
   Author,
   Committed,

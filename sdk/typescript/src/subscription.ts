@@ -82,7 +82,7 @@ export async function* followEvents(
       }
     } catch (error) {
       // A token or grant that has been renewed since the stream opened gets a new attempt.
-      if (request.authorization === session.signer.getAuthorization()) {
+      if (!(await session.signer.waitForAuthorization(request.authorization, error))) {
         backoff ??= session.connection.startBackoff();
         await backoff.waitOrThrow(error);
         setStaleReason("reconnecting");

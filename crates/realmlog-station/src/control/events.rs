@@ -7,12 +7,13 @@ use bytes::Bytes;
 use realmlog_consensus::Priority;
 use realmlog_core::{AgentLineage, SignaturePolicy, verify_control_events};
 use realmlog_protocol::{
-    AgentId, ControlAction, EventId, EvidenceId, GrantId, Hash, Rejection, SignedControlEvent,
-    reject, require,
+    AgentId, ControlAction, EventId, EvidenceId, GrantId, Hash, PublicKey, Rejection,
+    SignedControlEvent, reject, require,
 };
 
 use crate::ClientId;
-use crate::machine::{Applied, Command, RecordKey};
+use crate::leader_requests::LeaderRequest;
+use crate::machine::{Applied, Command, RecordKey, StationState};
 use crate::node::Node;
 use crate::scheduling::{Budget, MAX_REQUEST_BYTES};
 
@@ -36,7 +37,8 @@ pub struct ControlReceipt {
     pub revocation_count: u64,
     /// For a grant, the id of its bundle, which the station's replicas then store.
     pub evidence_id: Option<EvidenceId>,
-    /// The agent that a revocation has ended as a whole.
+    /// The agent that a revocation has ended as a whole. The node that answers the client sets it.
+    #[borsh(skip)]
     pub revoked_agent: Option<AgentId>,
 }
 
@@ -58,6 +60,44 @@ impl Default for ControlLimits {
 }
 
 impl Node {
+    /// Has the leader commit `events`, and returns once this node has applied them.
+    pub async fn submit_control_events(
+        self: &Arc<Self>,
+        client: ClientId,
+        events: Vec<SignedControlEvent>,
+    ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
+        measure_control_request(&events)?;
+        let request = LeaderRequest::SubmitControl(client, events.clone());
+        let results: Vec<Result<ControlReceipt, Rejection>> =
+            self.call_leader_and_apply(request).await?;
+        let confirm =
+            |(event, result): (&SignedControlEvent, Result<ControlReceipt, Rejection>)| {
+                let receipt = result?;
+                Ok(ControlReceipt {
+                    revoked_agent: self.confirm_agent_revocation(event)?,
+                    ..receipt
+                })
+            };
+        Ok(events.iter().zip(results).map(confirm).collect())
+    }
+
+    /// Returns the agent that the committed `event` revoked. During a rolling upgrade it ends only
+    /// one grant, which must not pass for success.
+    fn confirm_agent_revocation(
+        &self,
+        event: &SignedControlEvent,
+    ) -> Result<Option<AgentId>, Rejection> {
+        let Some(lineage) = self.find_target_agent(&event.action)? else { return Ok(None) };
+        let agent = lineage.get_agent();
+        require!(
+            self.read_state().control.find_revocation_commit(&agent.to_revocation_id())?.is_some(),
+            AuthorityUnavailable,
+            "the grant is revoked, but agent {agent} can still be renewed; repeat the revocation \
+             once every node of the station runs version 0.2.0"
+        );
+        Ok(Some(agent))
+    }
+
     /// Returns one result per event. After an error, the same call can be repeated.
     pub async fn commit_control_events(
         &self,
@@ -79,10 +119,8 @@ impl Node {
         }
         let mut results = Vec::with_capacity(events.len());
         for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
-            let target_agents = events.iter().map(|event| self.find_target_agent(&event.action));
-            let target_agents = target_agents.collect::<Result<Vec<_>, _>>()?;
-            let verdicts = self.decide_control_events(events, &target_agents, priority).await?;
-            results.extend(self.build_control_receipts(events, &target_agents, verdicts).await?);
+            let verdicts = self.decide_control_events(events, priority).await?;
+            results.extend(self.build_control_receipts(events, verdicts).await?);
         }
         Ok(results)
     }
@@ -99,11 +137,12 @@ impl Node {
     async fn decide_control_events(
         &self,
         events: &[SignedControlEvent],
-        target_agents: &[Option<AgentLineage>],
         priority: Priority,
     ) -> Result<Vec<Result<u64, Rejection>>, Rejection> {
         let mut verdicts = Vec::with_capacity(events.len());
         let (mut unverified_events, mut lineages) = (Vec::new(), Vec::new());
+        let target_agents = events.iter().map(|event| self.find_target_agent(&event.action));
+        let target_agents = target_agents.collect::<Result<Vec<_>, _>>()?;
         {
             let control = &self.read_state().control;
             let keys = control.resolve_signer_keys(events);
@@ -116,7 +155,7 @@ impl Node {
                     (Ok(None), Ok(key)) => {
                         verdicts.push(None);
                         unverified_events.push((event.clone(), key));
-                        lineages.push(lineage.clone());
+                        lineages.push(lineage);
                     }
                 }
             }
@@ -142,10 +181,12 @@ impl Node {
         let applied = match priority {
             _ if verified_events.is_empty() => Applied::default(),
             Priority::High => {
-                self.replicate_command(Command::Control(verified_events), priority).await?
+                self.replicate_command(self.build_control_command(verified_events)?, priority)
+                    .await?
             }
             Priority::Normal => {
-                self.replicate_with_next_cycle(Command::Control(verified_events).into()).await?
+                self.replicate_with_next_cycle(self.build_control_command(verified_events)?.into())
+                    .await?
             }
         };
         let mut applied_verdicts = applied.control_verdicts.into_iter();
@@ -155,10 +196,25 @@ impl Node {
             .collect())
     }
 
+    /// Returns a command that every replica can apply, also during a rolling upgrade.
+    fn build_control_command(
+        &self,
+        events: Vec<(SignedControlEvent, PublicKey, Option<AgentLineage>)>,
+    ) -> Result<Command, Rejection> {
+        if self.has_machine_version(StationState::LINEAGE_VERSION)? {
+            return Ok(Command::Control(events));
+        }
+        require!(
+            events.iter().all(|(event, ..)| !matches!(event.action, ControlAction::RevokeOnly(_))),
+            AuthorityUnavailable,
+            "revoking a single grant needs every node of the station to run version 0.2.0"
+        );
+        Ok(Command::LegacyControl(events.into_iter().map(|(event, key, _)| (event, key)).collect()))
+    }
+
     async fn build_control_receipts(
         &self,
         events: &[SignedControlEvent],
-        target_agents: &[Option<AgentLineage>],
         verdicts: Vec<Result<u64, Rejection>>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
         let find_grant_id =
@@ -190,7 +246,7 @@ impl Node {
                 commit_number: verdict?,
                 revocation_count,
                 evidence_id: grant_ids[index].map(find_evidence_id).transpose()?,
-                revoked_agent: target_agents[index].as_ref().map(AgentLineage::get_agent),
+                revoked_agent: None,
             })
         };
         Ok(verdicts.into_iter().enumerate().map(build_receipt).collect())
@@ -215,7 +271,7 @@ impl Node {
 }
 
 /// Returns the size of `events`, or an error if they exceed the limits of one call.
-pub(crate) fn measure_control_request(events: &[SignedControlEvent]) -> Result<usize, Rejection> {
+fn measure_control_request(events: &[SignedControlEvent]) -> Result<usize, Rejection> {
     let (event_count, byte_count) =
         (events.len(), borsh::object_length(events).unwrap_or(usize::MAX));
     require!(

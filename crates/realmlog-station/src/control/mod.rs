@@ -7,7 +7,7 @@ mod known_revocations;
 mod notices;
 
 pub use authority::AuthorityView;
-pub(crate) use events::{ControlLimits, check_annotation_limits, measure_control_request};
+pub(crate) use events::{ControlLimits, check_annotation_limits};
 pub use events::{ControlReceipt, MAX_CONTROL_EVENTS};
 pub use notices::RevocationReport;
 pub(crate) use notices::{Notices, register_notice_handler, run_notice_sender};

@@ -155,7 +155,7 @@ class Client:
         salted_name = {"salt": salt, "text": name}
         return await run_as_issuer(
             self._signer,
-            lambda parent: issue_agent_grant(self.connection, parent, terms, lifetime, salted_name),
+            lambda parent: issue_agent_grant(self.connection, parent, terms, salted_name, lifetime),
         )
 
     async def renew_grant(

@@ -83,15 +83,18 @@ async def issue_agent_grant(
     connection: Connection,
     issuer: Credential,
     terms: Fields,
-    lifetime: float | None,
     name: Fields | None = None,
+    lifetime: float | None = None,
 ) -> Credential:
-    """Grant a new key `terms`: the identity nonce, name hash, scope and depth."""
+    """Grant a new key `terms`: the identity nonce, name hash, scope, depth and expiry.
+
+    A `lifetime` replaces the expiry.
+    """
     key = SigningKey.generate()
     grant = {
         **terms,
         **issuer.identity,
-        "expires_at": None if lifetime is None else get_time_after(lifetime),
+        "expires_at": terms["expires_at"] if lifetime is None else get_time_after(lifetime),
         "kind": "agent",
         "parent": issuer.grant_id,
         "subject_key": bytes(key.verify_key).hex(),

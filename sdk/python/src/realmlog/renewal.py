@@ -29,7 +29,7 @@ async def renew_agent(
             message = f"only the issuer of grant {credential.grant_id} can renew it"
             raise RealmlogError("invalid_request", message)
         new_lifetime = credential.lifetime if lifetime is None else lifetime
-        return await issue_agent_grant(connection, parent, grant, new_lifetime)
+        return await issue_agent_grant(connection, parent, grant, lifetime=new_lifetime)
 
     return await run_as_issuer(issuer, submit)
 

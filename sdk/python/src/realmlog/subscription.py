@@ -94,7 +94,7 @@ async def follow_events(
                         staleness.set_reason(progress.get("stale_reason"))
         except RealmlogError as error:
             # A token or grant that has been renewed since the stream opened gets a new attempt.
-            if request.authorization == session.signer.get_authorization():
+            if not await session.signer.wait_for_authorization(request.authorization, error.code):
                 backoff = backoff or session.connection.start_backoff()
                 await backoff.wait_or_raise(error)
                 staleness.set_reason("reconnecting")

@@ -9,8 +9,9 @@ use futures::{StreamExt, stream};
 use realmlog_client::{Client, Credential, GrantQuery, GrantRequest, get_current_time};
 use realmlog_protocol::{ErrorCode, GrantKind, Role, Scope, SigningKey};
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Child;
+use tokio::time::sleep;
 
 use super::commands::assert_exit_status;
 use super::{HOUR, Project, get_error_code};
@@ -24,6 +25,11 @@ fn load_credential(cli: &Cli, name: &str) -> Credential {
 
 fn start_command(cli: &Cli, arguments: &str) -> Child {
     cli.build_command(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+}
+
+async fn wait_until_expired(credential: &Credential) {
+    let remaining = credential.find_expiry().unwrap().saturating_sub(get_current_time());
+    sleep(Duration::from_millis(remaining + 500)).await;
 }
 
 #[tokio::test]
@@ -184,4 +190,43 @@ async fn renewal_keeps_the_lifetime_and_the_expiry_shown_is_that_of_the_chain() 
         expiry
     );
     assert_eq!(cli.run_json("grant list --kind agent").await["grants"][0]["expires_at"], expiry);
+}
+
+/// Both grants expire while no renewer runs, as they do during a suspend.
+#[tokio::test]
+async fn commands_of_a_sub_agent_outlast_its_parents_grants() {
+    let project = Project::start(1).await;
+    let cli = project.create_cli();
+    cli.run_json("grant issue parent -o parent.json --lifetime 6s").await;
+    cli.run_json("grant issue child -o child.json --credential parent.json").await;
+    let cursor = project.create_live_query(None).await.after.unwrap();
+    let follow = format!("tail shared/tasks --after {cursor} --json --credential child.json");
+    let mut follower = start_command(&cli, &follow);
+    let mut poster =
+        start_command(&cli, "post shared/tasks --lines --file - --credential child.json");
+    let mut input = poster.stdin.take().unwrap();
+    let mut output = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut read_text = async || {
+        let line = output.next_line().await.unwrap().expect("the follower has exited");
+        serde_json::from_str::<Value>(&line).unwrap()["content"]["text"].clone()
+    };
+    input.write_all(b"first\n").await.unwrap();
+    assert_eq!(read_text().await, "first");
+
+    // Each command is refused before the child's renewer starts, and that one before the parent's.
+    wait_until_expired(&load_credential(&cli, "child")).await;
+    project.alice.post_message(project.realm, project.tasks, "second").await.unwrap();
+    input.write_all(b"third\n").await.unwrap();
+    let mut renewers = Vec::new();
+    for arguments in ["child.json --credential parent.json", "parent.json --lifetime 3s"] {
+        sleep(Duration::from_millis(500)).await;
+        renewers.push(start_command(&cli, &format!("grant renew --repeat {arguments}")));
+    }
+    assert_eq!([read_text().await, read_text().await], ["second", "third"]);
+
+    wait_until_expired(&load_credential(&cli, "child")).await;
+    input.write_all(b"fourth\n").await.unwrap();
+    assert_eq!(read_text().await, "fourth");
+    drop(input);
+    assert!(poster.wait().await.unwrap().success());
 }
