@@ -33,7 +33,8 @@ pub fn check_bodies(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
             check_rule!(
                 report,
                 "P6 misdirected_redaction",
-                confirmed_at.is_none_or(|time| *time >= entry.sent.signed_at),
+                confirmed_at.is_none_or(|time| *time >= entry.sent.signed_at)
+                    || log.covers_body(entry),
                 "redaction {id} committed in another circle than its confirmed post, and erases nothing"
             );
         }

@@ -84,6 +84,13 @@ impl<'a> LogModel<'a> {
         self.redactions.get(&entry.message?).map(|index| &self.entries[*index])
     }
 
+    /// Returns whether `redaction` covers a body, such as that of an edit in the same wrong circle.
+    pub fn covers_body(&self, redaction: &LogEntry) -> bool {
+        let Action::MessageRedact(message) = redaction.sent.action else { return false };
+        let key = (redaction.circle, message.author, message.post);
+        self.entries.iter().any(|entry| entry.message == Some(key))
+    }
+
     /// Returns the entries after `after` and through `through`.
     pub fn list_range(&self, after: Option<Cursor>, through: Option<Cursor>) -> &[LogEntry<'a>] {
         let find_end =

@@ -35,6 +35,12 @@ fn redaction_through_another_circle_covers_nothing_and_violates_p6() {
         history.commit_action(OWNER, CHILD_CIRCLE, Action::MessageRedact(history.get_message()));
         history.log[POST].body = ReadBody::Redacted;
     });
+    assert_violations(&[], |history| {
+        let message = history.get_message();
+        history.add_member(CHILD_CIRCLE);
+        history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageEdit(message));
+        history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageRedact(message));
+    });
 }
 
 #[test]
