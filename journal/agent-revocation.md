@@ -24,6 +24,11 @@ The first plan was a new action for the agent and an unchanged `Revoke`. That le
 any renewer, so `Revoke` took the safe meaning and `RevokeOnly` is the new action. Old Raft entries must replay to the
 same digests, so the meaning is selected by the Raft command and not by the event.
 
+An older replica cannot decode that command, so the leader writes it only once all replicas support it. Before then,
+refusing the revocation would leave the key live and plain success would be false. It ends the one grant and answers with
+a retryable error. The node that answers the client decides this from its own state, because the leader may be the old
+build. My first version also added a field to the receipt that siblings exchange, which would have broken the same upgrade.
+
 I assumed that the target is live. It often is not: a coordinator keeps the id from `delegate_agent`, and that grant
 expired many renewals ago. The leader therefore finds the agent in the grant's stored bundle and puts its lineage in the
 command. It must not take the lineage from a `Grant` in the same request, which is unverified at that point and could

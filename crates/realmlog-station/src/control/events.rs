@@ -88,11 +88,12 @@ impl Node {
         event: &SignedControlEvent,
     ) -> Result<Option<AgentId>, Rejection> {
         let Some(lineage) = self.find_target_agent(&event.action)? else { return Ok(None) };
+        let ControlAction::Revoke(grant) = event.action else { return Ok(None) };
         let agent = lineage.get_agent();
         require!(
             self.read_state().control.find_revocation_commit(&agent.to_revocation_id())?.is_some(),
             AuthorityUnavailable,
-            "the grant is revoked, but agent {agent} can still be renewed; repeat the revocation \
+            "grant {grant} is revoked, but its agent can still be renewed; revoke that id again \
              once every node of the station runs version 0.2.0"
         );
         Ok(Some(agent))

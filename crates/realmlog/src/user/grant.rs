@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use futures::{StreamExt, stream};
 use realmlog_client::files::save_bundle;
 use realmlog_client::{
     Client, ClientError, ControlCommit, Credential, GrantQuery, GrantRequest, GrantView,
@@ -23,6 +24,7 @@ use crate::offline_key::load_offline_key;
 use crate::output::{format_expiry, format_table, shorten_id};
 
 const DEFAULT_AGENT_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_CONCURRENT_REVOCATIONS: usize = 16;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -320,23 +322,25 @@ async fn resolve_grants(arguments: &RevokeArguments, session: &Session) -> Resul
     }
 }
 
-/// Revokes each grant and returns the last commit.
+/// Revokes each grant, even if another fails, and returns the last commit.
 pub async fn submit_revocations(
     grant_ids: &[GrantId],
     create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<Option<ControlCommit>> {
-    let mut last_commit = None;
-    for action in grant_ids.iter().copied().map(create_action) {
-        last_commit = Some(match root_key {
+    let submit = async |action| {
+        anyhow::Ok(match root_key {
             Some(root_key) => {
                 session.create_connection()?.commit_root_action(root_key, action).await?
             }
             None => session.create_client()?.commit_control_action(action).await?,
-        });
-    }
-    Ok(last_commit)
+        })
+    };
+    let actions = stream::iter(grant_ids.iter().copied().map(create_action));
+    let results: Vec<_> = actions.map(submit).buffered(MAX_CONCURRENT_REVOCATIONS).collect().await;
+    let commits = results.into_iter().collect::<Result<Vec<_>>>()?;
+    Ok(commits.into_iter().max_by_key(|commit| commit.revocation_count))
 }
 
 /// The output of a command that revokes grants, as JSON and as text.
