@@ -54,3 +54,19 @@ Chosen: a write-once record in the control log, proposed once every replica repo
 entries under one certificate. Observing a checkpoint moved from each screened entry to each run of committed entries with one checkpoint.
 
 A refused event no longer teaches the station a revocation. Notices and committed entries still do, which is all that P5 promises.
+
+## A wrong guess: "conflicting counts as retired" is enough
+
+A retired key's commits are applied if a current key covers them, which is how a former station's tenure is replayed. The first version gave conflicting keys
+the same right. A test then took over a realm: the conflicting key certified a transfer to a colluding member, whose own current key covered it. A conflicting
+key was never the organization's, so no honest history has one, and the dry run now refuses it.
+
+The same forgery still works with a retired key of the genuine lineage, and a retired root can supply both that key and the owner's grant. From the log alone it
+cannot be told from an honest transfer that preceded the rotation. Closing it needs the former station to certify its tenure's end again under each new key,
+and a rule for a former station that is gone.
+
+## Checks against 747dab0
+
+With its binary as the nodes, all four new scenarios of `check byzantine` fail, each with the violation that it names. A three-node station upgraded one node at a
+time kept committing, and enabled the new machine version only after the third. A member that stayed on 747dab0 kept working through a root rotation and its
+confirmation.

@@ -23,7 +23,7 @@ impl Context {
     /// Fails if `page` relies on a retired key. A recovery takes those, but no conflicting one.
     pub(super) fn check_page_keys(&self, page: &VerifiedDelivery) -> Result<()> {
         let is_refused = match page.origin.route {
-            Route::Recovery => self.key_epochs.is_conflicting(&page.run.certifier),
+            Route::Recovery => self.key_epochs.has_conflicting_certifier(&page.run),
             _ => self.relies_on_retired_key(page),
         };
         if is_refused { Err(FederationError::RetiredKey) } else { Ok(()) }

@@ -111,6 +111,12 @@ impl Context {
         let mut pages = Vec::new();
         while request.first_number <= last_number {
             let page = self.clone().fetch_page(source.into(), request).await?.delivery;
+            if self.key_epochs.has_conflicting_certifier(&page.run) {
+                // Its transfer could name any organization as the one whose key covers the page.
+                let number = request.first_number;
+                let message = format!("the page at commit {number} has a conflicting lineage");
+                return Err(FederationError::InvalidResponse(message));
+            }
             let (end_number, commits) = (page.get_last_number(), page.run.commits);
             // The larger limit lets the page end at the same commit if it has gained bodies.
             let repeat =

@@ -78,6 +78,39 @@ async fn a_retired_tenure_between_two_current_ones_is_replayed() {
 }
 
 #[tokio::test]
+async fn no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let root = realm.get_root_circle();
+    [1, 2].into_iter().for_each(|member| consortium.add_member(&mut realm, 0, root, member));
+    let first_tenure = consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    let mut forged = realm.clone();
+    append_transfer(&consortium, &mut forged, 2, 1);
+    let conflicting = consortium.get_keys(0).fork_lineage(9, 1);
+    let forged_transfer = forged.take_run(&conflicting);
+    forged.handoff = Some(forged_transfer.certificate.clone());
+    consortium.append_posts(&mut forged, 2, 1);
+    consortium.organizations[0].keys.rotate_root_key();
+    rotate_key(&mut consortium, 0, 1).await;
+    let station = &consortium.organizations[0];
+    *station.station.signer.lock() = station.keys.clone();
+
+    consortium.get_gateway(2).store_evidence(&conflicting.evidence);
+    import_runs(&consortium, 2, vec![first_tenure, forged_transfer]);
+    consortium.commit_at_station(&mut forged, 2);
+
+    let member = consortium.get_gateway(1);
+    let is_applied = || member.get_head_hash(&realm) != Some(realm.get_head().hash);
+    let is_refused = || format!("{:?}", member.get_condition(&realm)).contains("conflicting");
+    wait_until("the member has judged the history", || is_applied() || is_refused()).await;
+    assert!(!is_applied(), "the member applied the forged transfer");
+    consortium.commit_posts(&mut realm, 0, 3);
+    consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
 async fn after_a_transfer_only_the_new_station_counts() {
     let mut consortium = Consortium::start(&[1, 1, 1, 1]);
     let owner = &consortium.organizations[0];
