@@ -96,6 +96,7 @@ class CaseRun:
         self._adapter, self._directory, self._endpoints = adapter, directory, endpoints
         name = f"case-{secrets.token_hex(6)}"
         self.variables: Fields = {"name": name, "directory": str(directory), "null": None}
+        self.variables["surrogate"] = "\ud800"
         self.variables["port"] = endpoints[0].rpartition(":")[2]
         self.run_step({"call": "create_realm", "name": "$name", "save": "root"})
         self.run_step({"call": "get_identity", "save": "alice"})
@@ -116,6 +117,8 @@ class CaseRun:
             return [self.substitute_variables(item) for item in value]
         if isinstance(value, dict):
             fields = {name: self.substitute_variables(item) for name, item in value.items()}
+            if set(fields) == {"uppercase", "count"}:
+                return fields["uppercase"][: fields["count"]].upper()
             return (
                 fields["repeat"] * fields["count"] if set(fields) == {"repeat", "count"} else fields
             )

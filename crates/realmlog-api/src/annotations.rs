@@ -1,8 +1,9 @@
-//! Typed access to the station's replicated, write-once map, which holds names and enrolments.
+//! Typed access to the station's replicated, write-once map, which holds names, enrolments and
+//! accepted realms.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use realmlog_protocol::{Domain, Hash, PersonId, PublicKey, reject};
+use realmlog_protocol::{Domain, Hash, PersonId, PublicKey, RealmId, reject};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,6 +23,12 @@ pub(crate) enum AnnotationKey {
     EnrolmentRedemption(PublicKey),
     /// The evidence id of the grant for a redemption.
     EnrolmentApproval(PublicKey),
+    /// The person has accepted the realm.
+    RealmAcceptance(PersonId, RealmId),
+    /// The realm's commit number when the organization first ran a version with acceptance.
+    EarlierRealmHead(RealmId),
+    /// Every `EarlierRealmHead` is stored.
+    EarlierRealmsRecorded,
 }
 
 impl AnnotationKey {

@@ -4,6 +4,7 @@
 //! `Reader::read_realm`, which orders it after a read barrier, and then through `access`, which
 //! decides what the reader may see.
 
+mod acceptance;
 mod access;
 mod annotations;
 mod body_wait;
@@ -105,6 +106,7 @@ impl Api {
             views: ViewCache::default(),
             search_index: SearchIndex::default(),
         });
+        tokio::spawn(acceptance::record_earlier_realms_at_start(Arc::downgrade(&state)));
         Self { router: routes::build_router(state.clone(), extra_routes), state }
     }
 

@@ -41,7 +41,7 @@ pub use contexts::{Context, Contexts, get_home_directory};
 pub use credential::{Credential, get_current_time, get_time_after};
 pub use error::{ClientError, Result};
 pub use grant_request::GrantRequest;
-pub use names::select_by_name;
+pub use names::{is_id_prefix, select_by_name};
 pub use realmlog_protocol as protocol;
 pub use subscription::{Subscription, SubscriptionItem};
 pub use types::*;

@@ -6,6 +6,13 @@ use crate::{ClientError, Result};
 
 const MIN_ID_PREFIX_LENGTH: usize = 8;
 
+/// Returns whether `reference` is the first 8 or more digits of `id`, in either case.
+pub fn is_id_prefix(reference: &str, id: impl Display) -> bool {
+    reference.len() >= MIN_ID_PREFIX_LENGTH
+        && reference.bytes().all(|byte| byte.is_ascii_hexdigit())
+        && id.to_string().starts_with(&reference.to_ascii_lowercase())
+}
+
 /// Returns the only item that `reference` names. `describe` gives an item's id and name, and
 /// `kind` is the noun for error messages.
 ///
@@ -18,16 +25,15 @@ pub fn select_by_name<T, I: Display>(
     describe: impl Fn(&T) -> (I, Option<&str>),
 ) -> Result<T> {
     let (mut ids, mut selected) = (Vec::new(), None);
+    let is_whole_id = reference.parse::<realmlog_protocol::Hash>().is_ok();
     for item in items {
         let (id, name) = describe(&item);
-        let id = id.to_string();
-        if id == reference {
+        if is_whole_id && is_id_prefix(reference, &id) {
             return Ok(item);
         }
-        let is_prefix = reference.len() >= MIN_ID_PREFIX_LENGTH && id.starts_with(reference);
-        let is_name =
-            name == Some(reference) && reference.parse::<realmlog_protocol::Hash>().is_err();
-        if (is_prefix || is_name) && !ids.contains(&id) {
+        let is_match = is_id_prefix(reference, &id) || (name == Some(reference) && !is_whole_id);
+        let id = id.to_string();
+        if is_match && !ids.contains(&id) {
             ids.push(id);
             selected = Some(item);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use realmlog_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, RecordKey};
+use crate::{Action, Domain, RecordKey, Rejection, decode, require};
 
 /// An event's content. The salt keeps short content from being guessed from its hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,4 +82,68 @@ pub struct CircleDescriptor {
 pub struct RecordBody {
     pub key: String,
     pub value: Bytes,
+}
+
+// Clients and the signer's organization apply the following rules, which make a name or key usable
+// in every client. They never affect a verdict, so logs can hold other names and keys.
+
+impl CircleDescriptor {
+    /// Bytes in a new name.
+    pub const MAX_NAME_BYTES: usize = 256;
+
+    /// Checks a new name. `/` separates the parts of a path, an argument of a command cannot hold
+    /// NUL, and 64 hexadecimal digits always mean an id.
+    pub fn check_name(name: &str) -> Result<(), Rejection> {
+        let max_bytes = Self::MAX_NAME_BYTES;
+        require!(
+            (1..=max_bytes).contains(&name.len())
+                && !name.contains(['/', '\0'])
+                && name.parse::<Hash>().is_err(),
+            InvalidRequest,
+            "name {:?} must have 1 to {max_bytes} bytes, no `/` or NUL, and not be an id",
+            &name[..name.floor_char_boundary(max_bytes)]
+        );
+        Ok(())
+    }
+}
+
+impl RecordBody {
+    /// Bytes in a written key. Percent-encoded, it fits nginx's default request line of 8 KiB.
+    pub const MAX_KEY_BYTES: usize = 2_048;
+
+    /// Checks the key of a `record.put`.
+    pub fn check_key(key: &[u8]) -> Result<(), Rejection> {
+        require!(
+            key.len() <= Self::MAX_KEY_BYTES && !key.contains(&0),
+            InvalidRequest,
+            "a record key must have at most {} bytes and no NUL; this one has {} bytes",
+            Self::MAX_KEY_BYTES,
+            key.len()
+        );
+        Ok(())
+    }
+
+    /// Returns the key of an encoded record body without copying its value.
+    fn find_key(mut content: &[u8]) -> Option<&[u8]> {
+        let key_length = u32::deserialize_reader(&mut content).ok()?;
+        let (key, mut rest) = content.split_at_checked(key_length as usize)?;
+        (u32::deserialize_reader(&mut rest).ok()? as usize == rest.len()).then_some(key)
+    }
+}
+
+impl Body {
+    /// Checks the name or key that `action` takes from this body, if the body has that layout.
+    #[inline]
+    pub fn check_names(&self, action: &Action) -> Result<(), Rejection> {
+        match action {
+            Action::RealmCreate(_) | Action::CircleCreate => decode(&self.content)
+                .map_or(Ok(()), |CircleDescriptor { name, .. }| {
+                    CircleDescriptor::check_name(&name)
+                }),
+            Action::RecordPut { .. } => {
+                RecordBody::find_key(&self.content).map_or(Ok(()), RecordBody::check_key)
+            }
+            _ => Ok(()),
+        }
+    }
 }

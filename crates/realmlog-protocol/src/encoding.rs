@@ -46,6 +46,7 @@ pub enum Domain {
     Enrolment = 0x44,
     Annotation = 0x45,
     DirectoryRoot = 0x46,
+    RealmAcceptance = 0x48,
 }
 
 impl Domain {

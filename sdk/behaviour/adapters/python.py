@@ -39,6 +39,11 @@ def describe_record(record: Record | None) -> Fields | None:
     }
 
 
+def parse_record(fields: Fields) -> Record:
+    value = fields["value"].encode()
+    return Record(fields["key"], value, fields["version"], fields["hold_until"])
+
+
 @register_operation
 async def get_identity(client: Client) -> Any:
     return client.credential.identity
@@ -99,6 +104,11 @@ async def revoke_single_grant(client: Client, grant_id: str) -> Any:
 async def invite_member(client: Client, circles: list[Fields], member: Any) -> Any:
     listed = [client.get_circle(circle["realm"], circle["circle"]) for circle in circles]
     return await client.invite_member(member, listed)
+
+
+@register_operation
+async def accept_realm(client: Client, reference: str) -> Any:
+    return describe_circle(await client.accept_realm(reference))
 
 
 @register_operation
@@ -179,6 +189,26 @@ async def list_events(_: Client, circle: Circle, **options: Any) -> Any:
 @register_operation
 async def put_record(_: Client, circle: Circle, key: str, value: str, **options: Any) -> Any:
     return describe_commit(await circle.put_record(key, value, **options))
+
+
+@register_operation
+async def delete_record(_: Client, circle: Circle, key: str, **options: Any) -> Any:
+    return describe_commit(await circle.delete_record(key, **options))
+
+
+@register_operation
+async def list_keys(_: Client, circle: Circle) -> Any:
+    return [record.key for record in await circle.list_records()]
+
+
+@register_operation
+async def claim_record(_: Client, circle: Circle, record: Fields, seconds: float) -> Any:
+    return describe_record(await circle.claim_record(parse_record(record), hold=seconds))
+
+
+@register_operation
+async def extend_hold(_: Client, circle: Circle, record: Fields, seconds: float) -> Any:
+    return describe_record(await circle.extend_hold(parse_record(record), hold=seconds))
 
 
 @register_operation

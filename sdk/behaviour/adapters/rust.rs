@@ -44,6 +44,13 @@ struct CircleReference {
     circle: CircleId,
 }
 
+#[derive(Deserialize)]
+struct RecordReference {
+    key: String,
+    value: String,
+    version: u64,
+}
+
 impl Arguments {
     /// An absent argument is null.
     fn parse<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
@@ -93,6 +100,10 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
         "create_realm" => {
             let station = client.credential().organization_id();
             let realm = client.create_realm(&arguments.get_text("name")?, station).await?;
+            describe_circle((realm, realm.get_root_circle()))
+        }
+        "accept_realm" => {
+            let realm = client.accept_realm(&arguments.get_text("reference")?).await?.id;
             describe_circle((realm, realm.get_root_circle()))
         }
         "open_circle" => {
@@ -216,6 +227,27 @@ async fn call_circle(
             let expected =
                 arguments.parse::<Option<_>>("expected")?.unwrap_or(ExpectedVersion::Any);
             describe_commit(client.put_record(realm, circle, &key, value, expected).await?)
+        }
+        "delete_record" => {
+            let (key, expected) =
+                (arguments.get_text("key")?, arguments.parse::<ExpectedVersion>("expected")?);
+            describe_commit(client.delete_record(realm, circle, &key, expected).await?)
+        }
+        "list_keys" => {
+            let records = client.list_records(realm, circle, "").await?.records;
+            json!(std::collections::BTreeSet::from_iter(records.into_iter().map(|view| view.key)))
+        }
+        "claim_record" | "extend_hold" => {
+            let RecordReference { key, value, version } = arguments.parse("record")?;
+            let hold = std::time::Duration::from_secs_f64(arguments.parse("seconds")?);
+            let new_version = match call {
+                "claim_record" => {
+                    client.claim_record(realm, circle, &key, value, version, hold).await?
+                }
+                _ => client.extend_hold(realm, circle, &key, value, version, hold).await?,
+            };
+            let view = client.get_record(realm, circle, &key).await?;
+            view.filter(|view| Some(view.version) == new_version).map(describe_record).into()
         }
         "get_record" => {
             let view = client.get_record(realm, circle, &arguments.get_text("key")?).await?;

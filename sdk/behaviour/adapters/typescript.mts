@@ -72,6 +72,9 @@ const OPERATIONS: Record<string, Operation> = {
       circles.map(({ realm, circle }: Fields) => client.getCircle(realm, circle)),
     ),
 
+  accept_realm: async ({ client, reference }) =>
+    describeCircle(await client.acceptRealm(reference)),
+
   create_circle: async ({ circle, name }) => describeCircle(await circle.createCircle(name)),
 
   add_member: async ({ circle, member, role }) =>
@@ -132,6 +135,17 @@ const OPERATIONS: Record<string, Operation> = {
 
   put_record: async ({ circle, key, value, expected }) =>
     describeCommit(await circle.putRecord(key, value, { expected })),
+
+  delete_record: async ({ circle, key, expected }) =>
+    describeCommit(await circle.deleteRecord(key, { expected })),
+
+  list_keys: async ({ circle }) => (await circle.listRecords()).map((record) => record.key),
+
+  claim_record: async ({ circle, record, seconds }) =>
+    describeRecord(await circle.claimRecord(record, { holdMs: seconds * 1000 })),
+
+  extend_hold: async ({ circle, record, seconds }) =>
+    describeRecord(await circle.extendHold(record, { holdMs: seconds * 1000 })),
 
   get_record: async ({ circle, key }) => describeRecord(await circle.getRecord(key)),
 };

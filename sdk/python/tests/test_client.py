@@ -56,7 +56,6 @@ async def test_invalid_configuration_and_names(alice, tmp_path):
     first, _ = [await alice.create_realm("duplicate") for _ in range(2)]
     with expect_error("invalid_request"):
         await alice.open_circle("duplicate")
-    await alice.create_realm(first.id)
     assert (await alice.open_circle(first.id)).id == first.id
 
 
@@ -68,7 +67,7 @@ async def test_hold_excludes_other_agents_until_it_ends(alice, circle):
     assert await other.claim_record(claimed, hold=600) is None
     explanation = await other.explain_action("record.put", key="task")
     assert explanation["error"]["code"] == "record_held"
-    shortened = await circle.claim_record(claimed, hold=0.5)
+    shortened = await circle.extend_hold(claimed, hold=0.5)
     async with aclosing(other.claim_records(lambda _: True, hold=600)) as claims:
         reclaimed = await anext(claims)
     assert await circle.update_record(shortened, "late") is None

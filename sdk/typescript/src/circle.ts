@@ -4,6 +4,7 @@ import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
 import { RealmlogError } from "./errors.js";
 import { generateHex } from "./keys.js";
+import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
 import { fetchEvents, type ListEventsOptions } from "./pages.js";
 import {
   type Action,
@@ -26,7 +27,7 @@ import {
   type EventPage,
   type EventView,
   type Explanation,
-  getTimeAfter,
+  encodeContent,
   type Head,
   parseEvent,
   type RealmEvent,
@@ -35,7 +36,10 @@ import {
 import type { Writer } from "./writer.js";
 
 export interface DeleteOptions {
-  /** The version that the record must have. The default is `any`. */
+  /**
+   * The version that the record must have. The default is the one that this client last read or
+   * claimed, or else `any`, which overwrites.
+   */
   expected?: ExpectedVersion;
   /** Ignores another actor's hold. It needs the admin role. */
   overrideHold?: boolean;
@@ -55,6 +59,7 @@ export interface SubscribeOptions extends StreamOptions {
 
 /** Returns the body of a new realm or circle, with a random secret. */
 export function createDescriptor(name: string): Buffer {
+  checkCircleName(name);
   return encode(CIRCLE_DESCRIPTOR, { secret: generateHex(32), name });
 }
 
@@ -94,8 +99,8 @@ export class Circle {
   }
 
   /** Commits any action, such as `{ type: "member.leave" }`. */
-  sendAction(action: Action, content?: Content): Promise<Committed> {
-    const body = content === undefined ? null : Buffer.from(content);
+  async sendAction(action: Action, content?: Content): Promise<Committed> {
+    const body = content === undefined ? null : encodeContent(content);
     return this.#writer.commitDraft({ circle: this.id, action, content: body });
   }
 
@@ -104,9 +109,14 @@ export class Circle {
     return this.sendAction({ type: "message.post" }, content);
   }
 
-  /** Creates a child circle that the signer owns. */
+  /** Creates a child circle that the signer owns. No visible child may have that name. */
   async createCircle(name: string): Promise<Circle> {
-    const committed = await this.sendAction({ type: "circle.create" }, createDescriptor(name));
+    const descriptor = createDescriptor(name);
+    const views = await this.#session.listCircles();
+    if (views.some((view) => view.parent === this.id && view.name === name)) {
+      throw new RealmlogError("invalid_request", `circle "${name}" already exists`);
+    }
+    const committed = await this.sendAction({ type: "circle.create" }, descriptor);
     return new Circle(this.#writer, committed.event_id);
   }
 
@@ -132,19 +142,31 @@ export class Circle {
 
   /** Returns an event of the realm, or fails with `not_found`. */
   async getEvent(eventId: string): Promise<RealmEvent> {
-    const { event } = await this.#session.fetchJson<{ event: EventView }>(`/events/${eventId}`);
+    const { event } = await this.#session.fetchJson<{ event: EventView }>(
+      `/events/${parseId("event id", eventId)}`,
+    );
     return parseEvent(event);
   }
 
   /** Reads a record, and verifies the station's proof of its value or absence. */
   async getRecord(key: string): Promise<RealmRecord | null> {
-    return fetchRecord(this.#session, this.id, key, await this.#hashKey(key));
+    const record = await fetchRecord(this.#session, this.id, key, await this.#hashKey(key));
+    this.#session.seenVersions.observeRead(this.id + key, record?.version ?? "absent");
+    return record;
   }
 
   /** Returns the records whose key starts with `prefix`, sorted by key, without proofs. */
   async listRecords(prefix = ""): Promise<RealmRecord[]> {
     const { records } = await fetchRecords(this.#session, this.id, prefix);
-    return [...records.values()].sort((left, right) => (left.key < right.key ? -1 : 1));
+    for (const { key, version } of records.values()) {
+      this.#session.seenVersions.observeRead(this.id + key, version);
+    }
+    // The order of UTF-8 bytes, as in the other clients. Strings compare by UTF-16 units.
+    const items = [...records.values()].map((record) => ({
+      record,
+      bytes: Buffer.from(record.key),
+    }));
+    return items.sort((left, right) => left.bytes.compare(right.bytes)).map((item) => item.record);
   }
 
   /** Yields the records whose key starts with `prefix`, then every change, with no gap. */
@@ -158,15 +180,13 @@ export class Circle {
 
   /** Writes a record. */
   async putRecord(key: string, value: Content, options?: PutOptions): Promise<Committed> {
-    const body = encode(RECORD_BODY, { key, value: Buffer.from(value) });
-    const action = createRecordAction("record.put", await this.#hashKey(key), options);
-    return this.sendAction(action, body);
+    checkRecordKey(key);
+    return this.#writeRecord(key, encodeContent(value), options);
   }
 
   /** Deletes a record. */
-  async deleteRecord(key: string, options?: DeleteOptions): Promise<Committed> {
-    const action = createRecordAction("record.delete", await this.#hashKey(key), options);
-    return this.sendAction(action, encode(RECORD_BODY, { key, value: Buffer.alloc(0) }));
+  deleteRecord(key: string, options?: DeleteOptions): Promise<Committed> {
+    return this.#writeRecord(key, null, options);
   }
 
   /** Compares and sets. Returns null if `record` is outdated or another actor holds it. */
@@ -175,7 +195,8 @@ export class Circle {
     value: Content,
     { holdMs }: { holdMs?: number } = {},
   ): Promise<RealmRecord | null> {
-    const holdUntil = holdMs === undefined ? null : getTimeAfter(holdMs);
+    const holdUntil =
+      holdMs === undefined ? null : this.#session.getRealmTime() + Math.round(holdMs);
     try {
       const { version } = await this.putRecord(key, value, { expected, holdUntil });
       return createRecord(key, Buffer.from(value), version, holdUntil);
@@ -186,8 +207,15 @@ export class Circle {
     }
   }
 
-  /** Holds `record` for `holdMs`, or extends a hold. Returns null if the claim lost. */
-  claimRecord(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
+  /** Holds `record` for `holdMs`. Returns null if it is outdated or anyone holds it. */
+  async claimRecord(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
+    // The station lets a holder write, so it cannot separate workers that share a credential.
+    if ((record.hold_until ?? 0) > this.#session.getRealmTime()) return null;
+    return this.extendHold(record, options);
+  }
+
+  /** Holds a claimed `record` for `holdMs` from now. Returns null if it is outdated. */
+  extendHold(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
     return this.updateRecord(record, record.value ?? record.text, options);
   }
 
@@ -223,7 +251,36 @@ export class Circle {
     return connection.fetchJson({ path: "/v1/explain", body, authorization });
   }
 
+  /** Puts `value`, or deletes the record if it is null. */
+  async #writeRecord(
+    key: string,
+    value: Buffer | null,
+    options: PutOptions = {},
+  ): Promise<Committed> {
+    const { seenVersions } = this.#session;
+    const record = this.id + key;
+    const expected = options.expected ?? seenVersions.getExpected(record);
+    const type = value ? "record.put" : "record.delete";
+    const action = createRecordAction(type, await this.#hashKey(key), { ...options, expected });
+    try {
+      const body = encode(RECORD_BODY, { key, value: value ?? Buffer.alloc(0) });
+      const committed = await this.sendAction(action, body);
+      seenVersions.observeWrite(
+        record,
+        value ? committed.version : "absent",
+        options.holdUntil != null,
+      );
+      return committed;
+    } catch (error) {
+      if (error instanceof RealmlogError && error.code === "version_conflict") {
+        seenVersions.observeConflict(record, expected);
+      }
+      throw error;
+    }
+  }
+
   async #hashKey(key: string): Promise<string> {
+    encodeText("the key", key);
     // Concurrent callers share one request, and a failed request is not reused.
     this.#secret ??= this.#fetchSecret().catch((error) => {
       this.#secret = undefined;

@@ -7,6 +7,7 @@ import { RealmlogError } from "./errors.js";
 import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
 import { type InvitationOptions, inviteMember } from "./invitations.js";
 import { generateHex } from "./keys.js";
+import { encodeText, parseId, selectCircle } from "./names.js";
 import {
   type Action,
   type ControlAction,
@@ -17,11 +18,11 @@ import {
   RULES_VERSION,
   ZERO_HASH,
 } from "./protocol.js";
+import { acceptInvitation, type RealmView, resolveRealm } from "./realms.js";
 import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
 import { Signer } from "./signer.js";
 import { signDraft, submitEvents } from "./submission.js";
-import type { Head } from "./types.js";
 import { Writer } from "./writer.js";
 
 const DEFAULT_LIFETIME_MS = 3_600_000;
@@ -33,23 +34,6 @@ export interface DelegationOptions {
   /** The default is one hour. */
   lifetimeMs?: number;
   includeDescendants?: boolean;
-}
-
-interface NamedView {
-  id: string;
-  name: string | null;
-}
-
-/** A reference in the form of an id never matches a name, so a name cannot capture an id. */
-function selectByName<T extends NamedView>(kind: string, reference: string, views: T[]): T {
-  const field = /^[0-9a-f]{64}$/.test(reference) ? "id" : "name";
-  const matches = views.filter((view) => view[field] === reference);
-  if (matches.length === 1) return matches[0];
-  if (matches.length === 0) {
-    throw new RealmlogError("not_found", `no ${kind} "${reference}" is visible to this credential`);
-  }
-  const ids = matches.map((view) => view.id).join(" or ");
-  throw new RealmlogError("invalid_request", `${kind} "${reference}" is ambiguous; use ${ids}`);
 }
 
 /**
@@ -79,25 +63,28 @@ export class Client {
 
   /** Returns a circle by id, without a request. The default is the realm's root circle. */
   getCircle(realmId: string, circleId = realmId): Circle {
-    return new Circle(this.#getWriter(realmId), circleId);
+    return new Circle(
+      this.#getWriter(parseId("realm id", realmId)),
+      parseId("circle id", circleId),
+    );
   }
 
-  /** Finds `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id. */
+  /**
+   * Finds `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name, an id or an id prefix. The name of
+   * a realm that the person was invited to resolves only after `acceptRealm`.
+   */
   async openCircle(path: string): Promise<Circle> {
-    const [realmName, ...circleNames] = path.replace(/\/$/, "").split("/");
-    const request = { path: "/v1/realms", query: { reference: realmName } };
-    const realms = await this.#signer.fetchJson<(NamedView & { head: Head })[]>(
-      this.connection,
-      request,
+    const [reference, ...circleReferences] = path.replace(/\/$/, "").split("/");
+    const realm = await resolveRealm(this.connection, this.#signer, reference);
+    return this.#openListedCircle(realm, circleReferences);
+  }
+
+  /** Accepts an invitation by id, id prefix or unique pending name. Returns the root circle. */
+  async acceptRealm(reference: string): Promise<Circle> {
+    return this.#openListedCircle(
+      await acceptInvitation(this.connection, this.#signer, reference),
+      [],
     );
-    const realm = selectByName("realm", realmName, realms);
-    const circles = await this.#getWriter(realm.id).session.listCircles(realm.head.commit_number);
-    let circleId = realm.id;
-    for (const name of circleNames) {
-      const children = circles.filter((view) => view.parent === circleId);
-      circleId = selectByName("circle", name, children).id;
-    }
-    return this.getCircle(realm.id, circleId);
   }
 
   /** Creates a realm at the signer's organization and returns its root circle. */
@@ -141,6 +128,7 @@ export class Client {
   async delegateAgent(name: string, options: DelegationOptions): Promise<Credential> {
     const { circles, includeDescendants: include_descendants = false } = options;
     const { actions = CONTENT_ACTIONS, lifetimeMs = DEFAULT_LIFETIME_MS } = options;
+    encodeText("the name", name);
     const issuer = this.credential;
     if (issuer.grant.delegation_depth === 0) {
       throw new RealmlogError("invalid_grant", `grant ${issuer.grantId} has delegation_depth 0`);
@@ -191,6 +179,11 @@ export class Client {
     await runAsIssuer(this.#signer, (issuer) =>
       commitControlAction(this.connection, issuer, action),
     );
+  }
+
+  async #openListedCircle({ id, head }: RealmView, references: string[]): Promise<Circle> {
+    const circles = await this.#getWriter(id).session.listCircles(head.commit_number);
+    return this.getCircle(id, selectCircle(id, references, circles));
   }
 
   #getWriter(realmId: string): Writer {

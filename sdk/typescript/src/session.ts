@@ -10,6 +10,7 @@ import {
   type StationSignature,
   ZERO_HASH,
 } from "./protocol.js";
+import { SeenVersions } from "./seen-versions.js";
 import type { Signer } from "./signer.js";
 import { canStillCommit, type Outcome, type Submission } from "./submission.js";
 import type { Committed, Head } from "./types.js";
@@ -31,6 +32,8 @@ export interface CircleView {
 export class RealmSession {
   minCommit?: number;
   station = ZERO_HASH;
+  readonly seenVersions = new SeenVersions();
+  #commitTime = 0;
   #basis = ZERO_BASIS;
   #observedAt = -Infinity;
 
@@ -105,11 +108,11 @@ export class RealmSession {
       const { error } = outcome;
       throw canStillCommit(submission, outcome) ? new UnknownOutcomeError(eventId, error) : error;
     }
-    const { number: commit_number, state_digest } = outcome.header;
+    const { number: commit_number, state_digest, timestamp } = outcome.header;
     try {
       verifyInclusion(outcome, eventId);
       const station = await this.verifyCommit(outcome.header, outcome.certificate, knownStation);
-      this.#observeCommit({ commit_number, state_digest }, station);
+      this.#observeCommit({ commit_number, state_digest, timestamp }, station);
     } catch (error) {
       throw new UnknownOutcomeError(eventId, error);
     }
@@ -118,7 +121,16 @@ export class RealmSession {
     return { event_id: eventId, commit_number, cursor, version, receipt: outcome };
   }
 
-  #observeCommit({ commit_number, state_digest }: Basis, station: string): void {
+  /** Holds are measured from this: the local clock, or the newest commit time if later. */
+  getRealmTime(): number {
+    return Math.max(Date.now(), this.#commitTime);
+  }
+
+  #observeCommit(
+    { commit_number, state_digest, timestamp }: Basis & { timestamp: number | bigint },
+    station: string,
+  ): void {
+    this.#commitTime = Math.max(this.#commitTime, Number(timestamp));
     if (commit_number < (this.minCommit ?? 0)) return;
     this.minCommit = commit_number;
     this.station = station;

@@ -5,6 +5,7 @@
 
 import { parse } from "lossless-json";
 import { RealmlogError } from "./errors.js";
+import { encodeText } from "./names.js";
 import type { Action, Basis, Grant, Identity, Receipt } from "./protocol.js";
 
 export type Content = string | Uint8Array;
@@ -122,6 +123,10 @@ export function parseJson<T>(text: string): T {
   return parse(text, null, (digits) =>
     /^\d+$/.test(digits) && !Number.isSafeInteger(Number(digits)) ? BigInt(digits) : Number(digits),
   ) as T;
+}
+
+export function encodeContent(content: Content): Buffer {
+  return typeof content === "string" ? encodeText("the content", content) : Buffer.from(content);
 }
 
 export function parseContent(content: ContentView): Buffer | null {

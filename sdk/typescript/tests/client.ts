@@ -59,7 +59,6 @@ test("invalid configuration and ambiguous names are errors", async (context) => 
   const first = await alice.createRealm("duplicate");
   await alice.createRealm("duplicate");
   await assert.rejects(alice.openCircle("duplicate"), expected);
-  await alice.createRealm(first.id);
   assert.equal((await alice.openCircle(first.id)).id, first.id);
 });
 
@@ -73,7 +72,7 @@ test("a hold excludes other agents until it ends", async (context) => {
   assert.deepEqual(await circle.getRecord("task"), claimed);
   assert.equal(await other.claimRecord(claimed, { holdMs: 600_000 }), null);
   assert.equal((await other.explainAction("record.put", "task")).error?.code, "record_held");
-  const shortened = await circle.claimRecord(claimed, { holdMs: 500 });
+  const shortened = await circle.extendHold(claimed, { holdMs: 500 });
   assert(shortened);
   const claims = other.claimRecords(() => true, { holdMs: 600_000 });
   const [reclaimed] = await takeItems(claims, 1);

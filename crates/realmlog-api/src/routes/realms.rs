@@ -2,17 +2,17 @@
 
 use axum::Json;
 use realmlog_client::{
-    BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmQuery,
-    RealmView,
+    BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmAcceptance,
+    RealmQuery, RealmView, is_id_prefix,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{CircleId, Identity, Membership, RealmId, Role};
+use realmlog_protocol::{CircleId, GrantKind, Identity, Membership, RealmId, Role, require};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
-use crate::extract::{Path, Query, State};
+use crate::extract::{JsonBody, Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
 use crate::{ApiState, access};
@@ -20,6 +20,7 @@ use crate::{ApiState, access};
 pub(super) fn list_routes() -> Routes {
     Routes::new()
         .routes(routes!(list_realms))
+        .routes(routes!(accept_realm))
         .routes(routes!(get_realm))
         .routes(routes!(get_head))
         .routes(routes!(list_circles))
@@ -34,9 +35,10 @@ async fn list_realms(
     Query(query): Query<RealmQuery>,
 ) -> Result<Json<Vec<RealmView>>> {
     state.node.wait_for_catch_up(None).await?;
+    state.record_earlier_realms().await?;
     let mut views = Vec::new();
     for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
-        match build_listed_view(&state, realm, query.reference.as_deref(), &reader.bundle) {
+        match build_listed_view(&state, realm, &query, &reader.bundle) {
             Ok(view) => views.extend(view),
             Err(error) if error.0.code.is_retryable() => return Err(error),
             Err(_) => {}
@@ -50,35 +52,72 @@ async fn list_realms(
     state.station.record_served(&served_realms).await?;
     // A realm's name may have arrived after the first barrier began.
     reader.authorize(&state).await?;
+    // An inviter can compute a realm whose id starts with a name such as `20270108`.
+    let is_named = |view: &RealmView| !view.is_pending && view.name == query.reference;
+    let is_whole_id = |reference: &String| reference.parse::<RealmId>().is_ok();
+    if !query.reference.as_ref().is_none_or(is_whole_id) && views.iter().any(is_named) {
+        views.retain(|view| !view.is_pending);
+    }
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
     Ok(Json(views))
 }
 
+/// Returns the realm's view if `query` selects it.
+///
 /// A realm that does not pass the gate for reads fails a request that names it. Any other list omits
 /// it, so that it does not hide the remaining realms.
 fn build_listed_view(
     api: &ApiState,
     realm: RealmId,
-    reference: Option<&str>,
+    RealmQuery { reference, pending }: &RealmQuery,
     bundle: &VerifiedBundle,
 ) -> Result<Option<RealmView>> {
-    if !reference.map_or(Ok(true), |text| has_reference(api, realm, text))? {
+    let has_id = reference.as_ref().is_none_or(|text| is_id_prefix(text, realm));
+    if let Some(name) = reference.as_ref().filter(|_| !has_id)
+        && !has_name(api, realm, name)?
+    {
         return Ok(None);
     }
-    match RealmSource::open(api, realm) {
-        Err(_) if reference.is_none() => Ok(None),
-        source => build_realm_view(&source?, bundle).map(Some),
-    }
+    let view = match RealmSource::open(api, realm) {
+        Err(_) if reference.is_none() => return Ok(None),
+        source => build_realm_view(&source?, bundle)?,
+    };
+    let is_selected =
+        pending.map_or(has_id || !view.is_pending, |pending| view.is_pending == pending);
+    Ok(is_selected.then_some(view))
 }
 
-/// Returns whether `reference` is the realm's name or a prefix of its id, without loading its state.
-/// Neither ever changes, so this needs no gate.
-fn has_reference(api: &ApiState, realm: RealmId, reference: &str) -> Result<bool> {
+/// Does not load the realm's state. A name never changes, so this needs no gate.
+fn has_name(api: &ApiState, realm: RealmId, name: &str) -> Result<bool> {
     let ledger =
         api.ledgers.select_ledger(&realm).ok_or_else(|| ApiError::from_lost_realm(&realm))?;
     let descriptor = RealmSource { api, ledger, realm }.get_descriptor(realm.get_root_circle())?;
-    Ok(descriptor.is_ok_and(|descriptor| descriptor.name == reference)
-        || realm.to_string().starts_with(reference))
+    Ok(descriptor.is_ok_and(|descriptor| descriptor.name == name))
+}
+
+/// Accepts an invitation for the caller's person, so that the realm's name resolves.
+#[utoipa::path(post, path = "/v1/acceptances", request_body = RealmAcceptance,
+    responses((status = OK, body = RealmView)))]
+async fn accept_realm(
+    state: State,
+    reader: Reader,
+    JsonBody(acceptance): JsonBody<RealmAcceptance>,
+) -> Result<Json<RealmView>> {
+    let (bundle, realm) = (&reader.bundle, acceptance.realm);
+    let read = |source: &RealmSource<'_>| build_realm_view(source, bundle);
+    let view = reader.read_stored_realm(&state, realm, None, read).await?;
+    require!(
+        bundle.grant.kind == GrantKind::Person,
+        Forbidden,
+        "only a person can accept realm {realm}; an agent uses its id, or a grant that lists it"
+    );
+    require!(
+        acceptance.is_signed_by(&bundle.key),
+        InvalidSignature,
+        "the acceptance of realm {realm} is not signed by the token's key"
+    );
+    state.store_acceptance(bundle.get_identity(), realm).await?;
+    Ok(Json(RealmView { is_pending: false, ..view }))
 }
 
 /// Returns a realm's name, head and settings.
@@ -103,7 +142,8 @@ fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result
     let name =
         source.get_descriptor(id.get_root_circle())?.ok().map(|descriptor| descriptor.name.clone());
     let stop_reason = source.api.node.check_realm(&id).err();
-    Ok(RealmView { id, name, role, head, settings, stop_reason })
+    let is_pending = source.is_pending(bundle)?;
+    Ok(RealmView { id, name, is_pending, role, head, settings, stop_reason })
 }
 
 /// Returns a realm's newest commit on this node.

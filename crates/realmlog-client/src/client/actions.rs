@@ -9,7 +9,7 @@ use realmlog_protocol::{
 };
 
 use super::RealmPosition;
-use crate::{Client, ClientError, Committed, Draft, Result};
+use crate::{CircleView, Client, ClientError, Committed, Draft, Result};
 
 /// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
 const INITIAL_RULES_VERSION: u32 = 1;
@@ -30,15 +30,21 @@ impl Client {
         self.send_genesis(name, station, Some(predecessor)).await
     }
 
-    /// Creates a child of `parent`, with this client's person as its owner.
+    /// Creates a child of `parent`, with this client's person as its owner. Fails if a visible child
+    /// has that name, since neither could then be opened by it.
     pub async fn create_circle(
         &self,
         realm: RealmId,
         parent: CircleId,
         name: &str,
     ) -> Result<CircleId> {
-        let committed =
-            self.send(realm, parent, Action::CircleCreate, create_descriptor(name)).await?;
+        let descriptor = create_descriptor(name)?;
+        let is_duplicate =
+            |view: &CircleView| view.parent == Some(parent) && view.name.as_deref() == Some(name);
+        if self.list_circles(realm).await?.circles.iter().any(is_duplicate) {
+            return Err(ClientError::InvalidInput(format!("circle {name:?} already exists")));
+        }
+        let committed = self.send(realm, parent, Action::CircleCreate, descriptor).await?;
         Ok(CircleId(committed.event_id.0))
     }
 
@@ -115,15 +121,21 @@ impl Client {
         let draft = Draft::new(
             CircleId::ZERO,
             Action::RealmCreate(Box::new(genesis)),
-            create_descriptor(name),
+            create_descriptor(name)?,
         );
-        let position = RealmPosition { basis: Basis::ZERO, station, observed_at: Instant::now() };
+        let position = RealmPosition {
+            basis: Basis::ZERO,
+            station,
+            timestamp: 0,
+            observed_at: Instant::now(),
+        };
         let committed =
             self.sign_and_submit(RealmId::ZERO, position, vec![draft]).await.swap_remove(0)?;
         Ok(RealmId(committed.event_id.0))
     }
 }
 
-fn create_descriptor(name: &str) -> Vec<u8> {
-    encode(&CircleDescriptor { secret: CircleSecret::generate(), name: name.to_owned() })
+fn create_descriptor(name: &str) -> Result<Vec<u8>> {
+    CircleDescriptor::check_name(name).map_err(ClientError::Refused)?;
+    Ok(encode(&CircleDescriptor { secret: CircleSecret::generate(), name: name.to_owned() }))
 }

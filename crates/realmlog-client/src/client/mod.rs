@@ -16,7 +16,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{Basis, CircleId, CircleSecret, OrganizationId, RealmId};
+use realmlog_protocol::{Basis, CircleId, CircleSecret, OrganizationId, RealmId, Timestamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -48,6 +48,7 @@ struct ClientState {
 struct RealmPosition {
     basis: Basis,
     station: OrganizationId,
+    timestamp: Timestamp,
     observed_at: Instant,
 }
 
@@ -112,8 +113,9 @@ impl Client {
         realm: RealmId,
         basis: Basis,
         station: OrganizationId,
+        timestamp: Timestamp,
     ) -> RealmPosition {
-        let observed = RealmPosition { basis, station, observed_at: Instant::now() };
+        let observed = RealmPosition { basis, station, timestamp, observed_at: Instant::now() };
         let mut state = self.state.lock();
         let position = state.realms.entry(realm).or_insert(observed);
         if basis.commit_number >= position.basis.commit_number {
@@ -123,6 +125,6 @@ impl Client {
     }
 
     fn observe_head(&self, realm: RealmId, head: &crate::Head) -> RealmPosition {
-        self.observe_commit(realm, head.get_basis(), head.station)
+        self.observe_commit(realm, head.get_basis(), head.station, head.timestamp)
     }
 }

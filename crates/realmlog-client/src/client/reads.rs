@@ -6,7 +6,7 @@ use crate::transport::Request;
 use crate::{
     CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery, ExplainRequest,
     Explanation, GrantQuery, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView, ReadQuery,
-    RealmQuery, RealmView, Result, Subscription, select_by_name,
+    RealmAcceptance, RealmQuery, RealmView, Result, Subscription, select_by_name,
 };
 
 impl Client {
@@ -25,9 +25,23 @@ impl Client {
         self.get_json("/v1/realms", &()).await
     }
 
-    /// Like [`Self::list_realms`], but only those whose name or id prefix is `reference`.
+    /// Like [`Self::list_realms`], but only those that `reference` resolves to: by id prefix, or by
+    /// name unless they are pending.
     pub async fn find_realms(&self, reference: &str) -> Result<Vec<RealmView>> {
-        self.get_json("/v1/realms", &RealmQuery { reference: Some(reference.to_owned()) }).await
+        self.query_realms(reference, None).await
+    }
+
+    /// Accepts the invitation to a realm, so that its name resolves for this person and their
+    /// agents. `reference` is an id, an id prefix or the name of one pending realm.
+    pub async fn accept_realm(&self, reference: &str) -> Result<RealmView> {
+        let mut views = self.query_realms(reference, Some(true)).await?;
+        if views.is_empty() {
+            views = self.find_realms(reference).await?;
+        }
+        let acceptance =
+            RealmAcceptance::new(select_realm(reference, views)?.id, self.credential().key());
+        let view = self.post_query("/v1/acceptances", &acceptance).await;
+        view.inspect(|RealmView { id, head, .. }| _ = self.observe_head(*id, head))
     }
 
     /// Returns the name and settings of `realm`.
@@ -133,14 +147,21 @@ impl Client {
         Ok(select_by_name("organization", reference, views, |view| (view.id, Some(&view.name)))?.id)
     }
 
-    /// Resolves a realm's name, id or id prefix.
+    /// Resolves a realm's id, id prefix or name. The name of a pending realm does not resolve.
     pub async fn resolve_realm(&self, reference: &str) -> Result<RealmId> {
         if let Ok(id) = reference.parse() {
             return Ok(id);
         }
         let views = self.find_realms(reference).await?;
-        let view =
-            select_by_name("realm", reference, views, |view| (view.id, view.name.as_deref()))?;
+        if views.is_empty()
+            && self.query_realms(reference, Some(true)).await.is_ok_and(|views| !views.is_empty())
+        {
+            return Err(ClientError::NotFound(format!(
+                "realm {reference:?} is a pending invitation; check it with `realmlog realm list`, \
+                 and accept it with `realmlog realm accept`"
+            )));
+        }
+        let view = select_realm(reference, views)?;
         self.observe_head(view.id, &view.head);
         Ok(view.id)
     }
@@ -154,7 +175,7 @@ impl Client {
         if circle_path.is_empty() {
             return Ok((realm, circle));
         }
-        if let Ok(circle) = circle_path.parse() {
+        if let Ok(circle) = circle_path.strip_suffix('/').unwrap_or(circle_path).parse() {
             return Ok((realm, circle));
         }
         let views = self.list_circles(realm).await?.circles;
@@ -197,6 +218,11 @@ impl Client {
         Ok(view.grant.get_identity())
     }
 
+    async fn query_realms(&self, reference: &str, pending: Option<bool>) -> Result<Vec<RealmView>> {
+        let query = RealmQuery { reference: Some(reference.to_owned()), pending };
+        self.get_json("/v1/realms", &query).await
+    }
+
     fn create_query(&self, realm: RealmId) -> ReadQuery {
         ReadQuery { min_commit: self.get_min_commit(realm) }
     }
@@ -206,4 +232,8 @@ impl Client {
         let head = self.get_json(&format!("/v1/realms/{realm}/head"), &query).await;
         head.inspect(|head| _ = self.observe_head(realm, head))
     }
+}
+
+fn select_realm(reference: &str, views: Vec<RealmView>) -> Result<RealmView> {
+    select_by_name("realm", reference, views, |view| (view.id, view.name.as_deref()))
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, Body, CircleId, ErrorCode, ExpectedVersion, RealmId, Record, RecordBody, RecordKey,
-    StateKey, StateProof, StateValue, encode, reject,
+    StateKey, StateProof, StateValue, Timestamp, encode, reject,
 };
 
 use crate::{
     Client, ClientError, Committed, Draft, EventQuery, RecordListQuery, RecordPage, RecordQuery,
-    RecordResponse, RecordView, Result, Subscription, get_time_after,
+    RecordResponse, RecordView, Result, Subscription, get_current_time,
 };
 
 /// The conditions of a record write. An [`ExpectedVersion`] converts to one.
@@ -18,7 +18,7 @@ use crate::{
 pub struct RecordWrite {
     /// The version that the record must have.
     pub expected: ExpectedVersion,
-    /// Makes the signer the holder for this long, by the local clock. A put without it releases
+    /// Makes the signer the holder for this long, from [`Client::get_realm_time`]. A put without it releases
     /// the signer's hold.
     pub hold: Option<Duration>,
     /// Ignores another actor's hold. It needs the admin role.
@@ -70,13 +70,14 @@ impl Client {
         value: impl Into<Bytes>,
         write: impl Into<RecordWrite>,
     ) -> Result<Draft> {
+        RecordBody::check_key(key.as_bytes()).map_err(ClientError::Refused)?;
         let RecordWrite { expected, hold, override_hold } = write.into();
         let content = encode(&RecordBody { key: key.to_owned(), value: value.into() });
         let key = self.hash_record_key(realm, circle, key).await?;
         let action = Action::RecordPut {
             key,
             expected,
-            hold_until: hold.map(get_time_after),
+            hold_until: hold.map(|hold| add_duration(self.get_realm_time(realm), hold)),
             override_hold,
         };
         Ok(Draft::new(circle, action, content))
@@ -110,12 +111,43 @@ impl Client {
             .await
     }
 
-    /// Holds the record for `hold` and sets its `value`, if it still has `version` and no other
-    /// actor holds it. Returns the new version, or `None` if the claim was lost.
+    /// Returns the time that holds are measured from: the local clock, or the time of the newest
+    /// commit seen if that is later.
+    pub fn get_realm_time(&self, realm: RealmId) -> Timestamp {
+        get_current_time().max(self.get_position(realm).map_or(0, |position| position.timestamp))
+    }
+
+    /// Holds the record for `hold` and sets its `value`, if it still has `version` and nobody holds
+    /// it, this signer included. Returns the new version, or `None` if the claim was lost.
     ///
     /// Finish with a write that expects the returned version: it fails if the hold ended and
-    /// another actor took the record.
+    /// another worker took the record.
     pub async fn claim_record(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+        value: impl Into<Bytes>,
+        version: u64,
+        hold: Duration,
+    ) -> Result<Option<u64>> {
+        // The station lets a holder write, so it cannot separate workers that share a credential.
+        let current = match self.get_record(realm, circle, key).await {
+            // Without `read`, a worker cannot have learned the version of another's claim.
+            Err(error) if error.code() == ErrorCode::OutOfScope => None,
+            result => result?,
+        };
+        let current_hold =
+            current.filter(|view| view.version == version).and_then(|view| view.hold);
+        if current_hold.is_some_and(|hold| hold.until > self.get_realm_time(realm)) {
+            return Ok(None);
+        }
+        self.extend_hold(realm, circle, key, value, version, hold).await
+    }
+
+    /// Holds a record that was claimed at `version` for `hold` from now, and sets its `value`.
+    /// Returns the new version, or `None` if the record has been written since.
+    pub async fn extend_hold(
         &self,
         realm: RealmId,
         circle: CircleId,
@@ -217,6 +249,10 @@ impl Client {
             self.get_json(&format!("/v1/realms/{realm}/circles/{circle}/records"), &query).await;
         page.inspect(|RecordPage { head, .. }| _ = self.observe_head(realm, head))
     }
+}
+
+fn add_duration(time: Timestamp, duration: Duration) -> Timestamp {
+    time.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
 }
 
 /// Returns whether `proof` covers `view`, including the plaintext key and value that it shows.

@@ -168,7 +168,7 @@ impl Client {
             return Err(ClientError::InvalidResponse(message));
         }
         let station = self.verify_commit(&header, &receipt.certificate, station).await?;
-        self.observe_commit(realm, header.get_basis(), station);
+        self.observe_commit(realm, header.get_basis(), station, header.timestamp);
         Ok(Committed {
             event_id,
             commit_number: header.number,

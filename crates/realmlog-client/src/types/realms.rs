@@ -1,8 +1,9 @@
 //! Realms, circles and members.
 
 use realmlog_protocol::{
-    Basis, CircleId, CircleSecret, Cursor, Hash, OrganizationId, RealmId, RealmSettings, Rejection,
-    Role, Timestamp, limits::MAX_ENTRIES_PER_COMMIT,
+    Basis, CircleId, CircleSecret, Cursor, Domain, Hash, OrganizationId, RealmId, RealmSettings,
+    Rejection, Role, Signature, SigningKey, Timestamp, VerifyingKey,
+    limits::MAX_ENTRIES_PER_COMMIT,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -53,8 +54,34 @@ pub struct ReadQuery {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct RealmQuery {
-    /// Omit realms unless they have this name, or their id starts with it.
+    /// Omit realms unless they have this name, or their id starts with these 8 or more digits. The
+    /// name of a pending realm matches only if `pending` is true.
     pub reference: Option<String>,
+    /// Omit realms whose `is_pending` differs.
+    pub pending: Option<bool>,
+}
+
+/// A person's consent to a realm's name. It is signed because a read token only allows reads.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RealmAcceptance {
+    #[schema(value_type = String)]
+    pub realm: RealmId,
+    /// By the token's key, over the hash of `realm` in the domain `RealmAcceptance`.
+    #[schema(value_type = String)]
+    pub signature: Signature,
+}
+
+impl RealmAcceptance {
+    /// Signs `realm` with a person's `key`.
+    pub fn new(realm: RealmId, key: &SigningKey) -> Self {
+        Self { realm, signature: key.sign(&Domain::RealmAcceptance.hash(&realm)) }
+    }
+
+    /// Returns whether the signature holds under `key`.
+    pub fn is_signed_by(&self, key: &VerifyingKey) -> bool {
+        key.verify(&Domain::RealmAcceptance.hash(&self.realm), &self.signature)
+    }
 }
 
 /// A realm of which the caller's person is a member.
@@ -64,6 +91,9 @@ pub struct RealmView {
     pub id: RealmId,
     /// Null while the genesis body is unavailable.
     pub name: Option<String>,
+    /// The person has not accepted the invitation, so `name` does not resolve to this realm.
+    #[serde(default)]
+    pub is_pending: bool,
     /// The person's role in the root circle.
     #[schema(value_type = String)]
     pub role: Role,

@@ -25,6 +25,7 @@ pub(super) fn verify_bare_events(node: &Node, cycle: &mut Cycle) {
         std::mem::take(&mut cycle.bare_events),
         |events| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_events(events),
         VerifiedEvent::get_event,
+        |event, body| body.map_or(Ok(()), |body| body.check_names(&event.action)),
         &mut cycle.verified_events,
     );
 }
@@ -38,6 +39,8 @@ pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
             Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_entries(entries)
         },
         VerifiedEntry::get_event,
+        // The signer's organization has checked the names, unless it runs an earlier version.
+        |_, _| Ok(()),
         &mut cycle.verified_entries,
     );
 }
@@ -47,6 +50,7 @@ fn verify_jobs<Input, Output, Refused>(
     jobs: Vec<Job<Input>>,
     verify_batch: impl FnOnce(Vec<Input>) -> Vec<Result<Output, Box<Unverified<Refused>>>>,
     get_event: impl Fn(&Output) -> &SignedEvent,
+    check_names: impl Fn(&SignedEvent, Option<&Body>) -> Result<(), Rejection>,
     verified_jobs: &mut Vec<Job<Output>>,
 ) {
     if jobs.is_empty() {
@@ -65,7 +69,9 @@ fn verify_jobs<Input, Output, Refused>(
             true => Ok(item),
             false => get_event(&item).check_body(body.as_ref()).map(|()| item),
         };
-        match result.and_then(check_body) {
+        let check_names =
+            |item: Output| check_names(get_event(&item), body.as_ref()).map(|()| item);
+        match result.and_then(check_body).and_then(check_names) {
             Ok(item) => verified_jobs.push(Job { item, body, slot }),
             Err(rejection) => {
                 if matches!(

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use clap::Subcommand;
-use realmlog_client::{CircleView, Client, MAX_NAME_BYTES};
-use realmlog_protocol::{reject, require};
+use realmlog_client::{CircleView, Client};
+use realmlog_protocol::{CircleDescriptor, reject};
 use serde_json::json;
 
 use super::Session;
@@ -44,37 +44,21 @@ async fn create_circle(path: &str, client: &Client, session: &Session) -> Result
     let (parent_path, name) = path
         .rsplit_once('/')
         .ok_or_else(|| reject!(InvalidRequest, "{path:?} is not REALM/NAME"))?;
-    check_name(name)?;
     let (realm, parent) = client.resolve_circle(parent_path).await?;
-    let is_duplicate =
-        |view: &CircleView| view.parent == Some(parent) && view.name.as_deref() == Some(name);
-    require!(
-        !client.list_circles(realm).await?.circles.iter().any(is_duplicate),
-        InvalidRequest,
-        "circle {path:?} already exists"
-    );
     let circle = client.create_circle(realm, parent, name).await?;
     session
         .output
         .print(&json!({ "realm": realm, "circle": circle }), format!("created circle {circle}"))
 }
 
-/// Checks that a realm's or circle's name can be part of a path.
-pub fn check_name(name: &str) -> Result<()> {
-    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains('/');
-    require!(
-        is_valid,
-        InvalidRequest,
-        "name {name:?} must have 1 to {MAX_NAME_BYTES} bytes and no `/`"
-    );
-    Ok(())
-}
-
 /// Returns each circle with its path, in order of path. `circles` has parents first.
 pub fn list_paths(circles: &[CircleView]) -> Vec<(String, &CircleView)> {
     let mut paths = BTreeMap::new();
     for view in circles {
-        let name = format_name(&view.name.clone().filter(|name| check_name(name).is_ok()), view.id);
+        let name = format_name(
+            &view.name.clone().filter(|name| CircleDescriptor::check_name(name).is_ok()),
+            view.id,
+        );
         let parent = view.parent.and_then(|parent| paths.get(&parent));
         let path = parent.map_or(name.clone(), |(parent_path, _)| format!("{parent_path}/{name}"));
         paths.insert(view.id, (path, view));

@@ -73,7 +73,7 @@ fn list_circle_paths(prefix: &str) -> Result<Vec<String>> {
                 .list_realms()
                 .await?
                 .into_iter()
-                .filter_map(|view| view.name)
+                .filter_map(|view| view.name.filter(|_| !view.is_pending))
                 .collect());
         };
         let circles = client.list_circles(client.resolve_realm(realm).await?).await?.circles;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use realmlog_client::{Client, EventOrder, EventQuery};
-use realmlog_protocol::{ExpectedVersion, GrantKind, Role, require};
+use realmlog_protocol::{CircleId, ExpectedVersion, GrantKind, RealmId, Role, require};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::CallToolResult;
 use rmcp::{ServerHandler, ServiceExt, tool, tool_handler, tool_router};
@@ -14,7 +14,9 @@ use serde_json::{Value, json};
 
 use super::circle::list_paths;
 use super::events::resolve_query;
-use super::record::{claim_record, describe_put};
+use super::record::describe_put;
+use super::record_access::{ClaimOptions, RecordAccess, WriteOptions};
+use super::seen_versions::SeenVersions;
 use super::{Session, explain};
 use crate::exit_status::describe_error;
 use crate::output::describe_commit;
@@ -88,8 +90,12 @@ struct PutParameters {
     circle: String,
     key: String,
     value: String,
-    /// Write only if the record has this version, or with 0 only if it does not exist.
+    /// Write only if the record has this version, or with 0 only if it does not exist. The default
+    /// is the version that you last read or claimed.
     expected_version: Option<u64>,
+    /// Without `expected_version`, replace the record even if it has changed since you saw it.
+    #[serde(default)]
+    overwrite: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -98,10 +104,13 @@ struct ClaimParameters {
     /// REALM/CIRCLE.
     circle: String,
     key: String,
-    /// The version that you read. Pass it so that you do not claim a task that was just finished.
+    /// Claim only if the record has this version. By default, its value must be the one that you read.
     expected_version: Option<u64>,
     /// The default is 300.
     hold_seconds: Option<u64>,
+    /// Continue your own claim for `hold_seconds` from now.
+    #[serde(default)]
+    extend: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -116,11 +125,13 @@ struct ExplainParameters {
 }
 
 struct AgentTools {
+    seen_versions: SeenVersions,
     client: Client,
 }
 
 pub async fn run(session: &Session) -> Result<()> {
-    let tools = AgentTools { client: session.create_client()? };
+    let tools =
+        AgentTools { seen_versions: SeenVersions::default(), client: session.create_client()? };
     tools.reload_credential()?;
     tools.serve(rmcp::transport::stdio()).await?.waiting().await?;
     Ok(())
@@ -144,6 +155,7 @@ impl AgentTools {
             let record_count = page.records.len();
             page.records.sort_by(|left, right| left.key.cmp(&right.key));
             page.records.truncate(resolve_limit(input.limit));
+            self.access_records(realm, circle).observe_records(&page.records);
             Ok(json!({ "records": page.records, "record_count": record_count, "cursor": page.head.get_cursor().to_string() }))
         })
         .await
@@ -161,7 +173,10 @@ impl AgentTools {
                 action: input.action.map(|action| action.parse()).transpose()?,
                 ..query
             };
-            Ok(json!(self.client.collect_events(realm, &query, resolve_limit(input.limit)).await?))
+            let page =
+                self.client.collect_events(realm, &query, resolve_limit(input.limit)).await?;
+            self.access_records(realm, realm.get_root_circle()).observe_events(&page.events);
+            Ok(json!(page))
         })
         .await
     }
@@ -182,6 +197,7 @@ impl AgentTools {
             let mut subscription = self.client.subscribe(realm, EventQuery { after: Some(after), ..query });
             let timeout = Duration::from_secs(input.timeout_seconds.unwrap_or(DEFAULT_WAIT_SECONDS).min(MAX_WAIT_SECONDS));
             let event = tokio::time::timeout(timeout, subscription.next_event()).await.ok().transpose()?;
+            self.access_records(realm, realm.get_root_circle()).observe_events(event.as_slice());
             Ok(json!({ "events": Vec::from_iter(event), "cursor": subscription.get_cursor().unwrap_or(after).to_string(), "stale_reason": subscription.get_stale_reason() }))
         })
         .await
@@ -201,40 +217,44 @@ impl AgentTools {
     #[tool(name = "get", annotations(read_only_hint = true))]
     async fn get_record(&self, Parameters(input): Parameters<GetParameters>) -> CallToolResult {
         self.run_tool(async {
-            let (realm, circle) = self.client.resolve_circle(&input.circle).await?;
-            Ok(json!({ "record": self.client.get_record(realm, circle, &input.key).await? }))
+            let records = self.open_records(&input.circle).await?;
+            Ok(json!({ "record": records.get_record(&input.key).await? }))
         })
         .await
     }
 
-    /// Writes a record and releases your hold on it.
+    /// Writes a record and releases your hold on it. If someone else has written it since you read
+    /// or claimed it, this fails with `version_conflict`: read it again and decide anew.
     #[tool(name = "put")]
     async fn put_record(&self, Parameters(input): Parameters<PutParameters>) -> CallToolResult {
         self.run_tool(async {
-            let (realm, circle) = self.client.resolve_circle(&input.circle).await?;
             let expected = match input.expected_version {
-                None => ExpectedVersion::Any,
+                None => input.overwrite.then_some(ExpectedVersion::Any),
                 // Version 0 is the position of the genesis, so no record has it.
-                Some(0) => ExpectedVersion::Absent,
-                Some(version) => ExpectedVersion::Exact(version),
+                Some(0) => Some(ExpectedVersion::Absent),
+                Some(version) => Some(ExpectedVersion::Exact(version)),
             };
+            let options = WriteOptions { expected, ..WriteOptions::default() };
+            let records = self.open_records(&input.circle).await?;
             Ok(describe_put(
-                &self.client.put_record(realm, circle, &input.key, input.value, expected).await?,
+                &records.write_record(&input.key, Some(input.value.into()), options).await?,
             ))
         })
         .await
     }
 
-    /// Reserves a record for you. Finish with `put`, passing the returned version.
+    /// Reserves a record that nobody holds, and returns its value. Finish with `put`.
     #[tool(name = "claim", annotations(destructive_hint = false))]
     async fn claim_record(&self, Parameters(input): Parameters<ClaimParameters>) -> CallToolResult {
         self.run_tool(async {
-            let target = self.client.resolve_circle(&input.circle).await?;
             let hold = Duration::from_secs(input.hold_seconds.unwrap_or(DEFAULT_HOLD_SECONDS));
-            Ok(describe_put(
-                &claim_record(&self.client, target, &input.key, input.expected_version, hold)
-                    .await?,
-            ))
+            let options =
+                ClaimOptions { expected: input.expected_version, hold, is_extension: input.extend };
+            let records = self.open_records(&input.circle).await?;
+            let (committed, value) = records.claim_record(&input.key, options).await?;
+            let mut result = describe_put(&committed);
+            result["value"] = json!(value);
+            Ok(result)
         })
         .await
     }
@@ -282,9 +302,20 @@ impl AgentTools {
         )
     }
 
+    fn access_records(&self, realm: RealmId, circle: CircleId) -> RecordAccess<'_> {
+        RecordAccess { client: &self.client, seen_versions: &self.seen_versions, realm, circle }
+    }
+
+    async fn open_records(&self, path: &str) -> Result<RecordAccess<'_>> {
+        let (realm, circle) = self.client.resolve_circle(path).await?;
+        Ok(self.access_records(realm, circle))
+    }
+
+    /// Leaves out pending realms, whose names do not resolve.
     async fn list_circles(&self) -> Result<Value> {
         let mut circles = Vec::new();
-        for realm in self.client.list_realms().await? {
+        for realm in self.client.list_realms().await?.into_iter().filter(|realm| !realm.is_pending)
+        {
             let views = self.client.list_circles(realm.id).await?.circles;
             for (path, view) in list_paths(&views) {
                 circles

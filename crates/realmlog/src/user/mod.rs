@@ -17,6 +17,8 @@ mod offboarding;
 mod person;
 mod realm;
 mod record;
+mod record_access;
+mod seen_versions;
 mod session;
 mod status;
 

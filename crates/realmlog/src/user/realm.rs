@@ -10,7 +10,6 @@ use realmlog_protocol::{Action, OrganizationId, Predecessor, require};
 use serde_json::json;
 
 use super::Session;
-use super::circle::check_name;
 use crate::output::{format_fields, format_name, format_table, format_time, shorten_id};
 use crate::station::TransferAcceptance;
 
@@ -18,7 +17,12 @@ use crate::station::TransferAcceptance;
 pub enum Command {
     /// Create a realm with you as its owner
     Create(CreateArguments),
-    /// List your realms
+    /// Accept an invitation, so that the realm's name resolves for you and your agents
+    Accept {
+        /// The realm's id or id prefix, or the name of one pending realm
+        realm: String,
+    },
+    /// List your realms and pending invitations
     List,
     /// Show a realm's head and settings
     Show(RealmReference),
@@ -67,6 +71,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let (reference, action) = match command {
         Command::Create(arguments) => return create_realm(arguments, &client, session).await,
+        Command::Accept { realm } => return accept_realm(&realm, &client, session).await,
         Command::List => return list_realms(&client, session).await,
         Command::Show(reference) => return show_realm(&reference.realm, &client, session).await,
         Command::Close(reference) => (reference, Action::RealmClose),
@@ -92,7 +97,6 @@ async fn create_realm(
     session: &Session,
 ) -> Result<()> {
     let name = &arguments.name;
-    check_name(name)?;
     let is_taken =
         client.find_realms(name).await?.iter().any(|view| view.name.as_ref() == Some(name));
     require!(!is_taken, InvalidRequest, "you are already in a realm named {name:?}");
@@ -116,24 +120,35 @@ async fn create_realm(
     session.output.print(&json!({ "realm": realm }), format!("created realm {realm}"))
 }
 
+async fn accept_realm(reference: &str, client: &Client, session: &Session) -> Result<()> {
+    let (view, directory) =
+        tokio::try_join!(client.accept_realm(reference), client.list_organizations())?;
+    let station = format_organization(&directory, view.head.station);
+    let text = format!("accepted realm {}, whose station is {station}", view.id);
+    session.output.print(&json!({ "realm": view.id }), text)
+}
+
 async fn list_realms(client: &Client, session: &Session) -> Result<()> {
     let (realms, directory) = tokio::try_join!(client.list_realms(), client.list_organizations())?;
-    let rows = realms.iter().map(|RealmView { id, name, role, head, settings, stop_reason }| {
-        let state = match stop_reason {
-            Some(_) => "stopped",
-            None if settings.closed => "closed",
-            None => "open",
-        };
-        let station = format_organization(&directory, head.station);
-        [
-            name.clone().unwrap_or_default(),
-            shorten_id(id),
-            role.to_string(),
-            station,
-            state.to_owned(),
-            head.event_count.to_string(),
-        ]
-    });
+    let rows = realms.iter().map(
+        |RealmView { id, name, is_pending, role, head, settings, stop_reason }| {
+            let state = match stop_reason {
+                _ if *is_pending => "pending",
+                Some(_) => "stopped",
+                None if settings.closed => "closed",
+                None => "open",
+            };
+            let station = format_organization(&directory, head.station);
+            [
+                name.clone().unwrap_or_default(),
+                shorten_id(id),
+                role.to_string(),
+                station,
+                state.to_owned(),
+                head.event_count.to_string(),
+            ]
+        },
+    );
     let table = format_table(["NAME", "ID", "ROLE", "STATION", "STATE", "EVENTS"], rows);
     session.output.print(&json!({ "realms": realms }), table)
 }
@@ -145,6 +160,7 @@ async fn show_realm(reference: &str, client: &Client, session: &Session) -> Resu
     let fields = [
         ("name", view.name.clone().unwrap_or_default()),
         ("id", realm.to_string()),
+        ("pending", view.is_pending.to_string()),
         ("your role", view.role.to_string()),
         ("station", format_organization(&directory, head.station)),
         ("rules version", settings.rules_version.to_string()),

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use realmlog_client::{BodyStatus, Client, Committed, Content, RecordView, RecordWrite};
-use realmlog_protocol::{CircleId, ExpectedVersion, RealmId, reject};
+use realmlog_client::Committed;
+use realmlog_protocol::ExpectedVersion;
 use serde_json::Value;
 
 use super::Session;
 use super::input::{CirclePath, ContentSource, parse_duration};
+use super::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
+use super::seen_versions::SeenVersions;
 use crate::output::{describe_commit, format_content, format_expiry, format_name, format_table};
 
 /// Characters of a value that `record list` shows.
@@ -40,13 +42,19 @@ pub enum Command {
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         hold: Option<Duration>,
     },
-    /// Reserve a record that nobody else holds, and keep its value
+    /// Reserve a record that nobody holds, and keep its value
     Claim {
         #[command(flatten)]
         record: RecordReference,
         /// How long the hold lasts
         #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
         hold: Duration,
+        /// The version that the record must have
+        #[arg(long, value_name = "VERSION")]
+        expect: Option<u64>,
+        /// Continue your claim, if nobody has written the record since
+        #[arg(long)]
+        extend: bool,
     },
     /// Delete a record
     Delete {
@@ -67,17 +75,18 @@ pub struct RecordReference {
 
 #[derive(Args)]
 pub struct Condition {
-    /// The version that the record must have: a number, `absent` or `any`
-    #[arg(long, default_value = "any", value_name = "VERSION", value_parser = parse_version)]
-    expect: ExpectedVersion,
+    /// The version that the record must have: a number, `absent`, or `any` to overwrite [default:
+    /// the version that you last read or claimed, or else any]
+    #[arg(long, value_name = "VERSION", value_parser = parse_version)]
+    expect: Option<ExpectedVersion>,
     /// Ignore another holder; needs the admin role
     #[arg(long)]
     override_hold: bool,
 }
 
 impl Condition {
-    fn with_hold(self, hold: Option<Duration>) -> RecordWrite {
-        RecordWrite { expected: self.expect, hold, override_hold: self.override_hold }
+    fn with_hold(self, hold: Option<Duration>) -> WriteOptions {
+        WriteOptions { expected: self.expect, hold, override_hold: self.override_hold }
     }
 }
 
@@ -93,35 +102,29 @@ fn parse_version(text: &str) -> Result<ExpectedVersion, &'static str> {
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
-    let client = session.create_client()?;
+    let (client, seen_versions) = (session.create_client()?, SeenVersions::default());
+    let (Command::List { circle, .. }
+    | Command::Get(RecordReference { circle, .. })
+    | Command::Put { record: RecordReference { circle, .. }, .. }
+    | Command::Claim { record: RecordReference { circle, .. }, .. }
+    | Command::Delete { record: RecordReference { circle, .. }, .. }) = &command;
+    let (realm, circle) = circle.resolve(&client).await?;
+    let access = RecordAccess { client: &client, seen_versions: &seen_versions, realm, circle };
     let committed = match command {
-        Command::Get(record) => return print_value(&record, &client, session).await,
-        Command::List { circle, prefix } => {
-            return list_records(&circle, &prefix, &client, session).await;
-        }
+        Command::Get(record) => return print_value(&access, &record.key, session).await,
+        Command::List { prefix, .. } => return list_records(&access, &prefix, session).await,
         Command::Put { record, value, condition, hold } => {
-            let (realm, circle) = record.circle.resolve(&client).await?;
-            client
-                .put_record(
-                    realm,
-                    circle,
-                    &record.key,
-                    value.read_content().await?,
-                    condition.with_hold(hold),
-                )
-                .await?
+            let value = value.read_content().await?.into();
+            access.write_record(&record.key, Some(value), condition.with_hold(hold)).await?
         }
-        Command::Claim { record, hold } => {
-            claim_record(&client, record.circle.resolve(&client).await?, &record.key, None, hold)
-                .await?
+        Command::Claim { record, hold, expect, extend } => {
+            let options = ClaimOptions { expected: expect, hold, is_extension: extend };
+            access.claim_record(&record.key, options).await?.0
         }
         Command::Delete { record, condition } => {
-            let (realm, circle) = record.circle.resolve(&client).await?;
-            return session.output.print_commit(
-                &client
-                    .delete_record(realm, circle, &record.key, condition.with_hold(None))
-                    .await?,
-            );
+            let committed =
+                access.write_record(&record.key, None, condition.with_hold(None)).await?;
+            return session.output.print_commit(&committed);
         }
     };
     session.output.print(
@@ -136,49 +139,8 @@ pub fn describe_put(committed: &Committed) -> Value {
     value
 }
 
-/// Writes a record's value back with a hold. `version` defaults to the one just read.
-pub async fn claim_record(
-    client: &Client,
-    (realm, circle): (RealmId, CircleId),
-    key: &str,
-    version: Option<u64>,
-    hold: Duration,
-) -> Result<Committed> {
-    let (view, value) = read_value(client, realm, circle, key).await?;
-    if let Some(version) = version.filter(|version| *version != view.version) {
-        return Err(reject!(
-            VersionConflict,
-            "record {key:?} has version {}, expected {version}",
-            view.version
-        )
-        .into());
-    }
-    let write = RecordWrite { hold: Some(hold), ..ExpectedVersion::Exact(view.version).into() };
-    Ok(client.put_record(realm, circle, key, value.0, write).await?)
-}
-
-async fn read_value(
-    client: &Client,
-    realm: RealmId,
-    circle: CircleId,
-    key: &str,
-) -> Result<(RecordView, Content)> {
-    let view = client
-        .get_record(realm, circle, key)
-        .await?
-        .ok_or_else(|| reject!(NotFound, "record {key:?} does not exist"))?;
-    let value = view.value.clone().ok_or_else(|| match view.body_status {
-        BodyStatus::Malformed => {
-            reject!(Malformed, "version {} of record {key:?} has a malformed body", view.version)
-        }
-        _ => reject!(NotFound, "the value of version {} of record {key:?} is gone", view.version),
-    })?;
-    Ok((view, value))
-}
-
-async fn print_value(record: &RecordReference, client: &Client, session: &Session) -> Result<()> {
-    let (realm, circle) = record.circle.resolve(client).await?;
-    let (view, value) = read_value(client, realm, circle, &record.key).await?;
+async fn print_value(access: &RecordAccess<'_>, key: &str, session: &Session) -> Result<()> {
+    let (view, value) = require_value(key, access.get_record(key).await?)?;
     if session.output.json || io::stdout().is_terminal() {
         return session.output.print(&view, format_content(&view.value, view.body_status));
     }
@@ -186,14 +148,9 @@ async fn print_value(record: &RecordReference, client: &Client, session: &Sessio
     Ok(io::stdout().flush()?)
 }
 
-async fn list_records(
-    path: &CirclePath,
-    prefix: &str,
-    client: &Client,
-    session: &Session,
-) -> Result<()> {
-    let (realm, circle) = path.resolve(client).await?;
-    let mut page = client.list_records(realm, circle, prefix).await?;
+async fn list_records(access: &RecordAccess<'_>, prefix: &str, session: &Session) -> Result<()> {
+    let mut page = access.client.list_records(access.realm, access.circle, prefix).await?;
+    access.observe_records(&page.records);
     page.records.sort_by(|left, right| left.key.cmp(&right.key));
     let rows = page.records.iter().map(|view| {
         let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();

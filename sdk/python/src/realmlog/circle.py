@@ -8,6 +8,7 @@ from typing import Literal
 from .claims import claim_pending_records
 from .connection import Request
 from .errors import RealmlogError
+from .names import check_circle_name, check_record_key, encode_text, parse_id
 from .pages import fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
 from .records import fetch_record, fetch_records, follow_records
@@ -26,7 +27,6 @@ from .types import (
     Record,
     Role,
     encode_content,
-    get_time_after,
     parse_event,
 )
 from .writer import Writer
@@ -34,6 +34,7 @@ from .writer import Writer
 
 def create_descriptor(name: str) -> bytes:
     """Return the body of a new realm or circle, with a random secret."""
+    check_circle_name(name)
     return CIRCLE_DESCRIPTOR.encode({"secret": secrets.token_hex(32), "name": name})
 
 
@@ -82,8 +83,12 @@ class Circle:
         return await self.send_action({"type": "message.post"}, content)
 
     async def create_circle(self, name: str) -> "Circle":
-        """Create a child circle that the signer owns."""
-        committed = await self.send_action({"type": "circle.create"}, create_descriptor(name))
+        """Create a child circle that the signer owns. No visible child may have that name."""
+        descriptor = create_descriptor(name)
+        views = (await self._session.fetch_json("/circles"))["circles"]
+        if any((view["parent"], view["name"]) == (self.id, name) for view in views):
+            raise RealmlogError("invalid_request", f"circle {name!r} already exists")
+        committed = await self.send_action({"type": "circle.create"}, descriptor)
         return Circle(self._session, self._writer, committed.event_id)
 
     async def add_member(self, member: Identity, role: Role = "writer") -> Committed:
@@ -144,15 +149,22 @@ class Circle:
 
     async def get_event(self, event_id: str) -> Event:
         """Return an event of the realm, or fail with `not_found`."""
+        event_id = parse_id("event id", event_id)
         return parse_event((await self._session.fetch_json(f"/events/{event_id}"))["event"])
 
     async def get_record(self, key: str) -> Record | None:
         """Read a record, and verify the station's proof of its value or absence."""
-        return await fetch_record(self._session, self.id, key, await self._hash_key(key))
+        record = await fetch_record(self._session, self.id, key, await self._hash_key(key))
+        self._session.seen_versions.observe_read(
+            (self.id, key), record.version if record else "absent"
+        )
+        return record
 
     async def list_records(self, prefix: str = "") -> list[Record]:
         """Return the records whose key starts with `prefix`, sorted by key, without proofs."""
         records, _ = await fetch_records(self._session, self.id, prefix)
+        for record in records.values():
+            self._session.seen_versions.observe_read((self.id, record.key), record.version)
         return sorted(records.values(), key=lambda record: record.key)
 
     def watch_records(
@@ -166,30 +178,31 @@ class Circle:
         key: str,
         value: Content,
         *,
-        expected: ExpectedVersion = "any",
+        expected: ExpectedVersion | None = None,
         hold_until: int | None = None,
         override_hold: bool = False,
     ) -> Committed:
-        """Write a record whose version is `expected`. Without `hold_until`, end any own hold."""
-        hashed_key = await self._hash_key(key)
-        action = create_record_action("record.put", hashed_key, expected, hold_until, override_hold)
-        return await self.send_action(
-            action, RECORD_BODY.encode({"key": key, "value": encode_content(value)})
+        """Write a record whose version is `expected`. Without `hold_until`, end any own hold.
+
+        The default is the version that this client last read or claimed, or else `"any"`, which
+        overwrites.
+        """
+        check_record_key(key)
+        return await self._write_record(
+            key, encode_content(value), expected, hold_until, override_hold
         )
 
     async def delete_record(
-        self, key: str, *, expected: ExpectedVersion = "any", override_hold: bool = False
+        self, key: str, *, expected: ExpectedVersion | None = None, override_hold: bool = False
     ) -> Committed:
-        """Delete a record whose version is `expected`."""
-        hashed_key = await self._hash_key(key)
-        action = create_record_action("record.delete", hashed_key, expected, None, override_hold)
-        return await self.send_action(action, RECORD_BODY.encode({"key": key, "value": b""}))
+        """Delete a record whose version is `expected`, which has the default of `put_record`."""
+        return await self._write_record(key, None, expected, None, override_hold)
 
     async def update_record(
         self, record: Record, value: Content, *, hold: float | None = None
     ) -> Record | None:
         """Compare and set. Return `None` if `record` is outdated or another actor holds it."""
-        hold_until = None if hold is None else get_time_after(hold)
+        hold_until = None if hold is None else self._session.get_realm_time() + round(hold * 1000)
         try:
             committed = await self.put_record(
                 record.key, value, expected=record.version, hold_until=hold_until
@@ -201,7 +214,14 @@ class Circle:
         return Record(record.key, encode_content(value), committed.version, hold_until)
 
     async def claim_record(self, record: Record, *, hold: float) -> Record | None:
-        """Hold `record` for `hold` seconds, or extend a hold. Return `None` if the claim lost."""
+        """Hold `record` for `hold` seconds. Return `None` if it is outdated or anyone holds it."""
+        # The station lets a holder write, so it cannot separate workers that share a credential.
+        if (record.hold_until or 0) > self._session.get_realm_time():
+            return None
+        return await self.extend_hold(record, hold=hold)
+
+    async def extend_hold(self, record: Record, *, hold: float) -> Record | None:
+        """Hold a claimed `record` for `hold` seconds from now. Return `None` if it is outdated."""
         return await self.update_record(record, record.get_bytes(), hold=hold)
 
     def claim_records(
@@ -240,7 +260,34 @@ class Circle:
         explanation: Explanation = await session.connection.fetch_json(request)
         return explanation
 
+    async def _write_record(
+        self,
+        key: str,
+        value: bytes | None,
+        expected: ExpectedVersion | None,
+        hold_until: int | None,
+        override_hold: bool,
+    ) -> Committed:
+        """Put `value`, or delete the record if it is `None`."""
+        seen_versions, record = self._session.seen_versions, (self.id, key)
+        expected = seen_versions.get_expected(record) if expected is None else expected
+        action_type = "record.delete" if value is None else "record.put"
+        hashed_key = await self._hash_key(key)
+        action = create_record_action(action_type, hashed_key, expected, hold_until, override_hold)
+        try:
+            committed = await self.send_action(
+                action, RECORD_BODY.encode({"key": key, "value": value or b""})
+            )
+        except RealmlogError as error:
+            if error.code == "version_conflict":
+                seen_versions.observe_conflict(record, expected)
+            raise
+        version: ExpectedVersion = "absent" if value is None else committed.version
+        seen_versions.observe_write(record, version, is_held=hold_until is not None)
+        return committed
+
     async def _hash_key(self, key: str) -> str:
+        encode_text("the key", key)
         if self._secret is None:
             # Concurrent callers share one request, and a failed request is not reused.
             if self._secret_request is None or self._secret_request.done():

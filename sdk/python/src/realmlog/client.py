@@ -1,6 +1,5 @@
 """One signer's entry point: finding circles, creating realms and delegating."""
 
-import re
 import secrets
 from collections.abc import Sequence
 from functools import partial
@@ -8,12 +7,14 @@ from pathlib import Path
 from typing import NoReturn, Self
 
 from .circle import Circle, create_descriptor
-from .connection import Connection, Request
+from .connection import Connection
 from .credential import Credential
 from .errors import RealmlogError
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .invitations import invite_member
+from .names import encode_text, parse_id, select_circle
 from .protocol import RULES_VERSION, ZERO_HASH, Fields, hash_name
+from .realms import accept_invitation, resolve_realm
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
 from .signer import Signer
@@ -22,20 +23,6 @@ from .types import Identity, Role
 from .writer import Writer
 
 DEFAULT_LIFETIME_SECONDS = 3600
-
-
-def select_by_name(kind: str, reference: str, views: list[Fields]) -> Fields:
-    """A reference in the form of an id never matches a name, so a name cannot capture an id."""
-    field = "id" if re.fullmatch("[0-9a-f]{64}", reference) else "name"
-    matches = [view for view in views if view[field] == reference]
-    if not matches:
-        raise RealmlogError("not_found", f"no {kind} {reference!r} is visible to this credential")
-    if len(matches) > 1:
-        ids = ", ".join(view["id"] for view in matches)
-        raise RealmlogError(
-            "invalid_request", f"{kind} {reference!r} is ambiguous; use one of {ids}"
-        )
-    return matches[0]
 
 
 class Client:
@@ -67,21 +54,22 @@ class Client:
 
     def get_circle(self, realm_id: str, circle_id: str | None = None) -> Circle:
         """Return a circle by id, without a request. The default is the realm's root circle."""
-        return Circle(*self._get_realm(realm_id), circle_id or realm_id)
+        realm_id = parse_id("realm id", realm_id)
+        return Circle(*self._get_realm(realm_id), parse_id("circle id", circle_id or realm_id))
 
     async def open_circle(self, path: str) -> Circle:
-        """Find `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name or a whole id."""
-        realm_name, *circle_names = path.rstrip("/").split("/")
-        request = Request("/v1/realms", {"reference": realm_name})
-        realms = await self._signer.fetch_json(self.connection, request)
-        realm = select_by_name("realm", realm_name, realms)
-        session, _ = self._get_realm(realm["id"])
-        listing = await session.fetch_json("/circles", min_commit=realm["head"]["commit_number"])
-        circle_id = realm["id"]
-        for name in circle_names:
-            children = [view for view in listing["circles"] if view["parent"] == circle_id]
-            circle_id = select_by_name("circle", name, children)["id"]
-        return self.get_circle(realm["id"], circle_id)
+        """Find `REALM` or `REALM/CIRCLE/CHILD`. Each part is a name, an id or an id prefix.
+
+        The name of a realm that the person was invited to resolves only after `accept_realm`.
+        """
+        reference, *circle_references = path.removesuffix("/").split("/")
+        realm = await resolve_realm(self.connection, self._signer, reference)
+        return await self._open_listed_circle(realm, circle_references)
+
+    async def accept_realm(self, reference: str) -> Circle:
+        """Accept an invitation by id, id prefix or unique pending name. Return the root circle."""
+        realm = await accept_invitation(self.connection, self._signer, reference)
+        return await self._open_listed_circle(realm, [])
 
     async def create_realm(self, name: str) -> Circle:
         """Create a realm at the signer's organization and return its root circle."""
@@ -134,6 +122,7 @@ class Client:
         An action is `read` or an action type, such as `record.put`. By default the agent reads and
         writes messages and records only. It never has more rights than this client.
         """
+        encode_text("the name", name)
         issuer = self.credential
         if issuer.grant["delegation_depth"] == 0:
             raise RealmlogError("invalid_grant", f"grant {issuer.grant_id} has delegation_depth 0")
@@ -186,6 +175,13 @@ class Client:
     async def _commit_control_action(self, action: Fields) -> None:
         await run_as_issuer(
             self._signer, lambda issuer: commit_control_action(self.connection, issuer, action)
+        )
+
+    async def _open_listed_circle(self, realm: Fields, references: list[str]) -> Circle:
+        session, _ = self._get_realm(realm["id"])
+        listing = await session.fetch_json("/circles", min_commit=realm["head"]["commit_number"])
+        return self.get_circle(
+            realm["id"], select_circle(realm["id"], references, listing["circles"])
         )
 
     def _get_realm(self, realm_id: str) -> tuple[RealmSession, Writer]:

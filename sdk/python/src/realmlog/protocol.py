@@ -54,6 +54,7 @@ class Domain(IntEnum):
     STATE_VALUE = 0x31
     STATE_DIGEST = 0x32
     READ_TOKEN = 0x40
+    REALM_ACCEPTANCE = 0x48
 
 
 def compute_hash(domain: Domain, *encoded_fields: bytes) -> str:

@@ -7,9 +7,10 @@ from .connection import Connection, Request
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
 from .proofs import verify_commit_signature, verify_inclusion
 from .protocol import ZERO_HASH, Fields
+from .seen_versions import SeenVersions
 from .signer import Signer
 from .submission import Failure, Submission
-from .types import Committed, Head
+from .types import Committed, Head, get_time_after
 
 MAX_BASIS_AGE_SECONDS = 60
 ZERO_BASIS: Fields = {"commit_number": 0, "state_digest": ZERO_HASH}
@@ -24,6 +25,8 @@ class RealmSession:
         self.realm_id = realm_id
         self.min_commit: int | None = None
         self.station = ZERO_HASH
+        self.seen_versions = SeenVersions()
+        self._commit_time = 0
         self._basis = ZERO_BASIS
         self._observed_at = float("-inf")
         self._verified_commit: tuple[Fields, Fields] | None = None
@@ -42,6 +45,7 @@ class RealmSession:
         response = await self.signer.fetch_json(self.connection, self.create_request(path, **query))
         head = response.get("head", response)
         self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
+        self._commit_time = max(self._commit_time, head["timestamp"])
         return response
 
     async def get_head(self, min_commit: int | None = None) -> Head:
@@ -52,6 +56,10 @@ class RealmSession:
         if time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
             await self.get_head()
         return self._basis
+
+    def get_realm_time(self) -> int:
+        """Holds are measured from this: the local clock, or the newest commit time if later."""
+        return max(get_time_after(0), self._commit_time)
 
     def observe_commit(self, number: int, state_digest: str, station: str) -> None:
         if number >= (self.min_commit or 0):
@@ -92,4 +100,5 @@ class RealmSession:
             raise UnknownOutcomeError(event_id, error) from error
         number = header["number"]
         self.observe_commit(number, header["state_digest"], station)
+        self._commit_time = max(self._commit_time, header["timestamp"])
         return Committed(event_id, number, f"{number}.{outcome['entry_index']}", outcome)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Literal, TypedDict
 
 from .errors import RealmlogError
+from .names import encode_text
 from .protocol import Fields, compute_record_version
 
 Content = str | bytes
@@ -144,7 +145,11 @@ class Record:
 
 
 def encode_content(content: Content) -> bytes:
-    return content.encode() if isinstance(content, str) else bytes(memoryview(content))
+    return (
+        encode_text("the content", content)
+        if isinstance(content, str)
+        else bytes(memoryview(content))
+    )
 
 
 def parse_content(content: Fields | None) -> bytes | None:

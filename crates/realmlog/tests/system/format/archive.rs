@@ -224,6 +224,13 @@ impl StartedArchive {
         self.assert_revoked("dave").await;
     }
 
+    /// Returns how many of Alice's realms are pending. Another person created one and invited her.
+    pub async fn count_pending_realms(&self) -> usize {
+        let views = self.load_client("alice").list_realms().await.unwrap();
+        assert_eq!(views.len(), 3);
+        views.iter().filter(|view| view.is_pending).count()
+    }
+
     /// Checks that both shared realms give the recorded answers and take new events.
     pub async fn check_answers(&self) {
         let owner = self.load_client("alice");

@@ -22,19 +22,22 @@ async fn files_of_format_1_still_open() {
     }
 }
 
-async fn check_archive_with_peer(path: &Path, source: Source) {
+async fn check_archive_with_peer(path: &Path, source: Source) -> StartedArchive {
     let archive = StartedArchive::open(path, source, 2).await;
     archive.check_stored_realms().await;
     archive.recover_peer().await;
     archive.check_answers().await;
     archive.check_project().await;
+    archive
 }
 
 #[tokio::test]
 async fn files_of_format_2_still_open() {
     let path = Path::new(FROZEN_DIRECTORY).join("format-2.tar.gz");
     for source in [Source::DataDirectory, Source::Backup] {
-        check_archive_with_peer(&path, source).await;
+        let archive = check_archive_with_peer(&path, source).await;
+        // That build had no acceptance, so its memberships count as accepted.
+        assert_eq!(archive.count_pending_realms().await, 0);
     }
 }
 
@@ -46,5 +49,6 @@ async fn files_of_this_build_open() {
     let path = std::env::var_os("REALMLOG_ARCHIVE_PATH")
         .map_or(directory.path().join("current.tar.gz"), Into::into);
     write_archive(&path).await;
-    check_archive_with_peer(&path, Source::DataDirectory).await;
+    let archive = check_archive_with_peer(&path, Source::DataDirectory).await;
+    assert_eq!(archive.count_pending_realms().await, 1);
 }

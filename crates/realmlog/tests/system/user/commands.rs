@@ -139,6 +139,8 @@ async fn members_messages_and_realms_are_managed_by_name() {
             expected
         );
     }
+    cli.assert_failure("post shared/private/inner first -c carol", "realm accept").await;
+    cli.run_json("realm accept shared -c carol").await;
     let posted = cli.run_json("post shared/private/inner first -c carol").await;
     let event_id = posted["event_id"].as_str().unwrap();
     cli.run_json(&format!("message edit shared {event_id} second -c carol")).await;

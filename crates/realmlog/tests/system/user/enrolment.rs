@@ -55,6 +55,7 @@ async fn imported_person_redeems_once_and_is_offboarded() {
     assert_eq!(cli.run_json(&redeem).await["context"], "zoe@example.org");
 
     cli.run_json("invite zoe@example.org shared/tasks").await;
+    cli.run_json("realm accept shared -c zoe@example.org").await;
     cli.run_json("grant issue helper --output helper.json -c zoe@example.org").await;
     assert_private_file(&cli, "helper.json");
     cli.run_json("post shared/tasks text --credential helper.json").await;

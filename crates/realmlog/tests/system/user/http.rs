@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use realmlog_client::{
     Content, ControlSubmission, Credential, EnrolmentCode, EnrolmentOffer, MAX_REQUEST_BYTES,
-    SubmitRequest, SubmittedBody, get_time_after,
+    RealmAcceptance, SubmitRequest, SubmittedBody, get_time_after,
 };
 use realmlog_protocol::{
     Action, ControlAction, ControlEvent, ExpectedVersion, Permission, Signable,
@@ -57,6 +57,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
     let bodies = json!({
         "/v1/events": SubmitRequest { event: submission.event, body },
         "/v1/control/events": [ControlSubmission::from(revocation.sign(organization.root_key()))],
+        "/v1/acceptances": RealmAcceptance::new(*realm, credential.key()),
         "/v1/explain": { "realm": realm, "circle": realm, "action": { "type": "member.leave" } },
         "/v1/audit/pages": { "realm": realm, "first_commit": 0, "include_bodies": true },
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },

@@ -88,3 +88,38 @@ async fn agent_works_through_every_tool() {
     );
     service.cancel().await.unwrap();
 }
+
+#[tokio::test]
+async fn late_result_does_not_overwrite_another_with_the_same_credential() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let cli = project.create_cli();
+    let agent =
+        project.create_agent(alice, "agent", &[Permission::Read, Permission::RecordPut]).await;
+    project.add_context(&cli, "agent", &agent);
+    let start_worker = async || {
+        ().serve(TokioChildProcess::new(cli.build_command("mcp -c agent")).unwrap()).await.unwrap()
+    };
+    let workers = [start_worker().await, start_worker().await];
+    alice.put_record(*realm, *tasks, "task", "todo", ExpectedVersion::Absent).await.unwrap();
+    for (worker_index, tool, mut arguments, expected_code) in [
+        (0, "claim", json!({}), None),
+        (1, "claim", json!({}), Some("record_held")),
+        (0, "claim", json!({}), Some("record_held")),
+        (0, "claim", json!({ "extend": true, "hold_seconds": 0 }), None),
+        (1, "claim", json!({}), None),
+        (1, "put", json!({ "value": "first result" }), None),
+        (0, "get", json!({}), None),
+        (0, "put", json!({ "value": "late result" }), Some("version_conflict")),
+        (0, "claim", json!({ "extend": true }), Some("version_conflict")),
+        (0, "put", json!({ "value": "late result" }), Some("version_conflict")),
+        (0, "put", json!({ "value": "correction", "overwrite": true }), None),
+        (1, "put", json!({ "value": "unaware" }), Some("version_conflict")),
+        (1, "get", json!({}), None),
+        (1, "put", json!({ "value": "aware" }), None),
+    ] {
+        arguments["key"] = "task".into();
+        let result = call_tool(&workers[worker_index], tool, arguments.clone()).await;
+        assert_eq!(result["error"]["code"].as_str(), expected_code, "{tool} {arguments}: {result}");
+    }
+}

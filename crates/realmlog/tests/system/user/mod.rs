@@ -11,6 +11,7 @@ mod example;
 mod http;
 mod mcp;
 mod mirror_policy;
+mod names;
 mod pages;
 mod pipelining;
 mod sdk;
@@ -54,6 +55,7 @@ impl Project {
             .await
             .unwrap();
         bob.wait_for_commit(realm, added.commit_number).await.unwrap();
+        bob.accept_realm(&realm.to_string()).await.unwrap();
         Self { federation, alice, bob, realm, tasks, private }
     }
 

@@ -1,0 +1,42 @@
+"""Finds realms by reference, and accepts invitations."""
+
+from .connection import Connection, Request
+from .credential import sign_object
+from .errors import RealmlogError
+from .names import encode_text, select_by_name
+from .protocol import Domain, Fields
+from .signer import Signer
+
+
+async def query_realms(
+    connection: Connection, signer: Signer, reference: str, *, only_pending: bool = False
+) -> list[Fields]:
+    encode_text("the reference", reference)
+    query = {"reference": reference, "pending": "true" if only_pending else None}
+    return list(await signer.fetch_json(connection, Request("/v1/realms", query)))
+
+
+async def resolve_realm(connection: Connection, signer: Signer, reference: str) -> Fields:
+    views = await query_realms(connection, signer, reference)
+    if not views and await is_pending(connection, signer, reference):
+        message = f"realm {reference!r} is a pending invitation; use its id, or accept it"
+        raise RealmlogError("not_found", message)
+    return select_by_name("realm", reference, views)
+
+
+async def is_pending(connection: Connection, signer: Signer, reference: str) -> bool:
+    """The answer only improves an error message, so a failure counts as no."""
+    try:
+        return bool(await query_realms(connection, signer, reference, only_pending=True))
+    except RealmlogError:
+        return False
+
+
+async def accept_invitation(connection: Connection, signer: Signer, reference: str) -> Fields:
+    views = await query_realms(connection, signer, reference, only_pending=True)
+    views = views or await query_realms(connection, signer, reference)
+    realm_id = select_by_name("realm", reference, views)["id"]
+    key = signer.get_credential().key
+    _, signature = sign_object(key, Domain.REALM_ACCEPTANCE, bytes.fromhex(realm_id))
+    request = Request("/v1/acceptances", body={"realm": realm_id, "signature": signature.hex()})
+    return dict(await signer.fetch_json(connection, request))

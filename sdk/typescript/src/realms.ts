@@ -1,0 +1,45 @@
+/** Finds realms by reference, and accepts invitations. */
+
+import type { Connection } from "./connection.js";
+import { RealmlogError } from "./errors.js";
+import { encodeText, type NamedView, selectByName } from "./names.js";
+import { REALM_ACCEPTANCE } from "./protocol.js";
+import type { Signer } from "./signer.js";
+import type { Head } from "./types.js";
+
+export type RealmView = NamedView & { head: Head };
+
+function queryRealms(connection: Connection, signer: Signer, reference: string, pending?: "true") {
+  encodeText("the reference", reference);
+  return signer.fetchJson<RealmView[]>(connection, {
+    path: "/v1/realms",
+    query: { reference, pending },
+  });
+}
+
+export async function resolveRealm(
+  connection: Connection,
+  signer: Signer,
+  reference: string,
+): Promise<RealmView> {
+  const views = await queryRealms(connection, signer, reference);
+  if (views.length === 0) {
+    // The answer only improves an error message, so a failure counts as no.
+    const pending = await queryRealms(connection, signer, reference, "true").catch(() => []);
+    const message = `realm "${reference}" is a pending invitation; use its id, or accept it`;
+    if (pending.length > 0) throw new RealmlogError("not_found", message);
+  }
+  return selectByName("realm", reference, views);
+}
+
+export async function acceptInvitation(
+  connection: Connection,
+  signer: Signer,
+  reference: string,
+): Promise<RealmView> {
+  const pending = await queryRealms(connection, signer, reference, "true");
+  const views = pending.length > 0 ? pending : await queryRealms(connection, signer, reference);
+  const realm = selectByName("realm", reference, views).id;
+  const { signature } = signer.getCredential().key.signObject(REALM_ACCEPTANCE, { realm });
+  return signer.fetchJson(connection, { path: "/v1/acceptances", body: { realm, signature } });
+}
