@@ -45,6 +45,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A realm is quarantined, has diverged, exceeds a quota or needs an upgrade.
+      - alert: RealmlogRealmStalled
+        expr: realmlog_federation_stalled_realms > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A realm cannot commit, catch up or be read; `realmlog doctor` names it and the cause.
       - alert: RealmlogMirrorLagging
         expr: realmlog_federation_lag_commits > 1000
         for: 10m

@@ -59,6 +59,14 @@ tests:
         exp_samples: [{ labels: '{alertname="RealmlogRealmStopped"}', value: 1 }]
   - interval: 1m
     input_series:
+      - { series: 'realmlog_federation_stalled_realms{job="realmlog"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - { eval_time: 15m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="RealmlogRealmStalled"}', value: 1 }]
+  - interval: 1m
+    input_series:
       - { series: 'realmlog_federation_lag_commits{job="realmlog"}', values: 10x10 5000x30 }
     promql_expr_test:
       - { eval_time: 10m, expr: ALERTS, exp_samples: [] }

@@ -21,8 +21,9 @@ pub enum FederationError {
     InvalidResponse(String),
     #[error("no reachable node supplied evidence {0}")]
     EvidenceUnavailable(EvidenceId),
+    /// `is_awaited` if no source has failed, and the node only waits for other work.
     #[error("bodies of realm {realm} are missing: {cause}")]
-    BodiesUnavailable { realm: RealmId, cause: String },
+    BodiesUnavailable { realm: RealmId, cause: String, is_awaited: bool },
     #[error("realm {0} is stopped on this node")]
     RealmStopped(RealmId),
     #[error("the commits are certified only by a retired station key")]

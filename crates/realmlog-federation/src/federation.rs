@@ -167,8 +167,8 @@ impl Federation {
         self.0.recover_from_peer(peer).await
     }
 
-    /// Returns `Ok` once the mirror holds every unredacted body of `realm` to which this
-    /// organization is entitled. After a transfer to it, those are all of them.
+    /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the
+    /// mirror, redacted or gone. After a transfer to it, it is entitled to all of them.
     pub async fn complete_bodies(&self, realm: RealmId) -> Result<()> {
         self.0.repair_bodies(realm, self.0.list_body_sources(&realm)).await
     }
@@ -196,6 +196,16 @@ impl Federation {
     /// Returns `None` if `realm` is neither stopped nor known to be behind.
     pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         self.0.get_realm_condition(realm)
+    }
+
+    /// Lists the realms for which a source claims commits that the mirror lacks.
+    pub fn list_lagging_realms(&self) -> Vec<RealmId> {
+        self.0.catch_up.list_lagging_realms()
+    }
+
+    /// Lists the realms whose last attempt to fetch missing bodies failed, with the cause.
+    pub fn list_body_failures(&self) -> Vec<(RealmId, String)> {
+        self.0.list_body_failures()
     }
 
     /// Fails if this node accepts no more commits of `realm`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_ledger::AppliedBatch;
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{OrganizationId, RealmId, RealmSettings};
 use realmlog_transport::Link;
 
 use crate::context::Context;
@@ -38,6 +38,8 @@ impl PeerSet {
 /// The other organizations that receive a realm: its members and its station.
 pub(crate) struct Audience {
     pub station: OrganizationId,
+    /// The first commit that `station` certifies.
+    pub tenure_start: u64,
     /// Sorted.
     pub organizations: Vec<OrganizationId>,
     pub indexes: PeerSet,
@@ -168,18 +170,20 @@ impl Context {
         let mut audiences = self.topology.audiences.lock();
         let Some(ledger) = self.ledgers.select_ledger(realm) else { return };
         let members = ledger.read_membership(realm, |state| {
-            let station = state.get_settings()?.station;
+            let RealmSettings { station, tenure_start, .. } = *state.get_settings()?;
             Some((
                 station,
+                tenure_start,
                 state.list_organizations().copied().chain([station]).collect::<Vec<_>>(),
             ))
         });
-        let Some((station, mut organizations)) = members.flatten() else { return };
+        let Some((station, tenure_start, mut organizations)) = members.flatten() else { return };
         let mut indexes = PeerSet::default();
         organizations
             .retain(|id| self.register_peer(*id).map(|index| indexes.insert(index)).is_some());
         organizations.sort_unstable();
         organizations.dedup();
-        audiences.insert(*realm, Arc::new(Audience { station, organizations, indexes }));
+        audiences
+            .insert(*realm, Arc::new(Audience { station, tenure_start, organizations, indexes }));
     }
 }

@@ -93,6 +93,18 @@ impl Ledger {
         })
     }
 
+    /// Like [`Ledger::read_history_page`], where the caller can certify `request.last_number`.
+    pub fn read_page_to_certify(
+        &self,
+        realm: &RealmId,
+        request: &HistoryRequest,
+    ) -> Result<Option<HistoryPage>> {
+        let last_commit = request.last_number..request.last_number.saturating_add(1);
+        self.read_log(realm, request.first_number, |reader| {
+            reader.read_history_page(request, std::slice::from_ref(&last_commit))
+        })
+    }
+
     /// Reads commit `number` with its bodies.
     pub fn read_commit(&self, realm: &RealmId, number: u64) -> Result<Option<StoredCommit>> {
         self.read_stored_commit(realm, number, true)

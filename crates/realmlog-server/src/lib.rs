@@ -17,6 +17,7 @@ pub mod process;
 pub mod provisioning;
 mod scrub;
 mod sibling_denials;
+mod stalls;
 mod status;
 mod tasks;
 

@@ -23,6 +23,7 @@ use crate::listener::{ClientListener, bind_listener};
 use crate::operator::{self, Faults};
 use crate::peer_contact::PeerContact;
 use crate::scrub::Scrubber;
+use crate::stalls::Stalls;
 use crate::{sibling_denials, tasks};
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
@@ -64,6 +65,7 @@ pub(crate) struct Node {
     pub federation: Federation,
     pub peer_contact: Arc<PeerContact>,
     pub scrubber: Arc<Scrubber>,
+    pub stalls: Stalls,
 }
 
 /// Runs a node until `shutdown` resolves, or fails with the error that stopped it.
@@ -151,6 +153,7 @@ impl Node {
             station,
             federation,
             scrubber: Arc::default(),
+            stalls: Stalls::default(),
         }))
     }
 

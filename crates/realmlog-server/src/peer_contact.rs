@@ -4,7 +4,7 @@
 //! as somebody asks about it. Only the gateway has links to other organizations, and its siblings
 //! ask it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,8 @@ use realmlog_transport::{
 
 use crate::operator::CLOCK_CHANNEL;
 
-/// Carries calls from a follower to its gateway: organization ids, and a [`PeerState`] for each.
+/// Carries calls from a follower to its gateway: organization ids and whether to probe them, and a
+/// [`PeerState`] for each.
 const CONTACT_CHANNEL: Channel = Channel::new(57, Priority::High);
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,8 +55,10 @@ impl PeerContact {
         let handler = move |_: &Session, frames: Vec<Frame>| {
             let Some(contact) = weak_contact.upgrade() else { return };
             for Frame { payload, responder } in frames {
-                if let (Ok(peers), Some(responder)) = (decode::<Vec<_>>(&payload), responder) {
-                    responder.respond(&encode(&contact.list_local_states(&peers)));
+                if let (Ok((peers, is_probed)), Some(responder)) =
+                    (decode::<(Vec<_>, _)>(&payload), responder)
+                {
+                    responder.respond(&encode(&contact.list_local_states(&peers, is_probed)));
                 }
             }
         };
@@ -65,15 +68,36 @@ impl PeerContact {
 
     /// Returns one state for each of `peers`. Without a gateway, none of them is reachable.
     pub async fn list_peer_states(self: &Arc<Self>, peers: &[OrganizationId]) -> Vec<PeerState> {
-        let gateway = self.transport.gateway();
-        let Some(index) = gateway.filter(|index| *index != self.transport.local_node().index)
-        else {
-            return self.list_local_states(peers);
-        };
-        let (link, request) = (Link::Sibling(index), encode(&peers));
-        let response = self.transport.call(link, CONTACT_CHANNEL, &request, GATEWAY_TIMEOUT).await;
-        let states = response.ok().and_then(|payload| decode(&payload).ok());
+        let states = self.ask_gateway(peers, true).await;
         states.unwrap_or_else(|| vec![PeerState::default(); peers.len()])
+    }
+
+    /// Returns those of `peers` to which the gateway reports no session. It sends them nothing.
+    pub async fn list_disconnected(
+        self: &Arc<Self>,
+        peers: &[OrganizationId],
+    ) -> BTreeSet<OrganizationId> {
+        let states = self.ask_gateway(peers, false).await.into_iter().flatten();
+        peers
+            .iter()
+            .zip(states)
+            .filter(|(_, state)| !state.is_reachable)
+            .map(|(peer, _)| *peer)
+            .collect()
+    }
+
+    async fn ask_gateway(
+        self: &Arc<Self>,
+        peers: &[OrganizationId],
+        is_probed: bool,
+    ) -> Option<Vec<PeerState>> {
+        let index = self.transport.gateway()?;
+        if index == self.transport.local_node().index {
+            return Some(self.list_local_states(peers, is_probed));
+        }
+        let (link, request) = (Link::Sibling(index), encode(&(peers, is_probed)));
+        let response = self.transport.call(link, CONTACT_CHANNEL, &request, GATEWAY_TIMEOUT).await;
+        decode(&response.ok()?).ok()
     }
 
     /// Returns whether `link` has a session whose last probe was answered, and starts the next
@@ -104,12 +128,19 @@ impl PeerContact {
         }
     }
 
-    fn list_local_states(self: &Arc<Self>, peers: &[OrganizationId]) -> Vec<PeerState> {
+    fn list_local_states(
+        self: &Arc<Self>,
+        peers: &[OrganizationId],
+        is_probed: bool,
+    ) -> Vec<PeerState> {
         let statuses = self.federation.get_status().peers.into_iter();
         let lags: HashMap<_, _> =
             statuses.map(|peer| (peer.organization, peer.lag_commit_count)).collect();
         let build_state = |peer: &OrganizationId| PeerState {
-            is_reachable: self.is_link_responsive(Link::Organization(*peer)),
+            is_reachable: match is_probed {
+                true => self.is_link_responsive(Link::Organization(*peer)),
+                false => self.transport.get_session(Link::Organization(*peer)).is_some(),
+            },
             lag_commit_count: lags.get(peer).copied().unwrap_or(0),
         };
         peers.iter().map(build_state).collect()

@@ -7,6 +7,7 @@ use realmlog_transport::NodeIndex;
 use tokio::time::sleep;
 
 use crate::node::Node;
+use crate::stalls::watch_stalls;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -14,6 +15,7 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(follow_leader(node.clone()));
     tokio::spawn(save_directory_changes(node.clone()));
     tokio::spawn(unpublish_removed_nodes(node.clone()));
+    tokio::spawn(watch_stalls(node.clone()));
     let scrub_interval = node.config.storage.scrub_interval.map(|period| period.0);
     tokio::spawn(node.scrubber.clone().run_schedule(node.ledgers.clone(), scrub_interval));
 }

@@ -34,8 +34,8 @@ const MAX_INLINE_BODIES: usize = 16;
 pub(crate) struct BodyRepair {
     /// Notified of new work.
     wake_up: Arc<Notify>,
-    /// When the attempts began to fail, and the last error.
-    failure: Option<(Instant, String)>,
+    /// Why the last attempt failed.
+    failure: Option<String>,
 }
 
 pub(crate) type BodyRepairs = Mutex<HashMap<RealmId, BodyRepair>>;
@@ -81,6 +81,14 @@ impl Context {
         }
     }
 
+    pub fn list_body_failures(&self) -> Vec<(RealmId, String)> {
+        let repairs = self.body_repairs.lock();
+        repairs
+            .iter()
+            .filter_map(|(realm, repair)| Some((*realm, repair.failure.clone()?)))
+            .collect()
+    }
+
     /// Ends the backoff of the repairs for which `link` is the first source.
     pub fn retry_body_repairs(&self, link: Link) {
         for (realm, repair) in self.body_repairs.lock().iter() {
@@ -104,13 +112,14 @@ impl Context {
         if self.fetch_planned_bodies(realm, &plan, &mut sources.clone()).await? == 0 {
             return Ok(());
         }
-        let build_error = |cause| FederationError::BodiesUnavailable { realm, cause };
+        let build_error =
+            |cause, is_awaited| FederationError::BodiesUnavailable { realm, cause, is_awaited };
         if !self.is_gateway() && count_missing() < initial_count {
-            return Err(build_error("the gateway is still fetching them".to_owned()));
+            return Err(build_error("the gateway is still fetching them".to_owned(), true));
         }
         // A realm that is behind may have another station by now.
         if self.catch_up.is_lagging(&realm) {
-            return Err(build_error("the realm is catching up".to_owned()));
+            return Err(build_error("the realm is catching up".to_owned(), true));
         }
         let Some(plan) = self.plan_body_repair(&realm, RepairScope::InTransit)? else {
             return Ok(());
@@ -119,7 +128,7 @@ impl Context {
         let station = self.find_body_authority(&realm, last_number);
         let station = station.ok_or(FederationError::RealmStopped(realm))?;
         self.settle_bodies(realm, &plan, station).await.map_err(|error| {
-            build_error(format!("organization {station} has not supplied them: {error}"))
+            build_error(format!("organization {station} has not supplied them: {error}"), false)
         })
     }
 
@@ -246,9 +255,12 @@ impl Context {
         for failure_count in 0.. {
             let result = self.repair_bodies(realm, self.list_body_sources(&realm)).await;
             if let Some(repair) = self.body_repairs.lock().get_mut(&realm) {
-                let failing_since = repair.failure.take().map_or_else(Instant::now, |(at, _)| at);
-                repair.failure =
-                    result.as_ref().err().map(|error| (failing_since, error.to_string()));
+                repair.failure = match &result {
+                    Ok(()) | Err(FederationError::BodiesUnavailable { is_awaited: true, .. }) => {
+                        None
+                    }
+                    Err(error) => Some(error.to_string()),
+                };
             }
             let Err(error) = result else { return };
             tracing::debug!(%realm, %error, "bodies are still missing");

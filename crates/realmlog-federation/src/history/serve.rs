@@ -54,6 +54,20 @@ impl Context {
         request: HistoryRequest,
         last_visible: u64,
     ) -> Result<RunWithBodies> {
+        let page = self.read_page(realm, request, last_visible)?;
+        let HistoryPage { run, last_commit_hash, certificate, bodies, .. } =
+            page.ok_or(FederationError::NotFound)?;
+        let certificate = certificate.or_else(|| self.certify_commits(&[last_commit_hash])?.pop());
+        let certificate = certificate.ok_or(FederationError::Unavailable)?;
+        Ok(RunWithBodies { certified: CertifiedRun { run, certificate }, bodies })
+    }
+
+    fn read_page(
+        &self,
+        realm: &RealmId,
+        request: HistoryRequest,
+        last_visible: u64,
+    ) -> Result<Option<HistoryPage>> {
         // If no requested commit has a certificate, the page extends to the first one that does.
         let extended = HistoryRequest { last_number: last_visible, max_bytes: 0, ..request };
         for ledger in [&self.ledgers.governed, &self.ledgers.mirror] {
@@ -61,15 +75,21 @@ impl Context {
                 continue;
             }
             for request in [&request, &extended] {
-                let Some(page) = ledger.read_history_page(realm, request)? else { continue };
-                let HistoryPage { run, last_commit_hash, certificate, bodies, .. } = page;
-                let certificate =
-                    certificate.or_else(|| self.certify_commits(&[last_commit_hash])?.pop());
-                let certificate = certificate.ok_or(FederationError::Unavailable)?;
-                return Ok(RunWithBodies { certified: CertifiedRun { run, certificate }, bodies });
+                if let Some(page) = ledger.read_history_page(realm, request)? {
+                    return Ok(Some(page));
+                }
             }
         }
-        Err(FederationError::NotFound)
+        // A removed organization needs a certificate of exactly its removal, which nobody may have
+        // stored. Only the station of that commit can make one, also after it has released the realm.
+        let mirror = &self.ledgers.mirror;
+        let station = mirror.read_membership(realm, |state| state.find_station_at(last_visible));
+        if last_visible + 1 < self.get_next_number(realm)
+            && station == Some(Some(self.organization))
+        {
+            return Ok(mirror.read_page_to_certify(realm, &extended)?);
+        }
+        Ok(None)
     }
 
     fn remove_unentitled_bodies(

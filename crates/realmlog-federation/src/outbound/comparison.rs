@@ -28,9 +28,11 @@ impl Context {
                 .collect();
             for head in &heads {
                 let Some(audience) = self.topology.get_audience(&head.realm) else { continue };
+                // The former station may fail before its successor has received the transfer.
+                let is_transfer = head.number + 1 == audience.tenure_start;
                 for (peer, index, shared) in &mut shared_heads {
                     if index.is_some_and(|index| audience.indexes.contains(index))
-                        && head.station != **peer
+                        && (head.station != **peer || is_transfer)
                     {
                         shared.push(AnnouncedHead::from(head));
                     }

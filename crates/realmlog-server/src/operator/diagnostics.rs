@@ -148,22 +148,25 @@ fn check_files(node: &Node) -> Option<Finding> {
 }
 
 fn check_realms(node: &Node) -> Vec<Finding> {
-    let realms = node.federation.get_status().realms;
-    if realms.is_empty() {
-        return vec![Finding::new(
-            "realms",
-            Severity::Ok,
-            "no realm is stopped or known to be behind",
-        )];
-    }
-    let findings = realms.into_iter().map(|status| {
+    let (stalls, mut statuses) = (node.stalls.list_stalls(), node.federation.get_status().realms);
+    statuses.retain(|status| !stalls.contains_key(&status.realm));
+    let stalled = stalls.into_iter().map(|(realm, stall)| {
+        let severity = if stall.is_local { Failure } else { Warning };
+        Finding::new("realms", severity, format!("{realm} is stalled: {}", stall.cause))
+    });
+    let others = statuses.into_iter().map(|status| {
         let severity = match status.condition {
             RealmCondition::CatchingUp { .. } | RealmCondition::RefusedByPolicy { .. } => Warning,
             _ => Failure,
         };
         Finding::new("realms", severity, format!("{} {}", status.realm, status.condition))
     });
-    findings.collect()
+    let mut findings: Vec<_> = stalled.chain(others).collect();
+    if findings.is_empty() {
+        let message = "no realm is stopped, stalled or known to be behind";
+        findings.push(Finding::new("realms", Severity::Ok, message));
+    }
+    findings
 }
 
 /// Connects to every node of the directory and compares its clock with this node's.

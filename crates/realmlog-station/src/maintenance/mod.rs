@@ -1,5 +1,6 @@
 //! Rare work that runs in the background: key epochs, versions, transfers and recovery.
 
+mod blocked_realms;
 mod body_recovery;
 mod key_epochs;
 mod recovery;
@@ -9,7 +10,8 @@ mod versions;
 use std::sync::Arc;
 use std::time::Duration;
 
-use realmlog_protocol::Rejection;
+use foldhash::HashMap;
+use realmlog_protocol::{RealmId, Rejection};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
 
@@ -23,6 +25,8 @@ pub(crate) struct Maintenance {
     work_requested: watch::Sender<()>,
     /// Held while commits move between the mirror and the governed ledger.
     import_lock: Mutex<()>,
+    /// Why the last attempt to take over each transferred realm failed.
+    transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
     head_checks: Arc<Semaphore>,
 }
 
@@ -31,6 +35,7 @@ impl Default for Maintenance {
         Self {
             work_requested: watch::Sender::default(),
             import_lock: Mutex::default(),
+            transfer_failures: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead};
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
@@ -37,13 +37,13 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
         return Ok(());
     }
     let heads = node.list_mirrors_ahead(|head| head.station == node.organization);
-    let transfers = stream::iter(heads).map(|head| complete_transfer(&node, head));
-    transfers
-        .buffer_unordered(MAX_CONCURRENT_TRANSFERS)
-        .collect::<Vec<_>>()
-        .await
-        .into_iter()
-        .collect()
+    let transfers = stream::iter(heads).map(|head| {
+        complete_transfer(&node, head).map(move |result| Some((head.realm, result.err()?)))
+    });
+    let failures: Vec<_> = transfers.buffer_unordered(MAX_CONCURRENT_TRANSFERS).collect().await;
+    let first_failure = failures.iter().flatten().min_by_key(|(realm, _)| *realm).cloned();
+    *node.maintenance.transfer_failures.lock() = failures.into_iter().flatten().collect();
+    first_failure.map_or(Ok(()), |(_, rejection)| Err(rejection))
 }
 
 async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Rejection> {

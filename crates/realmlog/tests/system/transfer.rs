@@ -251,3 +251,41 @@ async fn station_that_recovers_a_finished_tenure_exports_and_releases_the_realm(
     });
     release.await.unwrap();
 }
+
+#[tokio::test]
+async fn stalled_transfer_is_reported_with_its_cause_until_it_completes() {
+    let partners = Partners::start(1).await;
+    let (owner, realm, cli) = (&partners.persons[0], partners.realm, &partners.cli);
+    owner.credential().save(cli.directory().join("owner.json")).unwrap();
+    partners.persons[1].credential().save(cli.directory().join("member.json")).unwrap();
+    // Only the former station has the body of this event.
+    owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
+    let [former, next] = [0, 1].map(|index| &partners.organizations[index]);
+    partners
+        .run_station_command(1, &format!("accept-transfer {realm} --output acceptance.json"))
+        .await;
+    // This event gives the former station the certificate of the acceptance.
+    partners.persons[1].post_message(realm, realm.get_root_circle(), "ready").await.unwrap();
+    partition_nodes(former.nodes(), next.nodes()).await.unwrap();
+    let endpoint = former.node(0).client_url();
+    cli.run_json(&format!(
+        "realm transfer acceptance.json --credential owner.json --endpoint {endpoint}"
+    ))
+    .await;
+    let doctor = format!("doctor --config {}", next.node(0).directory().display());
+    let wait_for_count = async |expected| {
+        let has_count = || async {
+            let count = next.node(0).operator().get_counters().await?["federation_stalled_realms"];
+            ensure!(count == expected, "{count} realms are stalled");
+            Ok(())
+        };
+        retry_until_ok(TIMEOUT, has_count).await.unwrap()
+    };
+
+    wait_for_count(1).await;
+    cli.assert_failure(&doctor, &format!("{realm} is stalled")).await;
+
+    partners.federation.heal_partitions().await.unwrap();
+    wait_for_count(0).await;
+    owner.post_message(realm, realm.get_root_circle(), "moved").await.unwrap();
+}

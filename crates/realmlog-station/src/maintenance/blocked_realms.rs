@@ -1,0 +1,36 @@
+//! The realms that this station should order and cannot.
+
+use realmlog_protocol::{RealmId, Rejection, reject};
+
+use crate::Station;
+
+impl Station {
+    /// Lists the realms of this station that take no commits, each with the reason.
+    pub fn list_blocked_realms(&self) -> Vec<(RealmId, Rejection)> {
+        let node = &self.node;
+        let (governed, mut blocked) = (&node.ledgers.governed, Vec::new());
+        for head in node.ledgers.list_heads() {
+            if head.station != node.organization {
+                continue;
+            }
+            let realm = head.realm;
+            let imported_count = governed.get_head(&realm).map_or(0, |head| head.number + 1);
+            let state = node.read_state();
+            let result = state.check_operational().and_then(|_| {
+                if imported_count > head.number {
+                    return state.check_realm_complete(governed, &realm);
+                }
+                let failures = node.maintenance.transfer_failures.lock();
+                let cause = failures.get(&realm).map(|failure| format!(": {}", failure.message));
+                Err(reject!(
+                    StationUnavailable,
+                    "this station has imported {imported_count} of the realm's {} commits{}",
+                    head.number + 1,
+                    cause.unwrap_or_default()
+                ))
+            });
+            blocked.extend(result.err().map(|rejection| (realm, rejection)));
+        }
+        blocked
+    }
+}
