@@ -10,7 +10,9 @@ let realms = [];
 export async function refreshRealms() {
   realms = await getJson("realms");
   const selectedId = getSelection()?.realm;
-  if (!realms.some(({ id }) => id === selectedId)) selectCircle(realms[0]?.id ?? null, null);
+  if (!realms.some(({ id }) => id === selectedId)) {
+    selectCircle((realms.find((realm) => !realm.is_pending) ?? realms[0])?.id ?? null, null);
+  }
   renderRealms();
   return realms;
 }
@@ -21,7 +23,9 @@ function renderRealms() {
       selectCircle(realm.id, null);
       renderRealms();
     };
-    return createElement("li", {}, createNavigationButton(realm, getSelection()?.realm, onclick));
+    const button = createNavigationButton(realm, getSelection()?.realm, onclick);
+    if (realm.is_pending) button.append(createText("muted", " (invitation, not accepted)"));
+    return createElement("li", {}, button);
   };
   updateChildren("realms", realms.length ? realms.map(createItem) : [createText("muted", "None")]);
 }

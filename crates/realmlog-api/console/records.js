@@ -1,7 +1,7 @@
 // One page of the records of the selected circle, in key order.
 
 import { getJson } from "./api.js";
-import { createPreview, showContent } from "./content.js";
+import { clearDetail, createPreview, showContent } from "./content.js";
 import { createElement, createText, updateChildren } from "./dom.js";
 import { formatContent, formatName, formatRemainingLife } from "./format.js";
 
@@ -54,7 +54,9 @@ export class RecordList {
     const rows = records?.map((record) => this.#createRow(record));
     updateChildren("timeline", rows?.length ? rows : [createText("muted", rows ? emptyText : "Loading…")]);
     const selected = records?.find(({ hashed_key }) => hashed_key === this.#selectedKey);
-    showContent(selected ? formatContent(selected.value, selected.body_status) : "");
+    if (!selected) return clearDetail();
+    showContent(formatContent(selected.value, selected.body_status));
+    updateChildren("chain", []);
   }
 
   #createRow({ key, hashed_key, version, hold, value, body_status }) {
@@ -65,8 +67,8 @@ export class RecordList {
     const ariaCurrent = String(hashed_key === this.#selectedKey);
     const button = createElement(
       "button",
-      { className: "record", title: hashed_key, ariaCurrent, onclick },
-      createText("", key === null ? "[unknown key]" : formatName(key)),
+      { title: hashed_key, ariaCurrent, onclick },
+      createText("name", key === null ? "[unknown key]" : formatName(key)),
       createText("muted", `version ${version}`),
       createText("action", hold ? this.#describeHold(hold) : ""),
       createPreview(formatContent(value, body_status)),

@@ -93,10 +93,10 @@ export class Timeline {
     const ariaCurrent = String(event.event_id === this.#selectedId);
     const button = createElement(
       "button",
-      { className: "event", title: `Position ${event.cursor}`, ariaCurrent, onclick },
+      { title: `Position ${event.cursor}`, ariaCurrent, onclick },
       createText("muted", formatTime(event.timestamp)),
       createText("muted", this.selection.getCircleName(event.circle)),
-      createText("", formatAuthor(event.author)),
+      createText("name", formatAuthor(event.author)),
       createText("action", event.action.type),
       createPreview(this.#describeEvent(event)),
     );

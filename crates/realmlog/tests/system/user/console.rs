@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use realmlog_client::{Client, Connection, ConnectionOptions, Draft, RecordWrite};
-use realmlog_protocol::{Action, ExpectedVersion, MessageReference, Permission};
+use realmlog_protocol::{Action, ExpectedVersion, MessageReference, Permission, Role};
 use realmlog_testkit::Node;
 
 use super::browser::Browser;
@@ -42,6 +42,12 @@ async fn console_shows_live_data_as_text_until_revocation() {
     for selector in ["#realms", "#circles", "#grants", "#denials"] {
         browser.wait_for_text(selector, MARKUP).await;
     }
+    let unsolicited = bob.create_realm("offer", bob.credential().organization_id()).await.unwrap();
+    let identity = alice.credential().identity();
+    bob.add_member(unsolicited, unsolicited.get_root_circle(), identity, Role::Reader)
+        .await
+        .unwrap();
+    browser.wait_for_text("#realms", "offer (invitation, not accepted)").await;
     browser.click_button("circles", "tasks").await;
     let timeline = browser.wait_for_text("#timeline", &format!("{MARKUP} = {MARKUP}")).await;
     assert!(timeline.contains(&format!("result {MARKUP}")) && !timeline.contains("budget figures"));
