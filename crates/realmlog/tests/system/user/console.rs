@@ -9,7 +9,7 @@ use realmlog_testkit::Node;
 use super::browser::Browser;
 use super::{HOUR, Project};
 
-const MARKUP: &str = "<img src=x onerror=\"document.title='injected'\"><b>&amp;</b>";
+const MARKUP: &str = "<img src=x onerror=\"document.title='injected'\"><b>&amp;";
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
