@@ -30,3 +30,16 @@ Such runs are now dropped before they are verified. Two races were closed too: a
 
 Two runs cannot show that the large repetition is gone. **The 7,613 were at the lagging peer, and their cause is unknown.** A pull that times out or yields to a better source discards
 the pages that it has verified, which would explain them.
+
+## Remembering verified commits
+
+The 7,613 did not recur in a run with 400,000 queued events, so their cause is still inferred. Three routes can repeat a check: a failed or cancelled pull drops the
+pages behind it, a mirror's page extends to its next certificate, and a push arrives while its commits are being pulled.
+
+| Option | Covers | Drawback |
+|---|---|---|
+| Move a dropped pull's pages to the reorder buffer | The first route | The buffer has 16 MiB per realm against 80 MiB in flight, and the next pull must wait for running checks |
+| A set of recent commit hashes | All three | 2 million other commits evict a page before it is fetched again, and every live commit pays a lookup |
+| Ranges of hashes per lagging realm, kept until they are applied (built) | All three, unless both copies are being checked at once | The pages are still fetched, decoded and hashed again |
+
+A node with no lagging realm pays one lock per batch. The first two options were rejected by reading, not measured.

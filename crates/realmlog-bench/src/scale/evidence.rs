@@ -21,9 +21,11 @@ use super::setup::{
     list_single_node_specs, read_counters, reserve_cpus, sum_cpu_seconds,
 };
 use super::traffic::{
-    LiveTraffic, Writer, commit_events, count_seconds, observe_interval, sign_post,
+    LiveTraffic, Sample, TrafficLog, Writer, commit_events, count_seconds, observe_interval,
+    sign_post,
 };
 use crate::clock::get_time;
+use crate::model::Micros;
 use crate::observer::Violations;
 use crate::session::report_progress;
 
@@ -36,6 +38,10 @@ const LIVE_EVENTS_PER_SECOND: u64 = 500;
 const EVENTS_PER_REQUEST: usize = 1000;
 /// Just below the timeout of a small evidence request, so that a slow source never fails outright.
 const SLOW_SOURCE_DELAY_MS: f64 = 1200.0;
+/// The workloads' `failover_seconds`. A post that is answered later counts with its whole latency.
+const FAILOVER_LIMIT: Micros = 2_000_000;
+/// A killed leader is assumed to answer no post that is scheduled this much later.
+const CRASH_MARGIN: Micros = 100_000;
 const APPLY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The arguments of `bench evidence`.
@@ -79,6 +85,7 @@ pub struct Figures {
     live_p99_ratio: f64,
     live_p99_ms: f64,
     control_p99_ms: f64,
+    failover_seconds: Option<f64>,
     commit_seconds: f64,
     mean_fetches_per_node_per_object: f64,
     server_cpu_seconds: f64,
@@ -128,9 +135,10 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
     let commits = scenario.commit_posts(&posts, &mut violations).await?;
     let commit_seconds = count_seconds(&(start_time..get_time()));
     let head = ExpectedHead::new(*realm, initial_head.event_count, commits.into_iter());
+    let fault_time = get_time();
     scenario.fail_sources(&leader, initial_head.commit, head.commit).await?;
     let fetch = start_time..recorder.wait_for_commit(head.commit, APPLY_TIMEOUT).await?;
-    let (totals, log) = (scenario.read_totals().await?, traffic.stop().await?);
+    let (totals, mut log) = (scenario.read_totals().await?, traffic.stop().await?);
 
     report_progress("checking the logs");
     let nodes = select_running(federation.list_local_nodes());
@@ -140,6 +148,8 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
     let find_maximum = async |name| {
         read_counters(&nodes, name).await?.into_iter().max().context("no node is running")
     };
+    let failover_seconds = (scenario.first_source == FirstSource::Dead)
+        .then(|| remove_failover_samples(&mut log, fault_time));
     let [live_p99_ms, control_p99_ms] =
         [&fetch, &control].map(|interval| log.compute_p99_ms(interval, None));
     let figures = Figures {
@@ -153,6 +163,7 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
         live_p99_ratio: live_p99_ms / control_p99_ms,
         live_p99_ms,
         control_p99_ms,
+        failover_seconds,
         commit_seconds,
         mean_fetches_per_node_per_object: (totals.request_count - initial.request_count) as f64
             / (servers.len() * posts.len()) as f64,
@@ -257,6 +268,18 @@ impl Scenario {
             station_cpu_seconds: sum_cpu_seconds(&station_nodes)?,
         })
     }
+}
+
+/// Removes the posts that were answered within [`FAILOVER_LIMIT`] of the leader's death, and returns
+/// how many seconds after it the last one that was scheduled by then committed.
+fn remove_failover_samples(log: &mut TrafficLog, crash_time: Micros) -> f64 {
+    let get_answer_time = |sample: &Sample| sample.scheduled_time + sample.commit_latency;
+    let interrupted =
+        log.samples.iter().filter(|sample| sample.scheduled_time < crash_time + CRASH_MARGIN);
+    let end_time = interrupted.map(get_answer_time).fold(crash_time, Micros::max);
+    let excused = crash_time..crash_time + FAILOVER_LIMIT;
+    log.samples.retain(|sample| !excused.contains(&get_answer_time(sample)));
+    count_seconds(&(crash_time..end_time))
 }
 
 fn select_running(nodes: Vec<Arc<Node>>) -> Vec<Arc<Node>> {

@@ -30,8 +30,8 @@ pub(super) struct ResolvedEntry {
     admission_message: Option<Hash>,
     /// Whether no other event shares the admission's signature.
     is_admitted_alone: bool,
-    /// Whether this node verified the event and made the admission itself.
-    is_admitted_here: bool,
+    /// Whether this node has verified or made both signatures before.
+    pub has_known_signatures: bool,
     checkpoint: Result<Arc<VerifiedCheckpoint>, Box<CheckError>>,
 }
 
@@ -98,7 +98,7 @@ impl Verifier<'_> {
                     event,
                     attestation_hash: attestation_hashes[index],
                     is_admitted_alone: admission.batch.path.siblings.is_empty(),
-                    is_admitted_here: admitted_here.get(index) == Some(&true),
+                    has_known_signatures: admitted_here.get(index) == Some(&true),
                     admission_message,
                     checkpoint,
                 }
@@ -142,7 +142,7 @@ impl ResolvedEntry {
         entry: &'a Entry,
         batch: &mut SignatureBatch<'a>,
     ) -> EntrySlots {
-        if self.is_admitted_here && self.list_errors().next().is_none() {
+        if self.has_known_signatures && self.list_errors().next().is_none() {
             return [SignatureSlot::Decided(true); 2];
         }
         let producer_slot = self.event.queue_signature(&entry.event, batch);

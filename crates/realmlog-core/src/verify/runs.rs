@@ -29,6 +29,8 @@ pub struct VerifiedRun {
     pub certifier: Arc<VerifiedStation>,
     /// The input, kept only if an entry failed stage 1, since `commits` then lacks some entries.
     pub original: Option<Arc<CertifiedRun>>,
+    /// The entries of the input whose signatures [`Verifier::verify_runs_except`] has skipped.
+    pub known_entry_count: usize,
 }
 
 impl VerifiedRun {
@@ -58,6 +60,7 @@ impl VerifiedRun {
             certificate: std::mem::replace(&mut self.certificate, handoff),
             certifier: std::mem::replace(&mut self.certifier, certifier),
             original: self.original.clone(),
+            known_entry_count: 0,
         })
     }
 
@@ -92,6 +95,7 @@ struct ResolvedRun {
     /// One item per commit that has a handoff.
     handoff_certifiers: Vec<Option<Arc<VerifiedStation>>>,
     missing_ids: Vec<EvidenceId>,
+    known_entry_count: usize,
 }
 
 /// The runs of one call, with their commits and entries in flat vectors.
@@ -114,7 +118,18 @@ type RunResult = Result<VerifiedRun, Box<Unverified<CertifiedRun, RunError>>>;
 impl Verifier<'_> {
     /// Verifies runs of any realms and returns one result per run, in order.
     pub fn verify_runs(&self, inputs: Vec<CertifiedRun>) -> Vec<RunResult> {
-        let batch = self.resolve_runs(&Vec::from_iter(inputs.iter().map(|input| &input.run)));
+        self.verify_runs_except(inputs, |_, _, _| false)
+    }
+
+    /// Like [`Self::verify_runs`], but skips the entries' signatures of each commit whose run index,
+    /// number and hash satisfy `is_known`. That hash must have passed without a defect before.
+    pub fn verify_runs_except(
+        &self,
+        inputs: Vec<CertifiedRun>,
+        is_known: impl Fn(usize, u64, &Hash) -> bool,
+    ) -> Vec<RunResult> {
+        let mut batch = self.resolve_runs(&Vec::from_iter(inputs.iter().map(|input| &input.run)));
+        batch.mark_known_entries(&inputs, is_known);
         let get_certifier = |input: &CertifiedRun| {
             self.evidence.get_station(&input.certificate.station_certificate)
         };
@@ -134,6 +149,7 @@ impl Verifier<'_> {
                     Ok(certifier) => {
                         let slots = entry_slots[run.entry_range.clone()].as_flattened();
                         let has_defect = !slots.iter().all(|slot| results.is_valid(*slot));
+                        let known_entry_count = run.known_entry_count;
                         let original = has_defect.then(|| Arc::new(input.clone()));
                         let mut commits =
                             run.into_commits(input.run, &batch.commits, &mut entries, &results);
@@ -143,6 +159,7 @@ impl Verifier<'_> {
                             certificate: input.certificate,
                             certifier,
                             original,
+                            known_entry_count,
                         })
                     }
                     Err(error) => {
@@ -189,6 +206,7 @@ impl Verifier<'_> {
                 entry_range: first_entry_index..entries.len(),
                 handoff_certifiers: Vec::new(),
                 missing_ids: Vec::new(),
+                known_entry_count: 0,
             });
         }
         let entries = self.resolve_entries(&entries);
@@ -267,6 +285,27 @@ impl Verifier<'_> {
         BatchSignature::compute_messages(
             inputs.iter().map(|input| &input.certificate.batch).zip(last_hashes),
         )
+    }
+}
+
+impl ResolvedBatch {
+    fn mark_known_entries(
+        &mut self,
+        inputs: &[CertifiedRun],
+        is_known: impl Fn(usize, u64, &Hash) -> bool,
+    ) {
+        for (index, (input, run)) in inputs.iter().zip(&mut self.runs).enumerate() {
+            let (mut number, mut start) = (input.run.first_number, run.entry_range.start);
+            let all_hashes = &self.commits[run.commit_range.clone()];
+            for (commit, hashes) in input.run.commits.iter().zip(all_hashes) {
+                let entries = &mut self.entries[start..start + commit.entries.len()];
+                if is_known(index, number, &hashes.commit_hash) {
+                    entries.iter_mut().for_each(|entry| entry.has_known_signatures = true);
+                    run.known_entry_count += entries.len();
+                }
+                (number, start) = (number.saturating_add(1), start + entries.len());
+            }
+        }
     }
 }
 

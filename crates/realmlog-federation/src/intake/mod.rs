@@ -10,6 +10,7 @@ mod live;
 mod queue;
 mod reorder;
 mod thread;
+mod verified_commits;
 mod verify;
 
 pub(crate) use live::LiveRuns;

@@ -12,6 +12,7 @@ use realmlog_protocol::RealmId;
 use tokio::sync::Notify;
 
 use super::VerifiedDelivery;
+use super::verified_commits::VerifiedCommits;
 use crate::cache::GenerationalCache;
 use crate::context::Context;
 use crate::workers::run_by_size;
@@ -77,6 +78,7 @@ pub(crate) struct ReorderBuffer {
     state: Mutex<BufferState>,
     writer_released: Notify,
     last_pulled_numbers: Mutex<GenerationalCache<RealmId, u64, PULLED_REALM_CAPACITY>>,
+    pub(super) verified_commits: Mutex<VerifiedCommits>,
 }
 
 impl ReorderBuffer {
@@ -152,6 +154,8 @@ impl Context {
 
     /// Drops the buffered runs of `realm`, unless one of them has started another catch-up.
     pub fn discard_unclaimed_runs(&self, realm: &RealmId) {
+        let next_number = self.get_next_number(realm);
+        self.reorder_buffer.verified_commits.lock().remove_applied_ranges(realm, next_number);
         let mut state = self.reorder_buffer.state.lock();
         if !self.catch_up.is_lagging(realm) {
             state.byte_count -= state.runs.remove(realm).map_or(0, |runs| runs.byte_count);

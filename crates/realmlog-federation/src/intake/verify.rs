@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use realmlog_core::{RunError, SignaturePolicy, VerifiedRun, Verifier};
-use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Rejection};
+use realmlog_core::{RunError, SignaturePolicy, VerifiedCommit, VerifiedRun, Verifier};
+use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Hash, Rejection};
 use realmlog_transport::Link;
 
+use super::verified_commits::CommitRange;
 use super::{Delivery, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -40,11 +41,20 @@ impl Context {
         deliveries: Vec<Delivery>,
         policy: SignaturePolicy,
     ) -> Vec<Result<VerifiedDelivery, VerifyFailure>> {
+        let known_ranges = self.list_verified_ranges(&deliveries, policy);
         let split = |Delivery { origin, run, invalid_evidence }| {
             (run.certified, (origin, run.bodies, invalid_evidence))
         };
         let (runs, remainders): (Vec<_>, Vec<_>) = deliveries.into_iter().map(split).unzip();
-        let results = Verifier::new(&self.evidence_cache, policy).verify_runs(runs);
+        let is_known = |run_index: usize, number, hash: &Hash| {
+            let ranges = known_ranges.get(run_index).and_then(Option::as_ref);
+            ranges.is_some_and(|ranges| ranges.iter().any(|range| range.contains(number, hash)))
+        };
+        let results =
+            Verifier::new(&self.evidence_cache, policy).verify_runs_except(runs, is_known);
+        for (result, _) in results.iter().zip(&known_ranges).filter(|(_, known)| known.is_some()) {
+            result.iter().for_each(|run| self.remember_verified_run(run));
+        }
         let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
         let mut outcomes = Vec::with_capacity(results.len());
         for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
@@ -83,6 +93,40 @@ impl Context {
         }
         self.check_bodies(outcomes.iter_mut().flatten().collect(), policy);
         outcomes
+    }
+
+    /// Returns what has been verified of each run, or `None` if its realm does not lag. The result is
+    /// empty if no realm lags.
+    fn list_verified_ranges(
+        &self,
+        deliveries: &[Delivery],
+        policy: SignaturePolicy,
+    ) -> Vec<Option<Vec<CommitRange>>> {
+        if policy == SignaturePolicy::Trusted || !self.catch_up.has_lagging_realm() {
+            return Vec::new();
+        }
+        let list_ranges = |delivery: &Delivery| {
+            let (run, commits) =
+                (&delivery.run.certified.run, &self.reorder_buffer.verified_commits);
+            self.catch_up.is_lagging(&run.realm).then(|| {
+                commits.lock().list_ranges(&run.realm, run.first_number, delivery.get_last_number())
+            })
+        };
+        deliveries.iter().map(list_ranges).collect()
+    }
+
+    fn remember_verified_run(&self, run: &VerifiedRun) {
+        if run.original.is_none() {
+            let (first, hashes) =
+                (run.commits[0].get_header(), run.commits.iter().map(VerifiedCommit::get_hash));
+            let range = CommitRange { first_number: first.number, hashes: hashes.collect() };
+            let next_number = self.get_next_number(&first.realm);
+            self.reorder_buffer.verified_commits.lock().insert_range(
+                first.realm,
+                range,
+                next_number,
+            );
+        }
     }
 
     /// Any organization can certify a run, so this tells the realm's station from its relays.
@@ -169,7 +213,9 @@ impl Context {
             let entries = run.commits.iter().flat_map(|commit| commit.get_entries());
             bodies.resize(entries.clone().count(), None);
             if policy == SignaturePolicy::Verify {
-                self.counters.events_verified.add(bodies.len());
+                self.counters
+                    .events_verified
+                    .add(bodies.len().saturating_sub(run.known_entry_count));
                 self.early_bodies.fill_bodies(&run.commits, bodies);
                 unchecked.extend(entries.zip(bodies).filter(|(_, body)| body.is_some()));
             }

@@ -328,3 +328,34 @@ async fn runs_that_cannot_be_buffered_behind_a_gap_are_not_verified() {
     let verified_count = member.get_counters().events_verified - initial_count - run_count;
     assert!((1..=16).contains(&verified_count), "{verified_count} runs of 1 MiB were verified");
 }
+
+#[tokio::test]
+async fn a_lagging_realm_verifies_each_commit_once_however_it_is_repeated() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.connect_all(&[0, 1]).await;
+    let (station, member) = (consortium.get_keys(0), consortium.get_gateway(1));
+    let initial_count = member.get_counters().events_verified;
+    // No node has this commit, so the gap stays open.
+    consortium.append_posts(&mut realm, 0, 1);
+    let gap = realm.take_run(station);
+    consortium.append_posts(&mut realm, 0, 1);
+    consortium.send_run(0, 1, &realm.take_run(station)).await;
+    wait_until("the realm lags", || member.get_condition(&realm).is_some()).await;
+
+    for _ in 0..3 {
+        // Each run repeats the commits of the one before.
+        let expected_count = member.get_counters().events_verified + 2;
+        consortium.append_posts(&mut realm, 0, 2);
+        consortium.send_run(0, 1, &station.certify_run(realm.run.clone())).await;
+        let is_verified = || member.get_counters().events_verified >= expected_count;
+        wait_until("the run is verified", is_verified).await;
+    }
+    assert_eq!(member.get_counters().events_verified - initial_count, 7);
+
+    consortium.send_run(0, 1, &gap).await;
+    wait_until("the gap is filled", || member.get_head_number(&realm) > Some(2)).await;
+    consortium.send_run(0, 1, &realm.take_run(station)).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+}

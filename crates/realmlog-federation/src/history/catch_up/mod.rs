@@ -91,6 +91,10 @@ impl CatchUp {
         self.0.lock().lagging_count > MAX_INLINE_REALMS
     }
 
+    pub fn has_lagging_realm(&self) -> bool {
+        self.0.lock().lagging_count > 0
+    }
+
     pub fn is_lagging(&self, realm: &RealmId) -> bool {
         self.0.lock().realms.get(realm).is_some_and(|tracked| tracked.machine.is_lagging())
     }
