@@ -27,6 +27,19 @@ The only protection was the wait for the siblings' first heads after a start. It
 A floor is 64 bytes in a preallocated file, so a sync writes one block and no metadata. The mirror is only flushed to the page cache before it: after a
 kill the mirror reaches every floor, and after a power loss the floor says that it does not.
 
+## Cost
+
+Two organizations of three nodes, dev builds, on a machine with a load average of 17 to 32. One wrote 170 posts/s for 10 s, and each node of the other had one
+subscriber. The runs alternated. "Without" is the build in which subscriptions did not yet record their floors; it also lacks some unrelated changes to subscriptions.
+
+| | Submit to subscriber, p50 | p99 | CPU of the three reading nodes | Syncs per node |
+|---|---|---|---|---|
+| Without | 9.6, 10.9, 12.8 ms | 19.4, 22.4, 25.2 ms | 3.3, 3.1, 2.8 s | 2 |
+| With | 23.3, 23.7, 25.9 ms | 32.1, 32.2, 40.5 ms | 3.7, 4.4, 3.9 s | 1,009 |
+
+Nearly all of the 13 ms is the 10 ms between syncs: the hub fixes a release before it waits, so a commit waits half an interval for the next release and a whole one for its
+sync. A shorter interval would trade that for CPU. The number of syncs does not grow with the rate of events, realms or subscribers.
+
 ## Lost floors
 
 A wiped or restored disk takes the floors with it. The file names the Raft id that wrote it, so the replica's detection of empty, stale and copied

@@ -143,7 +143,7 @@ impl Reader {
         Ok(authority)
     }
 
-    /// Runs `read` once `realm` has reached `min_commit`. Returns its result only if the reader's
+    /// Runs `read` once `realm` has reached the token `min_commit`. Returns its result only if the reader's
     /// grants were live under a barrier that began after the last commit that `read` could see.
     /// `read` checks membership and scope.
     pub async fn read_realm<T>(
@@ -172,9 +172,10 @@ impl Reader {
         min_commit: Option<u64>,
         read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
-        let wait_result = state.hub.wait_for_commit(realm, min_commit).await;
+        let wait_result = state.wait_for_token(realm, min_commit).await;
         let count_before_barrier = state.hub.get_commit_count(&realm);
         self.authorize(state).await?;
+        state.decode_commit(&realm, min_commit)?;
         wait_result?;
         // After the barrier, which has connected this node to the siblings whose heads it needs.
         state.node.wait_for_catch_up(Some(realm)).await?;

@@ -82,6 +82,7 @@ impl Subscription {
                 Ok(None) => continue,
                 Err(error) => {
                     self.stream = None;
+                    self.client.observe_failure(self.realm, error.code()).await;
                     // A token or grant that has been renewed since the stream opened gets a new attempt.
                     let is_renewed = match &self.authorization {
                         Some(used) => self.client.wait_for_authorization(used, error.code()).await,
@@ -142,7 +143,7 @@ impl Subscription {
             closed => {
                 self.authorization = Some(self.client.get_authorization());
                 self.query.min_commit =
-                    self.query.min_commit.max(self.client.get_min_commit(self.realm));
+                    self.client.raise_min_commit(self.realm, self.query.min_commit);
                 let request =
                     Request::get(&format!("/v1/realms/{}/subscription", self.realm), &self.query)?;
                 let request = Request { authorization: self.authorization.clone(), ..request };

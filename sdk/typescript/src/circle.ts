@@ -272,7 +272,8 @@ export class Circle {
       );
       return committed;
     } catch (error) {
-      if (error instanceof RealmlogError && error.code === "version_conflict") {
+      const code = error instanceof RealmlogError && error.code;
+      if (code === "version_conflict" || code === "invalid_cursor") {
         seenVersions.observeConflict(record, expected);
       }
       throw error;

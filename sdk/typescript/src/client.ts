@@ -4,6 +4,7 @@ import { Circle, createDescriptor } from "./circle.js";
 import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
 import { RealmlogError } from "./errors.js";
+import { computeMinCommit } from "./generation.js";
 import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
 import { type InvitationOptions, inviteMember } from "./invitations.js";
 import { generateHex } from "./keys.js";
@@ -182,7 +183,7 @@ export class Client {
   }
 
   async #openListedCircle({ id, head }: RealmView, references: string[]): Promise<Circle> {
-    const circles = await this.#getWriter(id).session.listCircles(head.commit_number);
+    const circles = await this.#getWriter(id).session.listCircles(computeMinCommit(head));
     return this.getCircle(id, selectCircle(id, references, circles));
   }
 

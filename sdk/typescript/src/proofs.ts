@@ -32,6 +32,7 @@ const MAP_BRANCH_TAG = "03";
 export interface Station {
   organization: string;
   key: string;
+  isFirstKey: boolean;
 }
 
 function hashNode(preimage: string): string {
@@ -95,7 +96,8 @@ export function verifyStationIdentity(identity: StationIdentity, certificateId: 
     throw new InvalidResponseError(`root ${rootId} did not issue certificate ${certificateId}`);
   }
   verifySignature(root.root_key, STATION_CERTIFICATE, certificate);
-  return { organization, key: certificate.content.station_key };
+  const { station_key: key, key_epoch } = certificate.content;
+  return { organization, key, isFirstKey: rotations.length === 0 && key_epoch.counter === 0 };
 }
 
 export function verifyCommitSignature(

@@ -3,6 +3,7 @@
 import { decode, encode } from "./borsh.js";
 import type { Query } from "./connection.js";
 import { convertParseErrors, InvalidResponseError } from "./errors.js";
+import { computeMinCommit, decodeVersion, encodeCommit } from "./generation.js";
 import { verifyStateValue } from "./proofs.js";
 import {
   type BodyDigest,
@@ -80,10 +81,11 @@ export async function fetchRecord(
   });
   const { header, certificate } = convertParseErrors(`the state proof of record "${key}"`, () => {
     const proof = decode(STATE_PROOF, Buffer.from(response.proof, "base64"));
-    const valueHash = record && computeValueHash(key, record);
+    const version = record && decodeVersion(head.generation, record.version, head.commit_number);
+    const valueHash = record && computeValueHash(key, { ...record, version: version ?? 0 });
     return { header: verifyStateValue(proof, keyHash, valueHash), certificate: proof.certificate };
   });
-  if (header.number < minCommit) {
+  if (encodeCommit(head.generation, header.number) < minCommit) {
     throw new InvalidResponseError(`proof at commit ${header.number} precedes ${minCommit}`);
   }
   await session.verifyCommit(header, certificate, former_station ?? head.station);
@@ -98,7 +100,7 @@ export async function fetchRecords(session: RealmSession, circle: string, prefix
   let cursor: string | undefined;
   do {
     const page = await session.fetchJson<RecordPage>(path, query);
-    cursor ??= `${page.head.commit_number}.${MAX_ENTRIES_PER_COMMIT - 1}`;
+    cursor ??= `${computeMinCommit(page.head)}.${MAX_ENTRIES_PER_COMMIT - 1}`;
     for (const view of page.records) {
       if (view.key !== null) records.set(view.hashed_key, parseRecord(view.key, view));
     }

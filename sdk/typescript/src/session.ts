@@ -1,22 +1,29 @@
 /** One signer's position in one realm: monotonic reads, the basis and verified commits. */
 
 import type { Connection, Query, Request } from "./connection.js";
-import { InvalidResponseError, UnknownOutcomeError } from "./errors.js";
+import { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { decodeVersion, encodeCommit, isLost } from "./generation.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
 import {
   type Basis,
   type CommitHeader,
   computeRecordVersion,
+  MAX_ENTRIES_PER_COMMIT,
   type StationSignature,
   ZERO_HASH,
 } from "./protocol.js";
 import { SeenVersions } from "./seen-versions.js";
 import type { Signer } from "./signer.js";
-import { canStillCommit, type Outcome, type Submission } from "./submission.js";
-import type { Committed, Head } from "./types.js";
+import { canStillCommit, type Draft, type Outcome, type Submission } from "./submission.js";
+import type { Committed, Generation, Head } from "./types.js";
 
 const MAX_BASIS_AGE_MS = 60_000;
 export const ZERO_BASIS: Basis = { commit_number: 0, state_digest: ZERO_HASH };
+const LOST_POSITION_CODES = ["invalid_cursor", "unknown_basis", "wrong_basis_digest"];
+
+function getExpectedVersion({ action }: Draft): number | undefined {
+  return "expected" in action && typeof action.expected === "number" ? action.expected : undefined;
+}
 
 type ReadQuery = Query & { min_commit?: number };
 
@@ -34,6 +41,9 @@ export class RealmSession {
   station = ZERO_HASH;
   readonly seenVersions = new SeenVersions();
   #commitTime = 0;
+  #generation?: Generation;
+  /** A station certificate that was issued before the generation was read. */
+  #certificateId = ZERO_HASH;
   #basis = ZERO_BASIS;
   #observedAt = -Infinity;
 
@@ -45,10 +55,10 @@ export class RealmSession {
 
   /** Builds a read below `/v1/realms/{realm}`. A `min_commit` in `query` can only raise it. */
   createRequest(path: string, query: ReadQuery): Request {
-    const min_commit =
-      query.min_commit === undefined
-        ? this.minCommit
-        : Math.max(query.min_commit, this.minCommit ?? 0);
+    let { min_commit = this.minCommit } = query;
+    if (min_commit !== undefined && !isLost(this.#generation, min_commit)) {
+      min_commit = Math.max(min_commit, this.minCommit ?? 0);
+    }
     return {
       path: `/v1/realms/${this.realmId}${path}`,
       query: { ...query, min_commit },
@@ -57,16 +67,14 @@ export class RealmSession {
   }
 
   async fetchJson<T>(path: string, query: ReadQuery = {}): Promise<T & { head: Head }> {
-    const request = this.createRequest(path, query);
-    const response = await this.signer.fetchJson<T & { head: Head }>(this.connection, request);
-    this.#observeCommit(response.head, response.head.station);
+    const response = await this.#read<T & { head: Head }>(path, query);
+    this.#observeHead(response.head);
     return response;
   }
 
   async getHead(minCommit?: number): Promise<Head> {
-    const request = this.createRequest("/head", { min_commit: minCommit });
-    const head = await this.signer.fetchJson<Head>(this.connection, request);
-    this.#observeCommit(head, head.station);
+    const head = await this.#read<Head>("/head", { min_commit: minCommit });
+    this.#observeHead(head);
     return head;
   }
 
@@ -75,9 +83,27 @@ export class RealmSession {
     return (await this.fetchJson<{ circles: CircleView[] }>("/circles", query)).circles;
   }
 
-  async getBasis(): Promise<Basis> {
-    if (performance.now() - this.#observedAt > MAX_BASIS_AGE_MS) await this.getHead();
+  /** Returns a basis that covers the versions that `drafts` expect, and so their history. */
+  async getBasis(drafts: Draft[] = []): Promise<Basis> {
+    const version = Math.max(0, ...drafts.map((draft) => getExpectedVersion(draft) ?? 0));
+    const isBehind = Math.floor(version / MAX_ENTRIES_PER_COMMIT) > (this.minCommit ?? 0);
+    if (isBehind || performance.now() - this.#observedAt > MAX_BASIS_AGE_MS) await this.getHead();
     return this.#basis;
+  }
+
+  /** Replaces the token that `draft` expects with the version to sign. */
+  decodeDraft(draft: Draft): Draft {
+    const token = getExpectedVersion(draft);
+    if (token === undefined || !("expected" in draft.action)) return draft;
+    const expected = decodeVersion(this.#generation, token, this.#basis.commit_number);
+    return { ...draft, action: { ...draft.action, expected } };
+  }
+
+  /** Lets later calls succeed if `error` may mean that this session's position is lost. */
+  async observeFailure(error: unknown): Promise<void> {
+    if (error instanceof RealmlogError && LOST_POSITION_CODES.includes(error.code)) {
+      await this.#refreshGeneration();
+    }
   }
 
   /** Returns the certifying station: `knownStation`, or after a transfer the current one. */
@@ -93,7 +119,8 @@ export class RealmSession {
     verifyCommitSignature(header, certificate, station);
     const signer = station.organization;
     const isKnown = signer === knownStation || signer === this.station;
-    if (isKnown || signer === (await this.getHead(header.number)).station) return signer;
+    const minCommit = encodeCommit(this.#generation, header.number);
+    if (isKnown || signer === (await this.getHead(minCommit)).station) return signer;
     throw new InvalidResponseError(`${signer} is not the station of realm ${this.realmId}`);
   }
 
@@ -106,16 +133,19 @@ export class RealmSession {
     const { eventId } = submission;
     if (outcome.type !== "committed") {
       const { error } = outcome;
+      await this.observeFailure(error);
       throw canStillCommit(submission, outcome) ? new UnknownOutcomeError(eventId, error) : error;
     }
-    const { number: commit_number, state_digest, timestamp } = outcome.header;
+    const { number, state_digest, timestamp } = outcome.header;
     try {
       verifyInclusion(outcome, eventId);
       const station = await this.verifyCommit(outcome.header, outcome.certificate, knownStation);
-      this.#observeCommit({ commit_number, state_digest, timestamp }, station);
+      await this.#observeCertificate(outcome.certificate.station_certificate);
+      this.#observeCommit({ commit_number: number, state_digest, timestamp }, station);
     } catch (error) {
       throw new UnknownOutcomeError(eventId, error);
     }
+    const commit_number = encodeCommit(this.#generation, number);
     const cursor = `${commit_number}.${outcome.entry_index}`;
     const version = computeRecordVersion(cursor);
     return { event_id: eventId, commit_number, cursor, version, receipt: outcome };
@@ -126,13 +156,45 @@ export class RealmSession {
     return Math.max(Date.now(), this.#commitTime);
   }
 
+  async #read<T>(path: string, query: ReadQuery): Promise<T> {
+    try {
+      return await this.signer.fetchJson<T>(this.connection, this.createRequest(path, query));
+    } catch (error) {
+      await this.observeFailure(error);
+      throw error;
+    }
+  }
+
+  /** Ignores a failure: a token of the old generation then gets an error and another attempt. */
+  async #refreshGeneration(): Promise<void> {
+    const request = { ...this.createRequest("/head", {}), query: {} };
+    const head = await this.signer.fetchJson<Head>(this.connection, request).catch(() => undefined);
+    if (head) this.#observeHead(head);
+  }
+
+  /** A receipt names no generation. Only a recovery starts one, always under a new key. */
+  async #observeCertificate(certificateId: string): Promise<void> {
+    if (certificateId === this.#certificateId) return;
+    const { isFirstKey, organization } = await this.connection.getStation(certificateId);
+    const isOwn = organization === this.signer.getCredential().identity.organization;
+    if (isOwn && !isFirstKey) await this.#refreshGeneration();
+    this.#certificateId = certificateId;
+  }
+
+  #observeHead(head: Head): void {
+    if (head.generation?.offset !== this.#generation?.offset) this.minCommit = undefined;
+    this.#generation = head.generation;
+    this.#observeCommit(head, head.station);
+  }
+
   #observeCommit(
     { commit_number, state_digest, timestamp }: Basis & { timestamp: number | bigint },
     station: string,
   ): void {
     this.#commitTime = Math.max(this.#commitTime, Number(timestamp));
-    if (commit_number < (this.minCommit ?? 0)) return;
-    this.minCommit = commit_number;
+    const token = encodeCommit(this.#generation, commit_number);
+    if (token < (this.minCommit ?? 0)) return;
+    this.minCommit = token;
     this.station = station;
     this.#basis = { commit_number, state_digest };
     this.#observedAt = performance.now();

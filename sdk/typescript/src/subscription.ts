@@ -81,6 +81,7 @@ export async function* followEvents(
         }
       }
     } catch (error) {
+      await session.observeFailure(error);
       // A token or grant that has been renewed since the stream opened gets a new attempt.
       if (!(await session.signer.waitForAuthorization(request.authorization, error))) {
         backoff ??= session.connection.startBackoff();

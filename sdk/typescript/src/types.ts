@@ -28,6 +28,14 @@ export interface Head extends Basis {
   timestamp: number;
   event_count: number;
   station: string;
+  /** Present if a recovery may have lost history. */
+  generation?: Generation;
+}
+
+/** Cursors, `min_commit` and versions add `offset` to the commits from `first_commit` on. */
+export interface Generation {
+  first_commit: number;
+  offset: number;
 }
 
 /** The result of a dry run against commit `commit_number`. */

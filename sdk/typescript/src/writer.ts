@@ -92,14 +92,18 @@ export class Writer {
 
   /** Settles the writes of `batch`, except those to sign again, which it returns. */
   async #signAndSubmit(batch: Write[], canReplace: boolean): Promise<Write[]> {
-    const basis = await this.session.getBasis();
+    const basis = await this.session.getBasis(batch.map((write) => write.draft));
     const { connection, signer, realmId, station } = this.session;
     const credential = signer.getCredential();
     const signed = batch.flatMap((write) => {
       try {
-        return { write, submission: signDraft(credential, realmId, basis, write.draft) };
+        const draft = this.session.decodeDraft(write.draft);
+        return { write, submission: signDraft(credential, realmId, basis, draft) };
       } catch (error) {
-        write.reject(new RealmlogError("invalid_request", `cannot encode the action: ${error}`));
+        const message = `cannot encode the action: ${error}`;
+        write.reject(
+          error instanceof RealmlogError ? error : new RealmlogError("invalid_request", message),
+        );
         return [];
       }
     });

@@ -38,9 +38,9 @@ async fn read_audit_page(
         page.retain_bodies(|circle| circles.contains(circle));
         Ok(Json(Encoded(page)))
     };
-    reader
-        .read_realm(&state, request.realm, Some(request.first_commit).filter(|n| *n > 0), read)
-        .await
+    // An export holds signed objects, so it counts in plain commit numbers.
+    let token = state.station.get_generation(&request.realm).encode_commit(request.first_commit);
+    reader.read_realm(&state, request.realm, Some(token).filter(|token| *token > 0), read).await
 }
 
 /// Returns the proof of an event that the reader may read, in Borsh and base64.

@@ -34,7 +34,7 @@ async fn list_events(
     Path(realm): Path<RealmId>,
     Query(query): Query<EventQuery>,
 ) -> Result<Json<EventPage>> {
-    let request = PageRequest::new(query)?;
+    PageRequest::new(query)?;
     let judge_access = |source: &RealmSource<'_>| {
         source.read_state(|state| {
             let circles = access::select_readable_circles(state, &reader.bundle, query.circle)?;
@@ -43,11 +43,13 @@ async fn list_events(
     };
     let wait = BodyWait::start();
     loop {
+        let access = reader.read_realm(&state, realm, query.get_required_commit(), judge_access);
         let (circles, head) =
-            reader.read_realm(&state, realm, query.get_required_commit(), judge_access).await?;
+            access.await.map_err(|error| state.adjust_for_cursor(realm, query, error))?;
+        let request = PageRequest::new(state.decode_query(&realm, query)?)?;
         let read = move |source: &RealmSource<'_>| source.read_event_page(&request, &circles, head);
         match reader.read_in_pool(&state, realm, read).await? {
-            Some(page) => return Ok(Json(page)),
+            Some(page) => return Ok(state.encode_response(&realm, page)),
             None => wait.wait_or_fail(&realm).await?,
         }
     }
@@ -91,7 +93,7 @@ async fn get_event(
         let detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
         // The header alone tells a writer its outcome, and is enough to redact a message.
         if detail.event.body_status != BodyStatus::Unavailable || !wait.wait().await {
-            return Ok(Json(detail));
+            return Ok(state.encode_response(&realm, detail));
         }
     }
 }

@@ -27,11 +27,14 @@ pub(super) fn list_routes() -> Routes {
 async fn explain_action(
     state: State,
     reader: Reader,
-    JsonBody(request): JsonBody<ExplainRequest>,
+    JsonBody(mut request): JsonBody<ExplainRequest>,
 ) -> Result<Json<Explanation>> {
     let authority = state.station.read_authority().await?;
     reader.check_token(&authority)?;
     let (bundle, time) = (&reader.bundle, authority.get_time());
+    if let Some(action) = &mut request.action {
+        state.station.get_generation(&request.realm).decode_action(action)?;
+    }
     let read = |source: &RealmSource<'_>| {
         source.ledger.read_state_with_history(&request.realm, |state, history| {
             access::check_realm(state, bundle)?;
@@ -47,7 +50,11 @@ async fn explain_action(
         (commit_number, stop_reason.filter(|_| request.action.is_some()).or(error))
     });
     match result.unwrap_or_else(|error| (None, Some(error))) {
-        (_, Some(error)) if error.0.code.is_retryable() => Err(error),
+        (_, Some(error))
+            if error.0.code.is_retryable() || error.0.code == ErrorCode::InvalidCursor =>
+        {
+            Err(error)
+        }
         (commit_number, error) => {
             build_explanation(&state, bundle, commit_number, error.map(|error| error.0)).map(Json)
         }

@@ -39,7 +39,7 @@ async fn list_realms(
     let mut views = Vec::new();
     for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
         match build_listed_view(&state, realm, &query, &reader.bundle) {
-            Ok(view) => views.extend(view),
+            Ok(view) => views.extend(view.map(|view| state.encode_response(&realm, view).0)),
             Err(error) if error.0.code.is_retryable() => return Err(error),
             Err(_) => {}
         }
@@ -117,7 +117,7 @@ async fn accept_realm(
         "the acceptance of realm {realm} is not signed by the token's key"
     );
     state.store_acceptance(bundle.get_identity(), realm).await?;
-    Ok(Json(RealmView { is_pending: false, ..view }))
+    Ok(state.encode_response(&realm, RealmView { is_pending: false, ..view }))
 }
 
 /// Returns a realm's name, head and settings.
@@ -130,7 +130,8 @@ async fn get_realm(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<RealmView>> {
     let read = |source: &RealmSource<'_>| build_realm_view(source, &reader.bundle);
-    reader.read_stored_realm(&state, realm, query.min_commit, read).await.map(Json)
+    let view = reader.read_stored_realm(&state, realm, query.min_commit, read).await?;
+    Ok(state.encode_response(&realm, view))
 }
 
 fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<RealmView> {
@@ -159,10 +160,9 @@ async fn get_head(
         access::check_realm(state, &reader.bundle)?;
         build_head(state)
     };
-    reader
-        .read_realm(&state, realm, query.min_commit, |source| source.read_state(read_head))
-        .await
-        .map(Json)
+    let read = |source: &RealmSource<'_>| source.read_state(read_head);
+    let head = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    Ok(state.encode_response(&realm, head))
 }
 
 /// Lists the circles in the caller's scope and their ancestors.
@@ -181,7 +181,7 @@ async fn list_circles(
         let (list, lacks_descriptor) =
             reader.read_realm(&state, realm, query.min_commit, read).await?;
         if !lacks_descriptor || !wait.wait().await {
-            return Ok(Json(list));
+            return Ok(state.encode_response(&realm, list));
         }
     }
 }
@@ -249,8 +249,6 @@ async fn list_members(
             since: held_since[Role::Reader as usize],
         })
     };
-    Ok(Json(MemberList {
-        head,
-        members: members.into_iter().map(build_view).collect::<Result<_>>()?,
-    }))
+    let members = members.into_iter().map(build_view).collect::<Result<_>>()?;
+    Ok(state.encode_response(&realm, MemberList { head, members }))
 }

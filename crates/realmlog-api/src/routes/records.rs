@@ -36,7 +36,7 @@ async fn get_record(
     loop {
         match reader.read_realm(&state, realm, query.min_commit, read).await? {
             Some(response) if !response.record.as_ref().is_some_and(is_in_transit) => {
-                return Ok(Json(response));
+                return Ok(state.encode_response(&realm, response));
             }
             _ => wait.wait_or_fail(&realm).await?,
         }
@@ -128,7 +128,7 @@ async fn list_records(
         let mut records = reader.read_in_pool(&state, realm, build_views).await?;
         if !records.iter().any(is_in_transit) {
             records.retain(|view| view.key.as_ref().is_none_or(|key| key.starts_with(&prefix)));
-            return Ok(Json(RecordPage { head, records, next }));
+            return Ok(state.encode_response(&realm, RecordPage { head, records, next }));
         }
         wait.wait_or_fail(&realm).await?;
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use realmlog_client::{BodyStatus, EventView};
-use realmlog_protocol::{CircleId, Cursor};
+use realmlog_protocol::{CircleId, Cursor, Generation};
 use serde::Serialize;
 
 use crate::error::Result;
@@ -40,8 +40,9 @@ pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Seriali
     output.into()
 }
 
-fn render_event(event: &EventView) -> Bytes {
-    render_message("event", Some(event.cursor), event)
+fn render_event(mut event: EventView, generation: Generation) -> Bytes {
+    event.cursor = generation.encode_cursor(event.cursor);
+    render_message("event", Some(event.cursor), &event)
 }
 
 fn create_request(start: Cursor, end_commit: u64) -> ScanRequest {
@@ -57,7 +58,8 @@ pub(super) fn render_chunk(
 ) -> Result<Chunk> {
     let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
-    let messages = scan.events.iter().map(render_event).collect();
+    let generation = source.api.station.get_generation(&source.realm);
+    let messages = scan.events.into_iter().map(|event| render_event(event, generation)).collect();
     Ok(Chunk { messages, skipped_count: scan.skipped_count, next: scan.next, is_waiting_for_body })
 }
 
@@ -125,10 +127,13 @@ impl RecentMessages {
             self.start = self.messages.front().map_or(self.end, |(cursor, ..)| *cursor);
         }
         let scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
-        for event in &scan.events {
-            let bytes = (event.body_status != BodyStatus::Unavailable).then(|| render_event(event));
+        let generation = source.api.station.get_generation(&source.realm);
+        for event in scan.events {
+            let (cursor, circle) = (event.cursor, event.circle);
+            let bytes = (event.body_status != BodyStatus::Unavailable)
+                .then(|| render_event(event, generation));
             self.byte_count += count_retained_bytes(&bytes);
-            self.messages.push_back((event.cursor, event.circle, bytes));
+            self.messages.push_back((cursor, circle, bytes));
         }
         self.end = scan.next;
         Ok(())

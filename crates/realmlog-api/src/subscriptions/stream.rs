@@ -9,7 +9,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use foldhash::HashSet;
 use realmlog_client::{EventQuery, Problem, Progress, StaleReason};
-use realmlog_protocol::{CircleId, Cursor, RealmId, require};
+use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
 use tokio::sync::watch;
 
 use super::hub::{FeedHandle, Release};
@@ -27,6 +27,8 @@ struct Subscriber {
     api: Arc<ApiState>,
     reader: Reader,
     realm: RealmId,
+    /// The generation in which the stream has opened.
+    generation: Generation,
     only_circle: Option<CircleId>,
     handle: FeedHandle,
     releases: watch::Receiver<Option<Release>>,
@@ -58,17 +60,19 @@ pub(crate) async fn open_subscription(
         InvalidRequest,
         "a subscription takes only `after`, `circle` and `min_commit`; the other parameters select pages"
     );
-    let position = find_start(query.after)?;
+    find_start(query.after)?;
     reader.check_mirroring(&api, &realm).await?;
-    let wait_result = api.hub.wait_for_commit(realm, query.get_required_commit()).await;
+    let wait_result = api.wait_for_token(realm, query.get_required_commit()).await;
     let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
     let end_commit = api.hub.get_commit_count(&realm);
     let authority = Ok(Arc::new(reader.authorize(&api).await?));
-    wait_result?;
+    let position = find_start(api.decode_query(&realm, query)?.after)?;
+    wait_result.map_err(|error| api.adjust_for_cursor(realm, query, error))?;
     api.node.wait_for_catch_up(Some(realm)).await?;
     api.hub.check_stations(&[realm]).await;
     let heartbeat_count = handle.feed.get_heartbeat_count();
     let mut subscriber = Box::new(Subscriber {
+        generation: api.station.get_generation(&realm),
         api,
         reader,
         realm,
@@ -177,6 +181,10 @@ impl Subscriber {
     fn check_access(&mut self) -> Result<()> {
         self.reader.check_liveness(self.release.authority.as_ref().map_err(Clone::clone)?)?;
         check_mirroring(&*self.api.node, &self.realm)?;
+        // A paused stream can outlast a recovery. Its client resumes, which checks its cursor.
+        if self.api.station.get_generation(&self.realm) != self.generation {
+            return Err(ApiError::from_lost_realm(&self.realm));
+        }
         RealmSource::open(&self.api, self.realm)?.read_state(|state| {
             if state.get_head().map_or(0, |head| head.header.number + 1) < self.release.end_commit {
                 return Err(ApiError::from_lost_realm(&self.realm));
@@ -207,8 +215,9 @@ impl Subscriber {
 
     fn render_progress(&mut self) -> Bytes {
         self.reported_heartbeat = Some(self.release.heartbeat_count);
-        let cursor = find_cursor_before(self.position);
-        let min_commit = self.release.end_commit.saturating_sub(1);
+        let cursor =
+            find_cursor_before(self.position).map(|cursor| self.generation.encode_cursor(cursor));
+        let min_commit = self.generation.encode_commit(self.release.end_commit.saturating_sub(1));
         let is_body_overdue = self.body_wait.is_some_and(BodyWait::has_timed_out);
         let stale_reason = self.api.hub.get_stale_reason(&self.realm);
         let progress = Progress {

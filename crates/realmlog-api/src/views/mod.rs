@@ -1,7 +1,9 @@
-//! Builds the API's response types from stored objects. Callers have checked access.
+//! Builds the API's response types from stored objects. Callers have checked access, and
+//! pass the result through `ApiState::encode_response`.
 
 mod bodies;
 mod names;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -10,7 +12,9 @@ use parking_lot::Mutex;
 use realmlog_client::{EventView, Head};
 use realmlog_core::RealmState;
 use realmlog_ledger::StoredEntry;
-use realmlog_protocol::{Action, CircleDescriptor, CircleId, MessageReference, RealmId};
+use realmlog_protocol::{
+    Action, CircleDescriptor, CircleId, Generation, MessageReference, RealmId,
+};
 
 use self::names::NameCache;
 use crate::error::{ApiError, Result};
@@ -37,6 +41,7 @@ pub(crate) fn build_head(state: &RealmState) -> Result<Head> {
         timestamp: head.header.timestamp,
         event_count: head.event_count,
         station: settings.station,
+        generation: Generation::default(),
     })
 }
 

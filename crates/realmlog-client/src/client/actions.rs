@@ -1,10 +1,8 @@
 //! Shorthands for the realm, circle, member and message actions.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Basis, CircleDescriptor, CircleId, CircleSecret, Genesis, Identity, MessageReference,
+    Action, CircleDescriptor, CircleId, CircleSecret, Genesis, Identity, MessageReference,
     OrganizationId, Predecessor, RealmId, Role, encode,
 };
 
@@ -123,12 +121,7 @@ impl Client {
             Action::RealmCreate(Box::new(genesis)),
             create_descriptor(name)?,
         );
-        let position = RealmPosition {
-            basis: Basis::ZERO,
-            station,
-            timestamp: 0,
-            observed_at: Instant::now(),
-        };
+        let position = RealmPosition::create_initial(station);
         let committed =
             self.sign_and_submit(RealmId::ZERO, position, vec![draft]).await.swap_remove(0)?;
         Ok(RealmId(committed.event_id.0))

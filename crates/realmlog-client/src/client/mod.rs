@@ -4,6 +4,7 @@ mod actions;
 mod enrolment;
 mod grants;
 mod invitations;
+mod positions;
 mod reads;
 mod records;
 mod renewal;
@@ -12,19 +13,19 @@ mod writes;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{Basis, CircleId, CircleSecret, OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{CircleId, CircleSecret, RealmId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::positions::RealmPosition;
 pub use self::records::RecordWrite;
 use self::signer::Signer;
 pub use self::writes::{Committed, Draft};
 use crate::transport::Request;
-use crate::{Connection, Credential, Result};
+use crate::{ClientError, Connection, Credential, Result};
 
 /// Reads and writes as one person, agent or administrator. Clones share all state.
 ///
@@ -41,15 +42,6 @@ pub struct Client {
 struct ClientState {
     realms: HashMap<RealmId, RealmPosition>,
     secrets: HashMap<CircleId, CircleSecret>,
-}
-
-/// The newest commit of a realm that the client has seen.
-#[derive(Clone, Copy)]
-struct RealmPosition {
-    basis: Basis,
-    station: OrganizationId,
-    timestamp: Timestamp,
-    observed_at: Instant,
 }
 
 impl Client {
@@ -96,35 +88,13 @@ impl Client {
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
-        self.fetch_json(Request::get(path, query)?).await
-    }
-
-    fn get_position(&self, realm: RealmId) -> Option<RealmPosition> {
-        self.state.lock().realms.get(&realm).copied()
-    }
-
-    pub(crate) fn get_min_commit(&self, realm: RealmId) -> Option<u64> {
-        self.get_position(realm).map(|position| position.basis.commit_number)
-    }
-
-    /// Records that `realm` has reached `basis`, and returns the newest known position.
-    fn observe_commit(
-        &self,
-        realm: RealmId,
-        basis: Basis,
-        station: OrganizationId,
-        timestamp: Timestamp,
-    ) -> RealmPosition {
-        let observed = RealmPosition { basis, station, timestamp, observed_at: Instant::now() };
-        let mut state = self.state.lock();
-        let position = state.realms.entry(realm).or_insert(observed);
-        if basis.commit_number >= position.basis.commit_number {
-            *position = observed;
+        let result = self.fetch_json(Request::get(path, query)?).await;
+        let realm = path.strip_prefix("/v1/realms/").and_then(|rest| rest.split('/').next());
+        if let (Some(code), Some(Ok(realm))) =
+            (result.as_ref().err().map(ClientError::code), realm.map(str::parse))
+        {
+            self.observe_failure(realm, code).await;
         }
-        *position
-    }
-
-    fn observe_head(&self, realm: RealmId, head: &crate::Head) -> RealmPosition {
-        self.observe_commit(realm, head.get_basis(), head.station, head.timestamp)
+        result
     }
 }

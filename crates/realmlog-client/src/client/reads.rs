@@ -15,7 +15,8 @@ impl Client {
         self.fetch_head(realm, None).await
     }
 
-    /// Waits, for at most `retry_timeout`, until the node has applied commit `commit_number`.
+    /// Waits, for at most `retry_timeout`, until the node has applied `commit_number`, which is
+    /// that of a [`Committed`](crate::Committed) or [`Head::get_min_commit`].
     pub async fn wait_for_commit(&self, realm: RealmId, commit_number: u64) -> Result<Head> {
         self.fetch_head(realm, Some(commit_number)).await
     }
@@ -71,7 +72,7 @@ impl Client {
     /// Returns one page of the events that this client may read. It can be short, or empty.
     pub async fn list_events(&self, realm: RealmId, query: &EventQuery) -> Result<EventPage> {
         let query =
-            EventQuery { min_commit: query.min_commit.max(self.get_min_commit(realm)), ..*query };
+            EventQuery { min_commit: self.raise_min_commit(realm, query.min_commit), ..*query };
         let page = self.get_json(&format!("/v1/realms/{realm}/events"), &query).await;
         page.inspect(|EventPage { head, .. }| _ = self.observe_head(realm, head))
     }
@@ -228,7 +229,7 @@ impl Client {
     }
 
     async fn fetch_head(&self, realm: RealmId, min_commit: Option<u64>) -> Result<Head> {
-        let query = ReadQuery { min_commit: min_commit.max(self.get_min_commit(realm)) };
+        let query = ReadQuery { min_commit: self.raise_min_commit(realm, min_commit) };
         let head = self.get_json(&format!("/v1/realms/{realm}/head"), &query).await;
         head.inspect(|head| _ = self.observe_head(realm, head))
     }

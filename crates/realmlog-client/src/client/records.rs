@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Body, CircleId, ErrorCode, ExpectedVersion, RealmId, Record, RecordBody, RecordKey,
-    StateKey, StateProof, StateValue, Timestamp, encode, reject,
+    Action, Body, CircleId, ErrorCode, ExpectedVersion, Generation, RealmId, Record, RecordBody,
+    RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
 };
 
 use crate::{
@@ -186,8 +186,8 @@ impl Client {
             self.get_json(&format!("/v1/realms/{realm}/circles/{circle}/record"), &query).await?;
         let is_valid = |proof: &StateProof| {
             proof.summary.realm == realm
-                && Some(proof.summary.number) >= query.min_commit
-                && proves_record(proof, &state_key, key, record.as_ref())
+                && Some(head.generation.encode_commit(proof.summary.number)) >= query.min_commit
+                && proves_record(proof, &state_key, key, record.as_ref(), head.generation)
         };
         let proof = proof.filter(is_valid).ok_or_else(|| {
             ClientError::InvalidResponse(format!("the state proof does not prove record {key:?}"))
@@ -261,6 +261,7 @@ fn proves_record(
     state_key: &StateKey,
     key: &str,
     view: Option<&RecordView>,
+    generation: Generation,
 ) -> bool {
     let Some(view) = view else {
         return proof.proves_value(state_key, None);
@@ -269,7 +270,7 @@ fn proves_record(
         let content = encode(&RecordBody { key: key.to_owned(), value: value.0.clone() }).into();
         Body { salt: view.salt, content }.compute_digest() == view.body_digest
     });
-    let record =
-        Record { version: view.version, body: view.body_digest, hold: view.hold.map(Box::new) };
+    let Ok(version) = generation.decode_version(view.version) else { return false };
+    let record = Record { version, body: view.body_digest, hold: view.hold.map(Box::new) };
     matches_digest && proof.proves_value(state_key, Some(&StateValue::Record(record)))
 }

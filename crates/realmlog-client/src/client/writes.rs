@@ -1,5 +1,6 @@
 //! The path of every write: choose a basis, sign, submit and verify the receipt.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,7 +39,7 @@ impl Draft {
 pub struct Committed {
     /// The event's id.
     pub event_id: EventId,
-    /// The commit that holds the event.
+    /// The commit that holds the event, as a `min_commit`. `receipt` has the plain number.
     pub commit_number: u64,
     /// The event's index in that commit.
     pub entry_index: u32,
@@ -49,7 +50,7 @@ pub struct Committed {
 impl Committed {
     /// Returns the event's position.
     pub fn get_cursor(&self) -> Cursor {
-        self.receipt.get_cursor()
+        Cursor { commit_number: self.commit_number, entry_index: self.entry_index }
     }
 
     /// Returns the version that a `record.put` gave its record.
@@ -78,12 +79,13 @@ impl Client {
     pub async fn send_all(
         &self,
         realm: RealmId,
-        drafts: Vec<Draft>,
+        mut drafts: Vec<Draft>,
     ) -> Result<Vec<Result<Committed>>> {
-        let mut position = match self.get_position(realm) {
+        let position = match self.get_position(realm) {
             Some(position) if position.observed_at.elapsed() < MAX_BASIS_AGE => position,
             _ => self.observe_head(realm, &self.get_head(realm).await?),
         };
+        let mut position = self.decode_versions(realm, position, &mut drafts).await?;
         let mut backoff = self.connection.transport().start_backoff();
         let mut credential = self.credential();
         let mut results = self.sign_and_submit(realm, position, drafts.clone()).await;
@@ -101,7 +103,9 @@ impl Client {
                 return Ok(results);
             }
             let min_commit = position.basis.commit_number + u64::from(!was_renewed);
-            let Ok(head) = self.wait_for_commit(realm, min_commit).await else {
+            let Ok(head) =
+                self.wait_for_commit(realm, position.generation.encode_commit(min_commit)).await
+            else {
                 return Ok(results);
             };
             (position, credential) = (self.observe_head(realm, &head), self.credential());
@@ -131,6 +135,10 @@ impl Client {
         let mut results = Vec::with_capacity(outcomes.len());
         for (submission, outcome) in submissions.into_iter().zip(outcomes) {
             results.push(self.accept_outcome(submission, outcome, position.station).await);
+        }
+        let codes = results.iter().filter_map(|result| Some(result.as_ref().err()?.code()));
+        for code in BTreeSet::from_iter(codes) {
+            self.observe_failure(realm, code).await;
         }
         results
     }
@@ -167,11 +175,12 @@ impl Client {
             let message = format!("the receipt does not prove event {event_id} in realm {realm}");
             return Err(ClientError::InvalidResponse(message));
         }
-        let station = self.verify_commit(&header, &receipt.certificate, station).await?;
-        self.observe_commit(realm, header.get_basis(), station, header.timestamp);
+        self.verify_commit(&header, &receipt.certificate, station).await?;
+        let generation =
+            self.observe_receipt(&header, receipt.certificate.station_certificate).await?;
         Ok(Committed {
             event_id,
-            commit_number: header.number,
+            commit_number: generation.encode_commit(header.number),
             entry_index: receipt.entry_index,
             receipt,
         })
@@ -189,7 +198,12 @@ impl Client {
         let CommitHeader { realm, number, .. } = *header;
         if signer == known_station
             || self.get_position(realm).is_some_and(|position| position.station == signer)
-            || Box::pin(self.wait_for_commit(realm, number)).await?.station == signer
+            || Box::pin(
+                self.wait_for_commit(realm, self.get_generation(realm).encode_commit(number)),
+            )
+            .await?
+            .station
+                == signer
         {
             return Ok(signer);
         }

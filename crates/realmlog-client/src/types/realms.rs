@@ -1,8 +1,8 @@
 //! Realms, circles and members.
 
 use realmlog_protocol::{
-    Basis, CircleId, CircleSecret, Cursor, Domain, Hash, OrganizationId, RealmId, RealmSettings,
-    Rejection, Role, Signature, SigningKey, Timestamp, VerifyingKey,
+    Basis, CircleId, CircleSecret, Cursor, Domain, Generation, Hash, OrganizationId, RealmId,
+    RealmSettings, Rejection, Role, Signature, SigningKey, Timestamp, VerifyingKey,
     limits::MAX_ENTRIES_PER_COMMIT,
 };
 use serde::{Deserialize, Serialize};
@@ -26,9 +26,19 @@ pub struct Head {
     /// The organization that orders the realm.
     #[schema(value_type = String)]
     pub station: OrganizationId,
+    /// Present if a recovery may have lost history: cursors, `min_commit` values and record versions
+    /// then add `offset` to the commit numbers from `first_commit` on.
+    #[serde(default, skip_serializing_if = "Generation::is_original")]
+    #[schema(value_type = Option<Object>)]
+    pub generation: Generation,
 }
 
 impl Head {
+    /// Returns the `min_commit` with which a later read reflects this commit.
+    pub fn get_min_commit(&self) -> u64 {
+        self.generation.encode_commit(self.commit_number)
+    }
+
     /// Returns the basis of an event that follows this commit.
     pub fn get_basis(&self) -> Basis {
         Basis { commit_number: self.commit_number, state_digest: self.state_digest }
@@ -36,7 +46,10 @@ impl Head {
 
     /// Returns the cursor after which the next commit begins.
     pub fn get_cursor(&self) -> Cursor {
-        Cursor { commit_number: self.commit_number, entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1 }
+        Cursor {
+            commit_number: self.get_min_commit(),
+            entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1,
+        }
     }
 }
 

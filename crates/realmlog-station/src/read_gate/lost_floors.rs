@@ -36,6 +36,8 @@ pub(super) struct StationReports {
     reports: HashMap<OrganizationId, StationReport>,
     /// Whether every other organization in the directory has reported.
     has_all_reports: bool,
+    /// Whether the ledgers hold a realm that does not pass the gate.
+    has_waiting_realms: bool,
 }
 
 impl StationReports {
@@ -49,9 +51,11 @@ impl StationReports {
             && self.reports.values().all(|report| !report.commit_counts.contains_key(realm))
     }
 
-    /// Returns whether every station has reported, and all its realms have floors.
+    /// Returns whether every station has reported, and every realm passes the gate.
     pub fn are_resolved(&self) -> bool {
-        self.has_all_reports && self.reports.values().all(|report| report.commit_counts.is_empty())
+        self.has_all_reports
+            && !self.has_waiting_realms
+            && self.reports.values().all(|report| report.commit_counts.is_empty())
     }
 }
 
@@ -209,6 +213,7 @@ impl Node {
         for report in state.reports.reports.values_mut() {
             report.commit_counts.retain(|realm, _| state.floors.get_commit_count(realm).is_none());
         }
+        state.reports.has_waiting_realms = !realms.is_empty();
         state.reports.has_all_reports = true;
         for record in records.iter().filter(|record| record.id != self.organization) {
             if !state.reports.reports.contains_key(&record.id) {
@@ -216,8 +221,7 @@ impl Node {
                 awaited_stations.entry(record.id).or_default();
             }
         }
-        let is_complete = realms.is_empty()
-            && state.reports.are_resolved()
+        let is_complete = state.reports.are_resolved()
             && state.reports.reports.values().all(|report| report.is_complete);
         if is_complete {
             tracing::info!("every station has confirmed that this node's realms are current");

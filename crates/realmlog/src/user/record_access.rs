@@ -93,6 +93,10 @@ impl RecordAccess<'_> {
             {
                 return Err(self.report_conflict(key, seen));
             }
+            // The version is of a lost history. A read may replace it, as after a conflict.
+            (Err(error), Some(seen)) if error.code() == ErrorCode::InvalidCursor => {
+                self.store_version(key, seen.version, Source::Other);
+            }
             _ => {}
         }
         Ok(result?)

@@ -12,6 +12,7 @@ mod fault_check;
 mod format;
 mod former_station;
 mod key_rotation;
+mod lost_history;
 mod node_faults;
 mod operator_routes;
 mod partners;

@@ -90,3 +90,10 @@ impl Partners {
 pub fn connect_to_node(node: &Node) -> Connection {
     Connection::new(ConnectionOptions::new([node.client_url()])).unwrap()
 }
+
+/// Returns a client of `person` that makes one attempt at `node`, without `min_commit`.
+pub fn create_reader(person: &Client, node: &Node) -> Client {
+    let mut options = ConnectionOptions::new([node.client_url()]);
+    (options.retry_timeout, options.request_timeout) = (Default::default(), TIMEOUT);
+    Client::new(Connection::new(options).unwrap(), person.credential())
+}

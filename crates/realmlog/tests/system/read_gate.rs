@@ -3,19 +3,12 @@
 use std::fs;
 
 use anyhow::ensure;
-use realmlog_client::{Client, Connection, ConnectionOptions, EventQuery};
+use realmlog_client::{Client, EventQuery};
 use realmlog_protocol::{ErrorCode, Role};
 use realmlog_testkit::{Node, partition_nodes, retry_until_ok};
 
 use crate::partners::*;
 use crate::support::*;
-
-/// Returns a client of `person` that makes one attempt at `node`, without `min_commit`.
-fn create_reader(person: &Client, node: &Node) -> Client {
-    let mut options = ConnectionOptions::new([node.client_url()]);
-    (options.retry_timeout, options.request_timeout) = (Default::default(), TIMEOUT);
-    Client::new(Connection::new(options).unwrap(), person.credential())
-}
 
 impl Partners {
     /// Returns the head that `node` serves to `person`, once it has a majority.

@@ -279,7 +279,7 @@ class Circle:
                 action, RECORD_BODY.encode({"key": key, "value": value or b""})
             )
         except RealmlogError as error:
-            if error.code == "version_conflict":
+            if error.code in ("version_conflict", "invalid_cursor"):
                 seen_versions.observe_conflict(record, expected)
             raise
         version: ExpectedVersion = "absent" if value is None else committed.version

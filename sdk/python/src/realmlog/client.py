@@ -10,6 +10,7 @@ from .circle import Circle, create_descriptor
 from .connection import Connection
 from .credential import Credential
 from .errors import RealmlogError
+from .generation import compute_min_commit
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .invitations import invite_member
 from .names import encode_text, parse_id, select_circle
@@ -179,7 +180,7 @@ class Client:
 
     async def _open_listed_circle(self, realm: Fields, references: list[str]) -> Circle:
         session, _ = self._get_realm(realm["id"])
-        listing = await session.fetch_json("/circles", min_commit=realm["head"]["commit_number"])
+        listing = await session.fetch_json("/circles", min_commit=compute_min_commit(realm["head"]))
         return self.get_circle(
             realm["id"], select_circle(realm["id"], references, listing["circles"])
         )

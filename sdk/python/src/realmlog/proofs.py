@@ -33,6 +33,7 @@ class Station(NamedTuple):
 
     organization: str
     key: str
+    is_first_key: bool
 
 
 def hash_node(preimage: str) -> str:
@@ -105,7 +106,8 @@ def verify_station_identity(identity: Fields, certificate_id: str) -> Station:
         raise InvalidResponseError(f"root {root_id} did not issue certificate {certificate_id}")
     message = compute_hash(Domain.STATION_CERTIFICATE, STATION_CERTIFICATE.encode(certificate))
     verify_signature(root["root_key"], message, signed["signature"])
-    return Station(organization, certificate["station_key"])
+    is_first_key = not any(certificate["key_epoch"].values())
+    return Station(organization, certificate["station_key"], is_first_key)
 
 
 def verify_commit_signature(header: Fields, certificate: Fields, station: Station) -> None:

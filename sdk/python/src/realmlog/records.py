@@ -5,6 +5,7 @@ from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from .errors import InvalidResponseError, convert_parse_errors
+from .generation import Generation, compute_min_commit
 from .proofs import verify_state_value
 from .protocol import (
     MAX_ENTRIES_PER_COMMIT,
@@ -38,16 +39,18 @@ async def fetch_record(
 ) -> Record | None:
     min_commit = session.min_commit or 0
     response = await session.fetch_json(f"/circles/{circle}/record", key=key, proof="true")
+    generation = Generation.from_head(response["head"])
     view, record, state_value = response["record"], None, None
     with convert_parse_errors(f"the state proof of record {key!r}"):
         if view is not None:
             record = parse_record(key, view)
             verify_record_body(record, view)
-            state_value = RECORD_STATE_TAG + RECORD_STATE.encode(view)
+            version = generation.decode_version(view["version"], response["head"]["commit_number"])
+            state_value = RECORD_STATE_TAG + RECORD_STATE.encode({**view, "version": version})
         proof = STATE_PROOF.decode(base64.b64decode(response["proof"]))
         state_key = RECORD_STATE_TAG + bytes.fromhex(circle + hashed_key)
         header = verify_state_value(proof, state_key, state_value)
-    if header["number"] < min_commit:
+    if generation.encode_commit(header["number"]) < min_commit:
         raise InvalidResponseError(f"proof at commit {header['number']} precedes {min_commit}")
     station = response["former_station"] or response["head"]["station"]
     await session.verify_commit(header, proof["certificate"], station)
@@ -62,7 +65,7 @@ async def fetch_records(
     cursor = after = None
     while True:
         page = await session.fetch_json(f"/circles/{circle}/records", prefix=prefix, after=after)
-        cursor = cursor or f"{page['head']['commit_number']}.{MAX_ENTRIES_PER_COMMIT - 1}"
+        cursor = cursor or f"{compute_min_commit(page['head'])}.{MAX_ENTRIES_PER_COMMIT - 1}"
         for view in page["records"]:
             if view["key"] is not None:
                 records[view["hashed_key"]] = parse_record(view["key"], view)

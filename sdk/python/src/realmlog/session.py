@@ -1,19 +1,29 @@
 """One signer's position in one realm: monotonic reads, the basis and verified commits."""
 
 import time
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import replace
 from typing import Any
 
 from .connection import Connection, Request
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
+from .generation import Generation
 from .proofs import verify_commit_signature, verify_inclusion
-from .protocol import ZERO_HASH, Fields
+from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
 from .seen_versions import SeenVersions
 from .signer import Signer
-from .submission import Failure, Submission
+from .submission import Draft, Failure, Submission
 from .types import Committed, Head, get_time_after
 
 MAX_BASIS_AGE_SECONDS = 60
 ZERO_BASIS: Fields = {"commit_number": 0, "state_digest": ZERO_HASH}
+LOST_POSITION_CODES = ("invalid_cursor", "unknown_basis", "wrong_basis_digest")
+
+
+def get_expected_version(draft: Draft) -> int | None:
+    expected = draft.action.get("expected")
+    return expected if type(expected) is int else None
 
 
 class RealmSession:
@@ -25,6 +35,9 @@ class RealmSession:
         self.realm_id = realm_id
         self.min_commit: int | None = None
         self.station = ZERO_HASH
+        self._generation = Generation()
+        # A station certificate that was issued before the generation was read.
+        self._certificate_id = ZERO_HASH
         self.seen_versions = SeenVersions()
         self._commit_time = 0
         self._basis = ZERO_BASIS
@@ -33,8 +46,11 @@ class RealmSession:
 
     def create_request(self, path: str, **query: Any) -> Request:
         """Build a read below `/v1/realms/{realm}`. A `min_commit` in `query` can only raise it."""
-        numbers = [query.get("min_commit"), self.min_commit]
-        query["min_commit"] = max((item for item in numbers if item is not None), default=None)
+        token = query.get("min_commit")
+        if token is None:
+            query["min_commit"] = self.min_commit
+        elif not self._generation.is_lost(token):
+            query["min_commit"] = max(token, self.min_commit or 0)
         return Request(
             f"/v1/realms/{self.realm_id}{path}",
             query,
@@ -42,28 +58,70 @@ class RealmSession:
         )
 
     async def fetch_json(self, path: str, **query: Any) -> Any:
-        response = await self.signer.fetch_json(self.connection, self.create_request(path, **query))
-        head = response.get("head", response)
-        self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
-        self._commit_time = max(self._commit_time, head["timestamp"])
+        request = self.create_request(path, **query)
+        try:
+            response = await self.signer.fetch_json(self.connection, request)
+        except RealmlogError as error:
+            await self.observe_failure(error)
+            raise
+        self._observe_head(response.get("head", response))
         return response
 
     async def get_head(self, min_commit: int | None = None) -> Head:
         head: Head = await self.fetch_json("/head", min_commit=min_commit)
         return head
 
-    async def get_basis(self) -> Fields:
-        if time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
+    async def get_basis(self, drafts: Iterable[Draft] = ()) -> Fields:
+        """Return a basis that covers the versions that `drafts` expect, and so their history."""
+        version = max((get_expected_version(draft) or 0 for draft in drafts), default=0)
+        is_behind = version // MAX_ENTRIES_PER_COMMIT > (self.min_commit or 0)
+        if is_behind or time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
             await self.get_head()
         return self._basis
+
+    def decode_draft(self, draft: Draft) -> Draft:
+        """Replace the token that `draft` expects with the version to sign."""
+        token = get_expected_version(draft)
+        if token is None:
+            return draft
+        version = self._generation.decode_version(token, self._basis["commit_number"])
+        return replace(draft, action={**draft.action, "expected": version})
+
+    async def observe_failure(self, error: RealmlogError) -> None:
+        """Let later calls succeed if `error` may mean that this session's position is lost."""
+        if error.code in LOST_POSITION_CODES:
+            await self._refresh_generation()
+
+    async def _refresh_generation(self) -> None:
+        """Ignore a failure: an old token then gets an error, which leads here again."""
+        request = replace(self.create_request("/head"), query={})
+        with suppress(RealmlogError):
+            self._observe_head(await self.signer.fetch_json(self.connection, request))
+
+    def _observe_head(self, head: Head) -> None:
+        generation = Generation.from_head(head)
+        if generation != self._generation:
+            self._generation, self.min_commit = generation, None
+        self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
+        self._commit_time = max(self._commit_time, head["timestamp"])
+
+    async def _observe_certificate(self, certificate_id: str) -> None:
+        """A receipt names no generation. Only a recovery starts one, always under a new key."""
+        if certificate_id != self._certificate_id:
+            station = await self.connection.get_station(certificate_id)
+            own_organization = self.signer.get_credential().identity["organization"]
+            if not station.is_first_key and station.organization == own_organization:
+                await self._refresh_generation()
+            self._certificate_id = certificate_id
 
     def get_realm_time(self) -> int:
         """Holds are measured from this: the local clock, or the newest commit time if later."""
         return max(get_time_after(0), self._commit_time)
 
     def observe_commit(self, number: int, state_digest: str, station: str) -> None:
-        if number >= (self.min_commit or 0):
-            self.min_commit, self.station = number, station
+        token = self._generation.encode_commit(number)
+        if token >= (self.min_commit or 0):
+            self.min_commit, self.station = token, station
             self._basis = {"commit_number": number, "state_digest": state_digest}
             self._observed_at = time.monotonic()
 
@@ -78,7 +136,7 @@ class RealmSession:
             self._verified_commit = header, certificate
         signer = station.organization
         if signer not in (known_station, self.station):
-            head = await self.get_head(header["number"])
+            head = await self.get_head(self._generation.encode_commit(header["number"]))
             if signer != head["station"]:
                 raise InvalidResponseError(f"{signer} is not the station of realm {self.realm_id}")
         return signer
@@ -91,14 +149,16 @@ class RealmSession:
         if isinstance(outcome, Failure):
             if submission.can_still_commit(outcome):
                 raise UnknownOutcomeError(event_id, outcome.error)
+            await self.observe_failure(outcome.error)
             raise outcome.error
         header = outcome["header"]
         try:
             verify_inclusion(outcome, event_id)
             station = await self.verify_commit(header, outcome["certificate"], known_station)
+            await self._observe_certificate(outcome["certificate"]["station_certificate"])
         except RealmlogError as error:
             raise UnknownOutcomeError(event_id, error) from error
-        number = header["number"]
-        self.observe_commit(number, header["state_digest"], station)
+        number = self._generation.encode_commit(header["number"])
+        self.observe_commit(header["number"], header["state_digest"], station)
         self._commit_time = max(self._commit_time, header["timestamp"])
         return Committed(event_id, number, f"{number}.{outcome['entry_index']}", outcome)

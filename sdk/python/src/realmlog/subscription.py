@@ -93,6 +93,7 @@ async def follow_events(
                         after, min_commit = progress["cursor"], progress["min_commit"]
                         staleness.set_reason(progress.get("stale_reason"))
         except RealmlogError as error:
+            await session.observe_failure(error)
             # A token or grant that has been renewed since the stream opened gets a new attempt.
             if not await session.signer.wait_for_authorization(request.authorization, error.code):
                 backoff = backoff or session.connection.start_backoff()

@@ -3,7 +3,7 @@
 import base64
 import time
 from dataclasses import dataclass, field
-from typing import Literal, TypedDict
+from typing import Literal, NotRequired, TypedDict
 
 from .errors import RealmlogError
 from .names import encode_text
@@ -43,6 +43,7 @@ class Head(TypedDict):
     timestamp: int
     event_count: int
     station: str
+    generation: NotRequired[dict[str, int]]
 
 
 class Rejection(TypedDict):
@@ -73,7 +74,7 @@ class Explanation(TypedDict):
 
 @dataclass(slots=True)
 class Committed:
-    """A committed event and its verified receipt."""
+    """A committed event and its verified receipt. `commit_number` is valid as a `min_commit`."""
 
     event_id: str
     commit_number: int

@@ -91,15 +91,16 @@ class Writer:
     async def _sign_and_submit(self, batch: list[Write], can_replace: bool) -> list[Write]:
         """Complete the writes of `batch`, except those to sign again, which it returns."""
         session = self._session
-        basis = await session.get_basis()
+        basis = await session.get_basis(write.draft for write in batch)
         credential, station = session.signer.get_credential(), session.station
         signed = []
         for write in batch:
             try:
                 if not write.future.cancelled():
-                    signed.append(
-                        (write, sign_draft(credential, session.realm_id, basis, write.draft))
-                    )
+                    draft = session.decode_draft(write.draft)
+                    signed.append((write, sign_draft(credential, session.realm_id, basis, draft)))
+            except RealmlogError as error:
+                write.set_result(error)
             except (ValueError, KeyError, TypeError, OverflowError) as error:
                 message = f"cannot encode action {write.draft.action}: {error!r}"
                 write.set_result(RealmlogError("invalid_request", message))

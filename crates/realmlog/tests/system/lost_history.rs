@@ -1,0 +1,128 @@
+//! Tokens of a history that a restore has lost, through HTTP, the CLI and MCP.
+
+use realmlog_client::{Client, Committed, EventQuery};
+use realmlog_protocol::{Cursor, ErrorCode, ExpectedVersion, RealmId};
+use realmlog_testkit::retry_until_ok;
+use rmcp::ServiceExt;
+use rmcp::model::CallToolRequestParams;
+use rmcp::transport::TokioChildProcess;
+use serde_json::json;
+
+use crate::partners::*;
+use crate::support::*;
+
+impl Partners {
+    /// Restores organization 0 from `backup.bin`, and returns a new client of its person.
+    async fn recover_from_backup(&self, key_file: &str) -> Client {
+        let node = self.organizations[0].node(0);
+        node.wipe_disk().unwrap();
+        self.run_station_command(0, "restore backup.bin").await;
+        node.start().unwrap();
+        retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+        self.certify_key(0, key_file).await;
+        self.run_station_command(0, &format!("recover {key_file}")).await;
+        Client::new(connect_to_node(node), self.persons[0].credential())
+    }
+}
+
+async fn put_record(client: &Client, realm: RealmId, expected: ExpectedVersion) -> Committed {
+    client.put_record(realm, realm.get_root_circle(), "key", "value", expected).await.unwrap()
+}
+
+async fn assert_tokens_are_refused(client: &Client, realm: RealmId, lost: &Committed) {
+    let (cursor, default) = (Some(lost.get_cursor()), EventQuery::default());
+    let resuming_queries = [
+        EventQuery { after: cursor, ..default },
+        EventQuery { min_commit: Some(lost.commit_number), ..default },
+    ];
+    for query in resuming_queries {
+        let error = client.subscribe(realm, query).next_event().await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::InvalidCursor, "{query:?}: {error}");
+    }
+    for query in resuming_queries.into_iter().chain([EventQuery { before: cursor, ..default }]) {
+        let error = client.list_events(realm, &query).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::InvalidCursor, "{query:?}: {error}");
+    }
+    let expected = ExpectedVersion::Exact(lost.get_record_version());
+    let put = client.put_record(realm, realm.get_root_circle(), "key", "stale", expected);
+    assert_eq!(put.await.unwrap_err().code(), ErrorCode::InvalidCursor);
+}
+
+#[tokio::test]
+async fn tokens_of_a_lost_history_name_no_other_event_in_any_interface() {
+    let partners = Partners::start(1).await;
+    let Partners { persons, organizations, cli, .. } = &partners;
+    let realm = persons[0].create_realm("private", organizations[0].id()).await.unwrap();
+    let kept = put_record(&persons[0], realm, ExpectedVersion::Absent).await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    let lost = put_record(&persons[0], realm, ExpectedVersion::Any).await;
+
+    let client = partners.recover_from_backup("first.json").await;
+    let reused =
+        put_record(&client, realm, ExpectedVersion::Exact(kept.get_record_version())).await;
+
+    assert_eq!(reused.receipt.get_cursor(), lost.get_cursor());
+    assert_tokens_are_refused(&client, realm, &lost).await;
+    let query = EventQuery { after: Some(kept.get_cursor()), ..EventQuery::default() };
+    let page = client.list_events(realm, &query).await.unwrap();
+    assert_eq!(page.events[0].cursor, reused.get_cursor());
+    assert_eq!(page.cursor, page.head.get_cursor());
+    let (records, mut changes) =
+        client.list_then_watch(realm, realm.get_root_circle()).await.unwrap();
+    let next = put_record(&client, realm, ExpectedVersion::Exact(records[0].version)).await;
+    assert_eq!(changes.next_event().await.unwrap().cursor, next.get_cursor());
+    assert!(client.get_head(partners.realm).await.unwrap().generation.is_original());
+
+    client.credential().save(cli.directory().join("person.json")).unwrap();
+    let options =
+        format!("--credential person.json --endpoint {}", organizations[0].node(0).client_url());
+    let format_put = |version| format!("record put private key text --expect {version} {options}");
+    cli.assert_failure(&format_put(lost.get_record_version()), "lost history").await;
+    let events = format!("events private --after {} {options}", lost.get_cursor());
+    cli.assert_failure(&events, "lost history").await;
+    let version = cli.run_json(&format_put(next.get_record_version())).await["version"].clone();
+    cli.run_json(&format!("audit export --realm {realm} --output export.bin {options}")).await;
+
+    cli.run_json(&format!("grant issue worker --circle private --output agent.json {options}"))
+        .await;
+    let mcp = cli.build_command(&format!("mcp {}", options.replace("person.json", "agent.json")));
+    let service = ().serve(TokioChildProcess::new(mcp).unwrap()).await.unwrap();
+    let build_put = |version| json!({ "key": "key", "value": "", "expected_version": version });
+    for (tool, mut arguments, expected_code) in [
+        ("read", json!({ "after": lost.get_cursor().to_string() }), json!("invalid_cursor")),
+        ("put", build_put(json!(lost.get_record_version())), json!("invalid_cursor")),
+        ("put", build_put(version), json!(null)),
+    ] {
+        arguments["circle"] = json!("private");
+        let arguments = arguments.as_object().unwrap().clone();
+        let result = service.call_tool(CallToolRequestParams::new(tool).with_arguments(arguments));
+        let value = result.await.unwrap().structured_content.unwrap();
+        assert_eq!(value["error"]["code"], expected_code, "{value}");
+    }
+    service.cancel().await.unwrap();
+
+    // The backup knows nothing of the first recovery.
+    let client = partners.recover_from_backup("second.json").await;
+    put_record(&client, realm, ExpectedVersion::Any).await;
+    for lost in [lost, reused] {
+        assert_tokens_are_refused(&client, realm, &lost).await;
+    }
+}
+
+#[tokio::test]
+async fn cursor_beyond_the_head_is_final_only_at_the_station() {
+    let partners = Partners::start(1).await;
+    let after = Some(Cursor { commit_number: 50, entry_index: 0 });
+    let query = EventQuery { after, ..EventQuery::default() };
+    let read_codes = async |index: usize| {
+        let reader = create_reader(&partners.persons[index], partners.organizations[index].node(0));
+        let mut subscription = reader.subscribe(partners.realm, query);
+        let results =
+            tokio::join!(reader.list_events(partners.realm, &query), subscription.next_event());
+        [results.0.unwrap_err().code(), results.1.unwrap_err().code()]
+    };
+
+    let codes = tokio::join!(read_codes(0), read_codes(1));
+
+    assert_eq!(codes, ([ErrorCode::InvalidCursor; 2], [ErrorCode::ReplicaBehind; 2]));
+}
