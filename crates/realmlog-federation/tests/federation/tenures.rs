@@ -99,11 +99,17 @@ async fn no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified()
 
     consortium.get_gateway(2).store_evidence(&conflicting.evidence);
     import_runs(&consortium, 2, vec![first_tenure, forged_transfer]);
+    let member = consortium.get_gateway(1);
+    let initial_count = member.get_counters().history_pages_fetched;
+    consortium.connect_all(&[1, 2]).await;
     consortium.commit_at_station(&mut forged, 2);
 
-    let member = consortium.get_gateway(1);
     let is_applied = || member.get_head_hash(&realm) != Some(realm.get_head().hash);
-    let is_refused = || format!("{:?}", member.get_condition(&realm)).contains("conflicting");
+    // The pull and the dry run have each fetched a page, and the claim has been dropped.
+    let is_refused = || {
+        member.get_counters().history_pages_fetched >= initial_count + 2
+            && member.get_condition(&realm).is_none()
+    };
     wait_until("the member has judged the history", || is_applied() || is_refused()).await;
     assert!(!is_applied(), "the member applied the forged transfer");
     consortium.commit_posts(&mut realm, 0, 3);
@@ -218,6 +224,7 @@ async fn a_body_is_gone_once_its_station_has_denied_it_and_then_delays_no_transf
     batch.apply_commits(&realm.id, run.commits, Vec::new(), None).unwrap();
     batch.finish().unwrap();
     consortium.organizations[1].nodes[0].store_evidence(&consortium.get_keys(1).evidence);
+    consortium.connect_all(&[1, 2]).await;
     consortium.send_run(2, 1, &certified).await;
     consortium.wait_for_head(&realm, &[1]).await;
 
@@ -232,4 +239,39 @@ async fn a_body_is_gone_once_its_station_has_denied_it_and_then_delays_no_transf
         })
         .await;
     new_station.federation.complete_bodies(realm.id).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_organization_that_was_removed_before_a_transfer_gets_its_removal_afterwards() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    let removal_number = realm.get_head().header.number + 1;
+    consortium.block_links(2, &[0, 1]);
+    let (root, member) =
+        (realm.get_root_circle(), consortium.organizations[2].person.get_identity());
+    consortium.append_action(&mut realm, 0, root, Action::MemberRemove { member });
+    append_transfer(&consortium, &mut realm, 1, 1);
+    realm.handoff = Some(consortium.commit_at_station(&mut realm, 0).certificate);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let request =
+        PageRequest { realm: realm.id, first_number: 0, last_number: u64::MAX, max_bytes: 1 << 20 };
+    let Response::History(page) = consortium.send_request(1, 0, &Request::History(request)).await
+    else {
+        panic!("no page")
+    };
+    import_runs(&consortium, 1, vec![decode_page(&page).unwrap().certified]);
+    consortium.commit_posts(&mut realm, 1, 1);
+    consortium.wait_for_head(&realm, &[0]).await;
+    let mut batch = consortium.get_gateway(0).ledgers.governed.begin_batch();
+    batch.drop_realm(&realm.id).unwrap();
+    batch.finish().unwrap();
+
+    consortium.block_links(2, &[]);
+
+    consortium
+        .wait_for_nodes(&[2], "has its removal", |node| {
+            node.get_head_number(&realm) == Some(removal_number)
+        })
+        .await;
 }
