@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 
 use axum::http::StatusCode;
@@ -69,6 +70,7 @@ struct PendingRequest {
 struct Connection<'a, S> {
     state: &'a ApiState,
     socket: PipelineSocket<S>,
+    is_deferrable: &'a AtomicBool,
     submitter: Submitter,
     outbox: Arc<Outbox>,
     /// Taken from `outbox`, and waiting for space in the socket's output.
@@ -89,6 +91,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     state: &ApiState,
     client: ClientId,
     socket: S,
+    is_deferrable: &AtomicBool,
 ) -> io::Result<Option<(S, Vec<u8>)>> {
     let outbox = Arc::<Outbox>::default();
     let station_outbox = outbox.clone();
@@ -98,6 +101,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     let mut connection = Connection {
         state,
         socket: PipelineSocket::new(socket),
+        is_deferrable,
         submitter,
         outbox,
         answers: Answers::default(),
@@ -113,7 +117,9 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
         Poll::Pending => connection.poll_idle_timeout(context, idle_timer.as_mut()).map(Ok),
         ending => ending,
     });
-    Ok((ending.await? == Ending::PassToHyper).then(|| connection.socket.into_parts()))
+    let ending = ending.await?;
+    is_deferrable.store(false, Ordering::Relaxed);
+    Ok((ending == Ending::PassToHyper).then(|| connection.socket.into_parts()))
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
@@ -179,6 +185,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let batch = decode_batch(&self.socket.get_input()[head_length..][..body_length]);
         self.socket.consume_input(head_length + body_length);
         (self.is_ordered, self.has_recent_request) = (id.is_none(), true);
+        self.is_deferrable.store(id.is_some(), Ordering::Relaxed);
         match batch {
             Ok(submissions) => {
                 let attempts = submissions.iter().map(Attempt::from).collect();

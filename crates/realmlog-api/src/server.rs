@@ -1,6 +1,7 @@
 //! Serves one connection: in `pipeline` while it carries only submissions, and then with hyper.
 
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::http::{HeaderValue, Method, Request};
@@ -26,14 +27,16 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Api {
     /// Serves HTTP/1.1 or HTTP/2 on an accepted TCP or TLS stream until the client closes it.
+    /// Sets `is_deferrable` while the stream carries only submissions, which wait for the tick anyway.
     pub async fn serve_connection(
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        is_deferrable: &AtomicBool,
     ) {
         let client = ClientId::generate();
         let result = async {
             let Some((socket, input)) =
-                pipeline::serve_submissions(&self.state, client, socket).await?
+                pipeline::serve_submissions(&self.state, client, socket, is_deferrable).await?
             else {
                 return Ok(());
             };

@@ -16,8 +16,8 @@ use realmlog_protocol::{
 };
 use realmlog_testkit::{LocalFederation, retry_until_ok};
 use realmlog_transport::{
-    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry,
-    Frame, Link, NodeAddress, Session, Transport, TransportConfig, TransportError,
+    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry, Frame,
+    Link, NodeAddress, Session, Transport, TransportConfig, TransportError,
 };
 use tokio::net::TcpListener;
 
@@ -60,7 +60,7 @@ impl MockPeer {
             },
             station_key,
             consortium_key: Some(VerifyingKey::parse(&pinned_key)?),
-            max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+            max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
         })?;
         for organization in federation.list_organizations() {
             transport.directory().insert_entry(organization.directory_entry().clone())?;

@@ -14,7 +14,7 @@ pub struct FederationConfig {
     pub replay_thread_count: usize,
     /// Sends evidence ahead of its first use. Turn it off only to measure lost pushes.
     pub push_evidence: bool,
-    /// Under load, commits are published this often. Received ones wait half as long.
+    /// Limits the interval between the node's ticks, on which commits are published.
     pub max_publish_interval_ms: u16,
     pub mirror_policy: MirrorPolicy,
     pub relay: RelayConfig,

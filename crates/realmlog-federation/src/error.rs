@@ -28,8 +28,6 @@ pub enum FederationError {
     RealmStopped(RealmId),
     #[error("the commits are certified only by a retired station key")]
     RetiredKey,
-    #[error("cannot start the intake thread: {0}")]
-    ThreadStart(std::io::Error),
     #[error("the node is shutting down")]
     ShuttingDown,
 }

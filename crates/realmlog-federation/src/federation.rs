@@ -47,7 +47,6 @@ impl Federation {
         evidence_cache: Arc<EvidenceCache>,
         transport: Transport,
     ) -> Result<Self> {
-        let publish_interval = Duration::from_millis(config.max_publish_interval_ms.into());
         let context = Arc::new(Context {
             organization: transport.local_node().organization,
             workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Background),
@@ -66,7 +65,7 @@ impl Federation {
             inbound: Default::default(),
             initial_heads: Default::default(),
             outbound: Default::default(),
-            intake_queue: IntakeQueue::new(publish_interval / 2),
+            intake_queue: IntakeQueue::default(),
             siblings: Default::default(),
             live_runs: Default::default(),
             reorder_buffer: Default::default(),
@@ -91,8 +90,8 @@ impl Federation {
         for head in context.ledgers.mirror.list_heads() {
             context.schedule_body_repair(head.realm);
         }
-        context.start_intake_thread().map_err(FederationError::ThreadStart)?;
-        context.spawn_task(context.clone().run_publisher(publish_interval));
+        context.spawn_task(context.clone().run_intake());
+        context.spawn_task(context.clone().run_publisher());
         context.spawn_task(context.clone().run_maintenance());
         context.spawn_task(context.clone().watch_directory());
         context.spawn_task(context.clone().sync_mirror_on_request());
@@ -114,6 +113,7 @@ impl Federation {
     /// Returns once the mirror holds every commit that the gateway has copied to this node. A busy
     /// follower applies copies only once per second, so call this before serving a client's read.
     pub async fn prepare_for_read(&self) {
+        self.0.report_reader();
         self.0.intake_queue.apply_received_copies().await;
     }
 
@@ -249,9 +249,4 @@ fn register_listeners(context: &Arc<Context>) {
         context.update_topology(batch);
         context.schedule_body_repairs(batch);
     }));
-    let weak_context = Arc::downgrade(context);
-    context.transport.add_flush_hook(move || {
-        let Some(context) = weak_context.upgrade() else { return };
-        context.forward_if_requested();
-    });
 }

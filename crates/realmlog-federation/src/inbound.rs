@@ -107,6 +107,7 @@ impl Handler for StreamHandler {
 impl Context {
     pub fn register_handlers(self: &Arc<Self>) {
         self.transport.register(STREAM_CHANNEL, Arc::new(StreamHandler(Arc::downgrade(self))));
+        self.register_reader_handler();
         let weak_context = Arc::downgrade(self);
         let handle_requests = move |session: &Session, frames: Vec<Frame>| {
             let Some(context) = weak_context.upgrade() else { return };
@@ -167,7 +168,7 @@ impl Context {
         session.close();
     }
 
-    /// Queues what the intake thread handles, and handles any other message now.
+    /// Queues what the intake task handles, and handles any other message now.
     fn handle_payload(self: &Arc<Self>, session: &Session, payload: &Bytes) -> Result<()> {
         let data = if let Some(runs) = ByteMessage::CompactRuns.extract_content(payload) {
             Some(PushedData::CompactRuns(runs))

@@ -13,7 +13,7 @@ use crate::realm::Realm;
 use crate::side_record::SideRecord;
 
 /// A busy mirror writes its buffers at most this often. A crash loses only what it can fetch again.
-const MIRROR_FLUSH_INTERVAL: Duration = Duration::from_millis(50);
+const MIRROR_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A sequence of writes that share one notification. Each write is readable when it returns.
 ///

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use jiff::{Span, SpanRelativeTo};
 use realmlog_federation::FederationConfig;
 use realmlog_protocol::OrganizationId;
-use realmlog_transport::NodeIndex;
+use realmlog_transport::{DEFAULT_MAX_TICK_INTERVAL, NodeIndex};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -34,9 +34,9 @@ pub struct NodeConfig {
     pub identity_directory: PathBuf,
     /// The default is one per available core, at most 8.
     pub worker_threads: Option<Bounded<1, 256>>,
-    /// The longest that traffic to other organizations waits to be batched.
+    /// Another limit on the interval between ticks.
     pub max_flush_interval_ms: Option<Bounded<0, 1000>>,
-    /// The longest that events wait to share a Raft round.
+    /// The longest interval between two ticks.
     pub max_cycle_interval_ms: Option<Bounded<0, 1000>>,
     /// The number of realms that the signers of one other organization may create at this station.
     pub max_hosted_realms_per_organization: Option<u64>,
@@ -138,6 +138,14 @@ fn get_default_identity_directory() -> PathBuf {
 }
 
 impl NodeConfig {
+    /// Returns the lowest of the settings that limit the interval between ticks.
+    pub(crate) fn get_max_tick_interval(&self) -> Duration {
+        let convert = |limit: Option<Bounded<0, 1000>>| Some(Duration::from_millis(limit?.0));
+        let interval = convert(self.max_cycle_interval_ms).unwrap_or(DEFAULT_MAX_TICK_INTERVAL);
+        let publish_limit = Duration::from_millis(self.federation.max_publish_interval_ms.into());
+        interval.min(publish_limit).min(convert(self.max_flush_interval_ms).unwrap_or(interval))
+    }
+
     /// Reads `path`: a configuration file, or a directory that holds [`CONFIG_FILE_NAME`].
     pub fn load(path: &Path) -> Result<Self> {
         let path = if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };

@@ -22,4 +22,3 @@ mod status;
 mod tasks;
 
 pub use node::{Exit, RunOptions, run_node};
-pub use realmlog_station::coalesce_wake_ups;

@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use realmlog_api::Api;
-use realmlog_transport::Transport;
+use realmlog_transport::{TickSocket, Ticker, Transport};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -39,6 +40,7 @@ pub(crate) fn bind_listener(config_key: &str, address: SocketAddr) -> Result<Tcp
 pub(crate) struct ClientListener {
     listener: TcpListener,
     tls: Option<ClientTls>,
+    ticker: Ticker,
 }
 
 impl ClientListener {
@@ -47,7 +49,7 @@ impl ClientListener {
         let client_url = address.map(|address| address.client_url).unwrap_or_default();
         let tls = config.uses_client_tls().then(|| ClientTls::new(config, secrets, &client_url));
         let listener = bind_listener("client_listen_address", config.client_listen_address)?;
-        Ok(Self { listener, tls: tls.transpose()? })
+        Ok(Self { listener, tls: tls.transpose()?, ticker: transport.ticker().clone() })
     }
 
     pub async fn serve(mut self, api: Api) {
@@ -60,8 +62,9 @@ impl ClientListener {
                 Ok((socket, _)) => {
                     let (api, acceptor) =
                         (api.clone(), self.tls.as_mut().map(ClientTls::get_acceptor));
+                    let ticker = self.ticker.clone();
                     tokio::spawn(async move {
-                        if let Err(error) = serve_client(api, socket, acceptor).await {
+                        if let Err(error) = serve_client(api, socket, ticker, acceptor).await {
                             tracing::debug!(%error, "client handshake failed");
                         }
                         drop(permit);
@@ -76,17 +79,24 @@ impl ClientListener {
     }
 }
 
-async fn serve_client(api: Api, socket: TcpStream, acceptor: Option<TlsAcceptor>) -> Result<()> {
+async fn serve_client(
+    api: Api,
+    socket: TcpStream,
+    ticker: Ticker,
+    acceptor: Option<TlsAcceptor>,
+) -> Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    let is_deferrable = Arc::<AtomicBool>::default();
+    let socket = TickSocket::new(socket, ticker, is_deferrable.clone());
     match acceptor {
         Some(acceptor) => {
             let stream =
                 tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-            api.serve_connection(stream).await;
+            api.serve_connection(stream, &is_deferrable).await;
         }
-        None => api.serve_connection(socket).await,
+        None => api.serve_connection(socket, &is_deferrable).await,
     }
     Ok(())
 }

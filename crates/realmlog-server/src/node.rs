@@ -12,7 +12,7 @@ use realmlog_federation::{Federation, FederationConfig};
 use realmlog_ledger::{DiskRevocationArchive, Ledger, LedgerKind, LedgerOptions, Ledgers};
 use realmlog_station::{Station, StationConfig, StationParts};
 use realmlog_store::disk::Disk;
-use realmlog_transport::{DEFAULT_MAX_FLUSH_INTERVAL, Transport, TransportConfig};
+use realmlog_transport::{Transport, TransportConfig};
 use tokio::sync::Notify;
 
 use crate::adapters::{FederationAdapter, StationAdapter};
@@ -219,14 +219,12 @@ fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Trans
     let mut entry = directory.find_entry(secret.compute_organization_id())?.clone();
     // The key file and the directory are saved separately, so either may hold the newer identity.
     entry.addresses.content.identity = secret.identity.clone();
-    let max_flush_interval =
-        config.max_flush_interval_ms.map(|interval| Duration::from_millis(interval.0));
     let transport = Transport::new(TransportConfig {
         node_index: config.node_index,
         entry,
         station_key: secret.to_signing_key(),
         consortium_key: directory.parse_consortium_key()?,
-        max_flush_interval: max_flush_interval.unwrap_or(DEFAULT_MAX_FLUSH_INTERVAL),
+        max_tick_interval: config.get_max_tick_interval(),
     })?;
     for statement in directory.roots {
         if let Err(error) = transport.directory().insert_confirmed_root(statement) {
@@ -278,9 +276,6 @@ fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
 fn build_station_config(config: &NodeConfig) -> StationConfig {
     let hosted_realm_limits = config.hosted_realm_limits.clone();
     let mut station = StationConfig { hosted_realm_limits, ..StationConfig::default() };
-    if let Some(interval) = config.max_cycle_interval_ms {
-        station.max_cycle_interval = Duration::from_millis(interval.0);
-    }
     if let Some(thread_count) = config.worker_threads {
         station.core_count = thread_count.0 as usize;
     }

@@ -12,8 +12,6 @@ use crate::machine::StationState;
 pub struct StationConfig {
     /// The time after which a submission that has reached no station is answered `unknown`.
     pub request_timeout: Duration,
-    /// The longest interval between two cycles while events cross organizations.
-    pub max_cycle_interval: Duration,
     /// The memory for submissions that are not yet answered. Each event counts as its body plus
     /// 1 KiB, and one signer or organization can hold at most 56%.
     pub max_queued_bytes: usize,
@@ -33,7 +31,6 @@ impl Default for StationConfig {
     fn default() -> Self {
         Self {
             request_timeout: Duration::from_secs(4),
-            max_cycle_interval: Duration::from_millis(25),
             max_queued_bytes: 64 << 20,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             max_hosted_realms_per_organization: 10_000,

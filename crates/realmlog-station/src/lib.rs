@@ -37,7 +37,7 @@ pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationR
 pub use counters::StationCounters;
 pub use keys::StationKeys;
 pub use peers::PeerServices;
-pub use scheduling::{ClientId, coalesce_wake_ups, encode_outcomes};
+pub use scheduling::{ClientId, encode_outcomes};
 pub use station::{Station, StationParts};
 pub use status::{RecoveryStatus, StationStatus};
 pub use submission::Submitter;

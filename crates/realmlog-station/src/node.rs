@@ -18,7 +18,7 @@ use crate::maintenance::Maintenance;
 use crate::pipeline::ResponsePool;
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
-use crate::scheduling::{Budget, Pacing, SendWindows, WorkQueue};
+use crate::scheduling::{Budget, SendWindows, WorkQueue};
 use crate::workers::Workers;
 use crate::{PeerServices, StationConfig};
 
@@ -37,7 +37,6 @@ pub(crate) struct Node {
     pub workers: Workers,
     /// Runs what must neither wait for `workers` nor occupy them: control events and suspects.
     pub auxiliary_workers: Workers,
-    pub pacing: Pacing,
     pub deferred_proposals: DeferredProposals,
     pub response_pool: ResponsePool,
     pub send_windows: SendWindows,

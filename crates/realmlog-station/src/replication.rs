@@ -10,7 +10,7 @@ use realmlog_ledger::{EvidenceClosure, Ledgers};
 use realmlog_protocol::limits::{MAX_CHAIN_LENGTH, MAX_ROOT_GENERATION};
 use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection, require};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::errors::{convert_consensus_error, convert_ledger_error};
 use crate::machine::{Applied, Command, EntryWithBody, GroupedEntries, Proposal, ProposalContext};
@@ -23,7 +23,7 @@ const MAX_EVIDENCE_BYTES_PER_PROPOSAL: usize = 1 << 20;
 const MAX_NEW_OBJECTS_PER_EVENT_ID: usize = MAX_ROOT_GENERATION as usize + 1 + 2 * MAX_CHAIN_LENGTH;
 
 const MAX_DEFERRED_BYTES: usize = 32 << 10;
-/// How long a deferred proposal waits beyond the time at which the next cycle can start.
+/// How long a deferred proposal waits for a cycle once the tick has opened.
 const CYCLE_START_TIMEOUT: Duration = Duration::from_millis(8);
 
 /// Payloads that wait for the next proposal. Each caller holds a share of a bounded budget.
@@ -208,8 +208,8 @@ impl Node {
         &self,
         proposal: Proposal,
     ) -> Result<Applied, Rejection> {
-        let delay = self.pacing.compute_delay(Instant::now());
-        if delay.is_zero()
+        let ticker = self.transport.ticker();
+        if !ticker.is_paced()
             || !proposal.large_closure_roots.is_empty()
             || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES)
         {
@@ -217,7 +217,8 @@ impl Node {
         }
         let (sender, mut receiver) = oneshot::channel();
         self.deferred_proposals.lock().push((proposal.encode_with_entries(&[]), sender));
-        let submitted = match timeout(delay + CYCLE_START_TIMEOUT, &mut receiver).await {
+        drop(ticker.join_tick().await);
+        let submitted = match timeout(CYCLE_START_TIMEOUT, &mut receiver).await {
             Ok(submitted) => submitted,
             Err(_) => {
                 self.submit_deferred_proposals();

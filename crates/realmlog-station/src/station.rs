@@ -26,9 +26,7 @@ use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
 use crate::read_gate::{ReadGate, start_read_gate};
-use crate::scheduling::{
-    Budget, Pacing, SendWindows, WorkQueue, register_probe_handler, run_dispatcher,
-};
+use crate::scheduling::{Budget, SendWindows, WorkQueue, run_dispatcher};
 use crate::submission::register_submission_handler;
 use crate::workers::Workers;
 use crate::{
@@ -93,7 +91,6 @@ impl Station {
             queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
             workers,
             auxiliary_workers: Workers::new("station-aux", 2),
-            pacing: Pacing::new(config.max_cycle_interval),
             deferred_proposals: Default::default(),
             response_pool: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
@@ -309,7 +306,6 @@ fn register_handlers(node: &Arc<Node>) {
     register_submission_handler(node);
     register_leader_handler(node);
     register_intake(node);
-    register_probe_handler(node);
     register_notice_handler(node);
     let weak_node = Arc::downgrade(node);
     node.ledgers.governed.set_corruption_handler(Box::new(move |description| {

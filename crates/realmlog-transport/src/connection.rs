@@ -8,15 +8,16 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
 use crate::error::TransportError;
 use crate::faults::Conditions;
 use crate::framing::{DecodedFrame, Decoder, FrameKind, Received};
 use crate::handler::Frame;
+use crate::link::Link;
 use crate::session::{Responder, Session};
+use crate::tick::TickSocket;
 use crate::tls::TlsStream;
 use crate::transport::Shared;
 
@@ -42,12 +43,13 @@ struct Segment {
 }
 
 /// Writes at most `byte_limit` bytes to `socket`, without blocking.
-struct LimitedWriter<'a> {
-    socket: &'a TcpStream,
+struct LimitedWriter<'a, 'b> {
+    socket: Pin<&'a mut TickSocket>,
+    context: &'a mut Context<'b>,
     byte_limit: usize,
 }
 
-impl Write for LimitedWriter<'_> {
+impl Write for LimitedWriter<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(bytes)])
     }
@@ -58,9 +60,13 @@ impl Write for LimitedWriter<'_> {
             *remaining_bytes -= length;
             (length > 0).then(|| IoSlice::new(&slice[..length]))
         });
-        match &limited.collect::<Vec<_>>()[..] {
-            [slice] => self.socket.try_write(slice),
-            slices => self.socket.try_write_vectored(slices),
+        let result = match &limited.collect::<Vec<_>>()[..] {
+            [slice] => self.socket.as_mut().poll_write(self.context, slice),
+            slices => self.socket.as_mut().poll_write_vectored(self.context, slices),
+        };
+        match result {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
         }
     }
 
@@ -72,7 +78,7 @@ impl Write for LimitedWriter<'_> {
 pub(crate) struct Connection {
     shared: Arc<Shared>,
     session: Session,
-    socket: TcpStream,
+    socket: TickSocket,
     tls: rustls::Connection,
     decoder: Decoder,
     segments: VecDeque<Segment>,
@@ -91,8 +97,8 @@ impl Connection {
         let now = Instant::now();
         Self {
             shared,
+            socket: session.wrap_socket(socket),
             session,
-            socket,
             tls,
             decoder: Decoder::default(),
             segments: VecDeque::new(),
@@ -182,10 +188,10 @@ impl Connection {
         while let Some(segment) = self.segments.front_mut()
             && segment.release_at <= now
         {
-            std::task::ready!(self.socket.poll_write_ready(context))?;
-            let mut writer = LimitedWriter { socket: &self.socket, byte_limit: segment.byte_count };
+            let socket = Pin::new(&mut self.socket);
+            let mut writer = LimitedWriter { socket, context, byte_limit: segment.byte_count };
             let byte_count = match self.tls.write_tls(&mut writer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
                 Ok(0) => Err(io::ErrorKind::WriteZero.into()),
                 result => result,
             }?;
@@ -196,8 +202,15 @@ impl Connection {
             if segment.byte_count == 0 {
                 self.segments.pop_front();
             }
+            self.record_load(byte_count);
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn record_load(&self, byte_count: usize) {
+        if matches!(self.session.link(), Link::Organization(_)) {
+            self.shared.ticker.record_traffic(byte_count);
+        }
     }
 
     /// Encrypts queued frames, and returns the number of ciphertext bytes that no segment covers.
@@ -247,6 +260,7 @@ impl Connection {
                 return Err(io::Error::other("the peer closed the connection"));
             }
             self.shared.counters.record_read(self.session.link(), byte_count);
+            self.record_load(byte_count);
             if let Some(rate) = rate {
                 let received_at = self.shared.faults.ingress.reserve(now, byte_count, rate);
                 self.next_read_at = received_at - RATE_LIMIT_LOOKAHEAD;

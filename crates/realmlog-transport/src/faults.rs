@@ -146,7 +146,7 @@ impl FaultState {
     }
 
     /// Returns a uniform fraction of `jitter`. All writes of one millisecond draw the same
-    /// fraction, so one timer wake-up releases everything that one flush tick wrote.
+    /// fraction, so one timer wake-up releases everything that one tick wrote.
     pub fn draw_jitter(&self, jitter: Duration, now: Instant) -> Duration {
         let hash = self.jitter_hasher.hash_one((now - self.created_at).as_millis());
         jitter.mul_f64(hash as f64 / u64::MAX as f64)

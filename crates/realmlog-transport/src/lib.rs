@@ -12,7 +12,6 @@ mod dialer;
 mod directory;
 mod error;
 mod faults;
-mod flush;
 mod framing;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -27,6 +26,7 @@ mod root_gossip;
 mod session;
 mod session_table;
 pub mod testing;
+mod tick;
 mod tls;
 mod transport;
 
@@ -34,7 +34,6 @@ pub use counters::TransportCounters;
 pub use directory::Directory;
 pub use error::{DirectoryError, TransportError};
 pub use faults::{LinkFaults, LinkRule, PeerSelector};
-pub use flush::DEFAULT_MAX_FLUSH_INTERVAL;
 pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
 pub use handler::{Frame, Handler};
 pub use link::{Link, NodeId, NodeIndex};
@@ -45,4 +44,5 @@ pub use records::{
 };
 pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
 pub use session_table::LinkStatus;
+pub use tick::{DEFAULT_MAX_TICK_INTERVAL, TickHold, TickSocket, Ticker, UNTIL_NEXT_TICK};
 pub use transport::{Transport, TransportConfig};

@@ -29,7 +29,7 @@ pub enum Link {
     /// A node of the own organization. Always kept connected, and flushed at once.
     Sibling(NodeIndex),
     /// The gateway of another organization. Exists only while this node is the gateway, and is
-    /// flushed on the node's flush tick.
+    /// read and written on the node's tick.
     Organization(OrganizationId),
     /// A separate connection to any node, for history and snapshots. Opened on demand, flushed at
     /// once and closed when idle.

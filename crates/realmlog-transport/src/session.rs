@@ -11,18 +11,23 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::TransportError;
-use crate::flush::FlushTick;
 use crate::framing::{Channel, Encoder, FrameKind, MAX_FRAME_BYTES, Received};
 use crate::handshake::SessionInfo;
 use crate::link::{Link, NodeId};
 use crate::liveness::{Action, Liveness};
+use crate::tick::{TickSocket, Ticker};
 
 /// The most bytes that one session queues at one priority.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+/// More queued bytes than this gain little from sharing a socket write.
+const MAX_LAZY_BYTES: usize = 128 << 10;
 
 /// Identifies a session within this process.
 pub type SessionId = u64;
@@ -38,7 +43,9 @@ pub struct Session(Arc<SharedSession>);
 struct SharedSession {
     id: SessionId,
     info: SessionInfo,
-    flush_tick: Arc<FlushTick>,
+    ticker: Ticker,
+    /// Whether the connection's input may wait for the tick.
+    is_deferrable: Arc<AtomicBool>,
     state: Mutex<SessionState>,
     next_request_id: AtomicU64,
     is_closed: AtomicBool,
@@ -61,6 +68,8 @@ struct SessionState {
 enum FlushState {
     #[default]
     Empty,
+    /// Only frames that may wait until this instant for another frame are queued.
+    Lazy(Instant),
     WaitingForTick,
     Flushing,
 }
@@ -94,12 +103,23 @@ impl Session {
 
     /// Queues a one-way frame. On an error nothing is queued.
     pub fn send(&self, channel: Channel, payload: &[u8]) -> Result<(), TransportError> {
-        self.queue_frame(channel, FrameKind::OneWay, payload.into(), None)
+        self.queue_frame(channel, FrameKind::OneWay, payload.into(), Duration::ZERO, None)
+    }
+
+    /// Like [`Self::send`], but on a paced node the frame leaves with the session's next other frame,
+    /// or on the first tick that begins `min_delay` later.
+    pub fn send_lazily(
+        &self,
+        channel: Channel,
+        payload: &[u8],
+        min_delay: Duration,
+    ) -> Result<(), TransportError> {
+        self.queue_frame(channel, FrameKind::OneWay, payload.into(), min_delay, None)
     }
 
     /// Like [`Self::send`], but a large `payload` is not copied.
     pub fn send_owned(&self, channel: Channel, payload: Vec<u8>) -> Result<(), TransportError> {
-        self.queue_frame(channel, FrameKind::OneWay, payload.into(), None)
+        self.queue_frame(channel, FrameKind::OneWay, payload.into(), Duration::ZERO, None)
     }
 
     /// Queues a request now, so that calls pipeline in order, and returns its future response.
@@ -112,7 +132,13 @@ impl Session {
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, receiver) = oneshot::channel();
         let request = self
-            .queue_frame(channel, FrameKind::Request(request_id), payload.into(), Some(sender))
+            .queue_frame(
+                channel,
+                FrameKind::Request(request_id),
+                payload.into(),
+                Duration::ZERO,
+                Some(sender),
+            )
             .map(|()| PendingRequest { session: self.clone(), request_id });
         async move {
             let _request = request?;
@@ -154,6 +180,7 @@ impl Session {
         channel: Channel,
         kind: FrameKind,
         payload: Cow<'_, [u8]>,
+        delay: Duration,
         response_sender: Option<ResponseSender>,
     ) -> Result<(), TransportError> {
         let byte_count = payload.len();
@@ -173,13 +200,23 @@ impl Session {
         if let (FrameKind::Request(request_id), Some(sender)) = (kind, response_sender) {
             state.pending_requests.insert(request_id, sender);
         }
-        if state.flush_state != FlushState::Empty {
-            return Ok(());
+        let is_lazy = !delay.is_zero()
+            && queued_bytes + byte_count < MAX_LAZY_BYTES
+            && self.0.ticker.is_paced();
+        match state.flush_state {
+            FlushState::WaitingForTick | FlushState::Flushing => return Ok(()),
+            FlushState::Lazy(_) if is_lazy => return Ok(()),
+            FlushState::Lazy(_) | FlushState::Empty => {}
         }
-        if matches!(self.link(), Link::Organization(_)) {
+        if is_lazy {
+            let deadline = Instant::now() + delay;
+            state.flush_state = FlushState::Lazy(deadline);
+            drop(state);
+            self.0.ticker.schedule_lazy_session(self.clone(), deadline);
+        } else if matches!(self.link(), Link::Organization(_)) {
             state.flush_state = FlushState::WaitingForTick;
             drop(state);
-            self.0.flush_tick.schedule_session(self.clone());
+            self.0.ticker.schedule_session(self.clone());
         } else {
             state.flush_state = FlushState::Flushing;
             drop(state);
@@ -196,11 +233,12 @@ impl Session {
         self.0.state.lock().encoder.push_frame(channel, FrameKind::OneWay, payload.into());
     }
 
-    pub(crate) fn new(info: SessionInfo, flush_tick: Arc<FlushTick>) -> Self {
+    pub(crate) fn new(info: SessionInfo, ticker: Ticker) -> Self {
         Self(Arc::new(SharedSession {
             id: NEXT_SESSION_ID.fetch_add(1, Ordering::Relaxed),
+            is_deferrable: Arc::new(AtomicBool::new(matches!(info.link, Link::Organization(_)))),
             info,
-            flush_tick,
+            ticker,
             state: Mutex::default(),
             next_request_id: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
@@ -223,6 +261,17 @@ impl Session {
         self.0.is_reading_paused.load(Ordering::Acquire)
     }
 
+    pub(crate) fn wrap_socket(&self, stream: TcpStream) -> TickSocket {
+        TickSocket::new(stream, self.0.ticker.clone(), self.0.is_deferrable.clone())
+    }
+
+    /// Sets whether an organization link is read on arrival even while the node is paced.
+    pub(crate) fn set_reading_promptly(&self, is_prompt: bool) {
+        let is_deferrable = !is_prompt && matches!(self.link(), Link::Organization(_));
+        self.0.is_deferrable.store(is_deferrable, Ordering::Relaxed);
+        self.wake_connection();
+    }
+
     pub(crate) fn register_waker(&self, waker: &Waker) {
         self.0.connection_waker.register(waker);
     }
@@ -242,7 +291,13 @@ impl Session {
         self.wake_connection();
     }
 
-    pub(crate) fn start_flush(&self) {
+    /// Returns whether the lazy frames that are due at `deadline` are still queued.
+    pub(crate) fn has_lazy_frames(&self, deadline: Instant) -> bool {
+        self.0.state.lock().flush_state == FlushState::Lazy(deadline)
+    }
+
+    /// Writes the queued frames without waiting for a tick.
+    pub fn start_flush(&self) {
         self.0.state.lock().flush_state = FlushState::Flushing;
         self.wake_connection();
     }
@@ -335,8 +390,10 @@ impl Responder {
     /// Queues the response. If it does not fit, the caller gets [`TransportError::NoResponse`].
     pub fn respond(mut self, payload: &[u8]) {
         let kind = FrameKind::Response(self.request_id);
-        self.is_answered =
-            self.session.queue_frame(self.channel, kind, payload.into(), None).is_ok();
+        self.is_answered = self
+            .session
+            .queue_frame(self.channel, kind, payload.into(), Duration::ZERO, None)
+            .is_ok();
     }
 }
 
@@ -345,7 +402,8 @@ impl Drop for Responder {
         if !self.is_answered {
             // If even this frame does not fit, the caller's timeout ends the request.
             let kind = FrameKind::NoResponse(self.request_id);
-            let _ = self.session.queue_frame(self.channel, kind, Cow::default(), None);
+            let _ =
+                self.session.queue_frame(self.channel, kind, Cow::default(), Duration::ZERO, None);
         }
     }
 }

@@ -186,7 +186,7 @@ impl RegisteredSession {
     /// Enters a new session in the table, in place of its link's previous one.
     pub fn register(shared: &Arc<Shared>, mut info: SessionInfo) -> Result<Self, &'static str> {
         info.opened_at = Instant::now();
-        let session = Session::new(info, shared.flush_tick.clone());
+        let session = Session::new(info, shared.ticker.clone());
         let info = session.info();
         // Checked under the lock: whoever changes these conditions then closes listed sessions.
         let mut table = shared.sessions.state.write();

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::{Signable, SigningKey, StationIdentity, VerifyingKey};
 
 use crate::{
-    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry,
+    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry,
     NodeAddress, NodeIndex, Session, Transport, TransportConfig,
 };
 
@@ -17,7 +17,7 @@ use crate::{
 /// therefore leaves connection attempts unanswered instead of refusing them.
 pub struct TestNetwork {
     /// Applies to organizations added later.
-    pub max_flush_interval: Duration,
+    pub max_tick_interval: Duration,
     consortium_key: SigningKey,
     nodes: Mutex<Vec<TestNode>>,
 }
@@ -36,7 +36,7 @@ impl TestNetwork {
     /// Creates a network whose members accept those of any other network with `consortium_key`.
     pub fn with_consortium_key(consortium_key: SigningKey) -> Self {
         Self {
-            max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+            max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
             consortium_key,
             nodes: Mutex::default(),
         }
@@ -81,7 +81,7 @@ impl TestNetwork {
                 entry: entry.clone(),
                 station_key: station_key.clone(),
                 consortium_key: VerifyingKey::parse(&self.consortium_key.public_key()).ok(),
-                max_flush_interval: self.max_flush_interval,
+                max_tick_interval: self.max_tick_interval,
             };
             let transport = create_transport(&config, &nodes);
             nodes.push(TestNode { config, listener, transport });
@@ -135,7 +135,7 @@ pub fn start_unlisted_node(
         entry,
         station_key,
         consortium_key: None,
-        max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+        max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
     };
     let transport = create_transport(&config, &[]);
     let listener = bind_node(node_index).0.try_into().expect("a runtime is running");

@@ -20,7 +20,6 @@ use crate::dialer::{DialOutcome, dial_node, ensure_link};
 use crate::directory::Directory;
 use crate::error::{DirectoryError, TransportError};
 use crate::faults::{FaultState, LinkFaults};
-use crate::flush::FlushTick;
 use crate::framing::Channel;
 use crate::gossip::{GOSSIP_CHANNEL, GossipHandler, run_gossip};
 use crate::handler::{Audience, Handler, HandlerTable};
@@ -31,6 +30,7 @@ use crate::records::{AddressRecord, DirectoryEntry, NodeAddress, NodeKey};
 use crate::root_gossip::{ROOT_GOSSIP_CHANNEL, RootGossipHandler};
 use crate::session::Session;
 use crate::session_table::{LinkStatus, SessionTable};
+use crate::tick::{PROBE_CHANNEL, Ticker, answer_probes};
 use crate::tls::TlsEndpoint;
 
 /// What a node needs to take part in a federation.
@@ -42,8 +42,8 @@ pub struct TransportConfig {
     pub station_key: SigningKey,
     /// The key that signs memberships. Without one, only siblings can connect.
     pub consortium_key: Option<VerifyingKey>,
-    /// Usually [`DEFAULT_MAX_FLUSH_INTERVAL`](crate::DEFAULT_MAX_FLUSH_INTERVAL).
-    pub max_flush_interval: Duration,
+    /// Usually [`DEFAULT_MAX_TICK_INTERVAL`](crate::DEFAULT_MAX_TICK_INTERVAL).
+    pub max_tick_interval: Duration,
 }
 
 /// A node's connections. Clones share them.
@@ -58,10 +58,9 @@ pub(crate) struct Shared {
     pub gateway: watch::Sender<Gateway>,
     pub sessions: SessionTable,
     pub handlers: HandlerTable,
-    pub flush_tick: Arc<FlushTick>,
+    pub ticker: Ticker,
     pub faults: FaultState,
     pub counters: AtomicCounters,
-    max_flush_interval: Duration,
     runtime: OnceLock<Handle>,
     shutdown: CancellationToken,
 }
@@ -108,15 +107,15 @@ impl Transport {
             gateway: watch::Sender::default(),
             sessions: SessionTable::default(),
             handlers: HandlerTable::new(),
-            flush_tick: Arc::default(),
+            ticker: Ticker::new(config.max_tick_interval),
             faults: FaultState::new(local_node.organization),
             counters: AtomicCounters::default(),
-            max_flush_interval: config.max_flush_interval,
             runtime: OnceLock::new(),
             shutdown: CancellationToken::new(),
         }));
         transport.register(GOSSIP_CHANNEL, Arc::new(GossipHandler(directory.clone())));
         transport.register(ROOT_GOSSIP_CHANNEL, Arc::new(RootGossipHandler(directory)));
+        transport.register(PROBE_CHANNEL, Arc::new(answer_probes));
         Ok(transport)
     }
 
@@ -132,17 +131,17 @@ impl Transport {
         let shared = &self.0;
         shared.runtime.set(Handle::current()).expect("the transport is started once");
         shared.spawn(accept_connections(shared.clone(), listener));
-        shared.spawn(shared.flush_tick.clone().run(shared.max_flush_interval));
+        shared.spawn(shared.ticker.clone().run_ticks());
         shared.spawn(shared.clone().follow_directory());
         shared.spawn(shared.clone().detect_dead_peers());
     }
 
-    /// Closes the listener and all sessions, and drops all handlers and hooks.
+    /// Closes the listener and all sessions, and drops all handlers.
     pub fn shutdown(&self) {
         self.0.shutdown.cancel();
         self.0.reconcile_sessions();
         self.0.handlers.clear();
-        self.0.flush_tick.clear();
+        self.0.ticker.stop();
     }
 
     pub fn local_node(&self) -> NodeId {
@@ -222,25 +221,9 @@ impl Transport {
         }
     }
 
-    /// Runs `hook` at the start of every flush tick. What it sends leaves on the same tick.
-    pub fn add_flush_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
-        self.0.flush_tick.add_hook(Arc::new(hook));
-    }
-
-    /// Asks for a flush tick: at once when idle, within the maximum interval under load.
-    pub fn request_flush(&self) {
-        self.0.flush_tick.request_flush();
-    }
-
-    /// Postpones the next flush tick until [`Self::flush_now`], which must follow, or for `delay`.
-    /// A second call before that tick does not extend the delay.
-    pub fn delay_flush(&self, delay: Duration) {
-        self.0.flush_tick.delay_flush(delay);
-    }
-
-    /// Runs the flush tick without its delay. For a caller that paces its own batches.
-    pub fn flush_now(&self) {
-        self.0.flush_tick.request_urgent_flush();
+    /// The tick on which organization links are read and written.
+    pub fn ticker(&self) -> &Ticker {
+        &self.0.ticker
     }
 
     /// Switches to a rotated station key and publishes the own addresses under it.
@@ -296,7 +279,7 @@ impl Transport {
     }
 
     pub fn get_counters(&self) -> TransportCounters {
-        self.0.counters.take_snapshot(self.0.flush_tick.tick_count())
+        self.0.counters.take_snapshot(self.0.ticker.get_tick_count())
     }
 
     fn require_session(&self, link: Link) -> Result<Session, TransportError> {

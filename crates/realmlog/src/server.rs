@@ -128,13 +128,10 @@ fn build_runtime(config: &NodeConfig) -> Result<Runtime> {
         Some(count) => count.0 as usize,
         None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_WORKER_THREADS),
     };
-    // The second of two threads is the federation's intake thread. A work-stealing runtime would cost
+    // The second of two threads takes the large batches. A work-stealing runtime would cost
     // a fifth more CPU: see `journal/main-job-speed.md`.
     let mut builder =
         if thread_count <= 2 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    if thread_count <= 2 {
-        realmlog_server::coalesce_wake_ups(&mut builder);
-    }
     Ok(builder.worker_threads(thread_count).enable_all().build()?)
 }
 

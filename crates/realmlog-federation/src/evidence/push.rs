@@ -1,9 +1,10 @@
 //! Sends the own organization's evidence to each peer once, ahead of its first use there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, encode};
-use realmlog_transport::{Link, Priority};
+use realmlog_transport::{Link, Priority, UNTIL_NEXT_TICK};
 
 use super::{is_revocation, walk_dependencies};
 use crate::context::Context;
@@ -73,16 +74,15 @@ impl Context {
             (!is_revocation(&object) || revocation_count <= MAX_PUSHED_REVOCATIONS)
                 .then_some(object)
         });
-        if !self.config.push_evidence {
-            return;
-        }
+        let session = self.transport.get_session(Link::Organization(organization));
+        let Some(session) = session.filter(|_| self.config.push_evidence) else { return };
         let channel = STREAM_CHANNEL.with_priority(Priority::High);
         for chunk in objects.chunks(MAX_OBJECTS_PER_MESSAGE) {
-            let payload = encode(&match urgency {
-                Urgency::Immediate => Message::Evidence(chunk.to_vec()),
-                Urgency::Pooled => Message::PooledEvidence(chunk.to_vec()),
-            });
-            if self.transport.send(Link::Organization(organization), channel, &payload).is_ok() {
+            let (message, delay) = match urgency {
+                Urgency::Immediate => (Message::Evidence(chunk.to_vec()), Duration::ZERO),
+                Urgency::Pooled => (Message::PooledEvidence(chunk.to_vec()), UNTIL_NEXT_TICK),
+            };
+            if session.send_lazily(channel, &encode(&message), delay).is_ok() {
                 self.counters.evidence_objects_pushed.add(chunk.len());
             }
         }

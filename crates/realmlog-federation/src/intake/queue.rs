@@ -1,18 +1,17 @@
-//! Holds pushed data undecoded until the intake thread's next tick.
+//! Holds pushed data undecoded until the intake's next batch.
 //!
-//! Peers' frames wait for at most half the publish interval, and not at all if this node relays for
-//! their sender. A sibling's copies wait for up to a
-//! second under load, unless somebody reads from this node. See `journal/sibling-copies.md`.
+//! Peers' frames wait for the tick. A sibling's copies wait for up to a second under load, unless
+//! somebody reads from this node. See `journal/sibling-copies.md`.
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use realmlog_protocol::{Body, Cursor, RealmId};
 use realmlog_transport::{Link, Pacer, Session};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::evidence::SharedObject;
 use crate::wire::{AnnouncedHead, HeadsKind, RunWithBodies};
@@ -20,10 +19,8 @@ use crate::wire::{AnnouncedHead, HeadsKind, RunWithBodies};
 /// A session with more queued bytes than this is closed, and resynchronizes.
 const MAX_QUEUED_BYTES_PER_LINK: usize = 64 << 20;
 const MAX_QUEUED_BYTES: usize = 256 << 20;
-/// This many bytes are processed without waiting for the tick.
+/// This many bytes of copies are applied without further delay.
 const URGENT_BYTES: usize = 16 << 20;
-/// About 300 frames per second are processed without delay.
-const PEER_FRAME_COST: Duration = Duration::from_millis(3);
 /// About 500 copied events per second are applied without delay.
 const COPIED_KIB_COST: Duration = Duration::from_millis(2);
 const MAX_COPY_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,24 +41,34 @@ pub(crate) enum PushedData {
 pub(super) struct Backlog {
     pub frames: Vec<(Session, PushedData)>,
     pub bytes_by_link: HashMap<Link, usize>,
-    byte_count: usize,
+    pub byte_count: usize,
     /// This many of the first frames are from stations for which this node relays.
     pub relayed_frame_count: usize,
+}
+
+/// The numbers of frames since the node started.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FrameCounts {
+    copies: u64,
+    pushes: u64,
+}
+
+pub(super) struct IntakeBatch {
+    pub copies: Backlog,
+    pub pushes: Backlog,
+    /// Includes the frames of this batch.
+    pub counts: FrameCounts,
 }
 
 struct QueueState {
     from_peers: Backlog,
     from_siblings: Backlog,
     relayed_stations: HashSet<Link>,
-    peer_pacer: Pacer,
     sibling_pacer: Pacer,
-    /// Siblings' frames since the node started.
-    received_copy_count: u64,
-    /// Peers' frames since the node started.
-    received_push_count: u64,
+    received: FrameCounts,
     last_read_at: Option<Instant>,
+    /// Whether the next batch does not wait for `sibling_pacer`.
     is_urgent: bool,
-    is_closed: bool,
 }
 
 impl QueueState {
@@ -77,14 +84,11 @@ impl QueueState {
     }
 
     fn compute_delay(&self, now: Instant) -> Option<Duration> {
-        let lanes =
-            [(&self.from_peers, &self.peer_pacer), (&self.from_siblings, &self.sibling_pacer)];
-        let lanes = lanes.into_iter().filter(|(backlog, _)| !backlog.frames.is_empty());
-        lanes
-            .map(
-                |(_, pacer)| if self.is_urgent { Duration::ZERO } else { pacer.compute_delay(now) },
-            )
-            .min()
+        match self.is_urgent {
+            true => Some(Duration::ZERO),
+            false if self.from_siblings.frames.is_empty() => None,
+            false => Some(self.sibling_pacer.compute_delay(now)),
+        }
     }
 }
 
@@ -92,40 +96,42 @@ type ReaderProbe = Box<dyn Fn() -> bool + Send + Sync>;
 
 pub(crate) struct IntakeQueue {
     state: Mutex<QueueState>,
-    state_changed: Condvar,
-    applied_copy_count: watch::Sender<u64>,
-    processed_push_count: watch::Sender<u64>,
+    state_changed: Notify,
+    processed: watch::Sender<FrameCounts>,
     /// Returns whether a client waits for this node's next commits.
     pub reader_probe: OnceLock<ReaderProbe>,
 }
 
-impl IntakeQueue {
-    pub fn new(max_peer_interval: Duration) -> Self {
+impl Default for IntakeQueue {
+    fn default() -> Self {
         let state = QueueState {
             from_peers: Backlog::default(),
             from_siblings: Backlog::default(),
             relayed_stations: HashSet::default(),
-            peer_pacer: Pacer::new(PEER_FRAME_COST, max_peer_interval),
             sibling_pacer: Pacer::new(COPIED_KIB_COST, MAX_COPY_INTERVAL),
-            received_copy_count: 0,
-            received_push_count: 0,
+            received: FrameCounts::default(),
             last_read_at: None,
             is_urgent: false,
-            is_closed: false,
         };
         Self {
             state: Mutex::new(state),
-            state_changed: Condvar::new(),
-            applied_copy_count: watch::Sender::new(0),
-            processed_push_count: watch::Sender::new(0),
+            state_changed: Notify::new(),
+            processed: watch::Sender::default(),
             reader_probe: OnceLock::new(),
         }
+    }
+}
+
+impl IntakeQueue {
+    /// Returns whether a client waits for this node's next commits.
+    pub fn has_reader(&self) -> bool {
+        self.reader_probe.get().is_some_and(|probe| probe())
     }
 
     /// Returns false, queueing nothing, if the queue is full.
     pub fn push_frame(&self, session: &Session, data: PushedData, byte_count: usize) -> bool {
         let is_copy = session.is_own_organization();
-        let has_waiting_reader = is_copy && self.reader_probe.get().is_some_and(|probe| probe());
+        let has_waiting_reader = is_copy && self.has_reader();
         let state = &mut *self.state.lock();
         let backlog = if is_copy { &mut state.from_siblings } else { &mut state.from_peers };
         let link_bytes = backlog.bytes_by_link.entry(session.link()).or_default();
@@ -135,12 +141,12 @@ impl IntakeQueue {
         *link_bytes += byte_count;
         backlog.byte_count += byte_count;
         backlog.frames.push((session.clone(), data));
-        state.received_copy_count += u64::from(is_copy);
-        state.received_push_count += u64::from(!is_copy);
-        state.is_urgent |= backlog.byte_count >= URGENT_BYTES
+        state.received.copies += u64::from(is_copy);
+        state.received.pushes += u64::from(!is_copy);
+        state.is_urgent |= !is_copy
+            || backlog.byte_count >= URGENT_BYTES
             || has_waiting_reader
-            || state.relayed_stations.contains(&session.link())
-            || (is_copy && state.last_read_at.is_some_and(|time| time.elapsed() < READ_WINDOW));
+            || state.last_read_at.is_some_and(|time| time.elapsed() < READ_WINDOW);
         if state.is_urgent || backlog.frames.len() == 1 {
             self.state_changed.notify_one();
         }
@@ -156,17 +162,15 @@ impl IntakeQueue {
                 state.is_urgent = true;
                 self.state_changed.notify_one();
             }
-            state.received_copy_count
+            state.received.copies
         };
-        let _ =
-            self.applied_copy_count.subscribe().wait_for(|count| *count >= expected_count).await;
+        let _ = self.processed.subscribe().wait_for(|counts| counts.copies >= expected_count).await;
     }
 
     /// Returns once every frame that a peer has pushed so far is processed.
     pub async fn wait_for_received_pushes(&self) {
-        let expected_count = self.state.lock().received_push_count;
-        let _ =
-            self.processed_push_count.subscribe().wait_for(|count| *count >= expected_count).await;
+        let expected_count = self.state.lock().received.pushes;
+        let _ = self.processed.subscribe().wait_for(|counts| counts.pushes >= expected_count).await;
     }
 
     /// Sets whether other members wait for this node to forward the runs of `station`.
@@ -186,38 +190,40 @@ impl IntakeQueue {
         self.state.lock().relayed_stations.contains(&station)
     }
 
+    /// Ends all waits for frames.
     pub fn close(&self) {
-        self.state.lock().is_closed = true;
+        self.record_processed(FrameCounts { copies: u64::MAX, pushes: u64::MAX });
+    }
+
+    /// Asks for a batch even if no frame is queued.
+    pub fn request_batch(&self) {
+        self.state.lock().is_urgent = true;
         self.state_changed.notify_one();
     }
 
-    /// Calls `process` with the siblings' and the peers' backlog on every tick, until closed.
-    pub(super) fn run_ticks(&self, mut process: impl FnMut(Backlog, Backlog)) {
-        let mut state = self.state.lock();
-        while !state.is_closed {
-            let now = Instant::now();
-            match state.compute_delay(now) {
-                None => self.state_changed.wait(&mut state),
-                Some(delay) if !delay.is_zero() => {
-                    _ = self.state_changed.wait_for(&mut state, delay)
-                }
-                Some(_) => {
-                    let (copies, pushes) =
-                        (std::mem::take(&mut state.from_siblings), state.take_peer_backlog());
-                    state.sibling_pacer.charge_batch(now, copies.byte_count >> 10);
-                    state.peer_pacer.charge_batch(now, pushes.frames.len());
-                    state.is_urgent = false;
-                    let (copy_count, push_count) =
-                        (state.received_copy_count, state.received_push_count);
-                    drop(state);
-                    process(copies, pushes);
-                    self.applied_copy_count.send_replace(copy_count);
-                    self.processed_push_count.send_replace(push_count);
-                    state = self.state.lock();
-                }
+    pub(super) async fn wait_until_due(&self) {
+        loop {
+            let delay = self.state.lock().compute_delay(Instant::now());
+            match delay {
+                None => self.state_changed.notified().await,
+                Some(Duration::ZERO) => return,
+                Some(delay) => _ = tokio::time::timeout(delay, self.state_changed.notified()).await,
             }
         }
-        self.applied_copy_count.send_replace(u64::MAX);
-        self.processed_push_count.send_replace(u64::MAX);
+    }
+
+    pub(super) fn take_batch(&self) -> IntakeBatch {
+        let mut state = self.state.lock();
+        let copies = std::mem::take(&mut state.from_siblings);
+        state.sibling_pacer.charge_batch(Instant::now(), copies.byte_count >> 10);
+        state.is_urgent = false;
+        IntakeBatch { copies, pushes: state.take_peer_backlog(), counts: state.received }
+    }
+
+    pub(super) fn record_processed(&self, counts: FrameCounts) {
+        self.processed.send_modify(|processed| {
+            processed.copies = processed.copies.max(counts.copies);
+            processed.pushes = processed.pushes.max(counts.pushes);
+        });
     }
 }

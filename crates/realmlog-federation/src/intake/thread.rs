@@ -1,18 +1,19 @@
-//! The intake thread: decodes each tick's frames, and verifies and applies them in chunks that fit
-//! the CPU's cache. Having its own thread, it never delays Raft or clients.
+//! The intake task: decodes each tick's frames, and verifies and applies them in chunks that fit the
+//! CPU's cache. A large batch gets a thread of its own, so that it delays neither Raft nor clients.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_ledger::{ThreadPriority, lower_thread_priority};
+use realmlog_ledger::ThreadPriority;
 use realmlog_store::codec::{CodecError, ItemBudget};
 use realmlog_transport::{Link, Session, SessionId};
 
 use super::Delivery;
 use super::copies::CopyDecoders;
-use super::queue::{Backlog, PushedData};
+use super::queue::{Backlog, IntakeBatch, PushedData};
 use crate::context::Context;
 use crate::wire::{RunWithBodies, StreamDecoder, create_frame_budget, decode_compact_run};
+use crate::workers::WorkerPool;
 
 /// Gives signature batches of about 600, and about 400 KiB of decoded entries.
 const ENTRIES_PER_CHUNK: usize = 448;
@@ -21,37 +22,53 @@ const MAX_VERIFIED_BYTES_PER_PEER: usize = 16 << 20;
 /// Nor are those beyond this many runs, commits and entries of one peer in one tick.
 const MAX_VERIFIED_ITEMS_PER_PEER: usize = 1 << 17;
 
-struct IntakeThread {
+/// More frames than this can take over 2 ms. Fewer cost less than waking another thread twice.
+const MAX_INLINE_BYTES: usize = 64 << 10;
+
+struct Intake {
     context: Arc<Context>,
     /// `None` after a session's stream has failed to decode.
     decoders: HashMap<Link, (SessionId, Option<StreamDecoder>)>,
+    copy_decoders: CopyDecoders,
     chunk: Vec<Delivery>,
     chunk_entry_count: usize,
 }
 
 impl Context {
-    pub fn start_intake_thread(self: &Arc<Self>) -> std::io::Result<()> {
-        let context = self.clone();
-        let mut thread = IntakeThread {
+    pub async fn run_intake(self: Arc<Self>) {
+        let thread = WorkerPool::new(1, ThreadPriority::Delivery);
+        let mut intake = Intake {
             context: self.clone(),
             decoders: HashMap::default(),
+            copy_decoders: CopyDecoders::default(),
             chunk: Vec::new(),
             chunk_entry_count: 0,
         };
-        let run = move || {
-            lower_thread_priority(ThreadPriority::Delivery);
-            let _runtime = context.runtime.enter();
-            let mut copy_decoders = CopyDecoders::default();
-            context.intake_queue.run_ticks(|copies, pushes| {
-                context.process_copies(&mut copy_decoders, copies);
-                thread.process_pushes(pushes);
-            });
-        };
-        std::thread::Builder::new().name("intake".to_owned()).spawn(run).map(drop)
+        loop {
+            self.intake_queue.wait_until_due().await;
+            let hold = self.transport.ticker().join_tick().await;
+            // The tick's cycle sends its read barrier first, and this work fills its wait.
+            tokio::task::yield_now().await;
+            let IntakeBatch { copies, pushes, counts } = self.intake_queue.take_batch();
+            if !copies.frames.is_empty() && self.intake_queue.has_reader() {
+                self.report_reader();
+            }
+            let is_large = copies.byte_count + pushes.byte_count > MAX_INLINE_BYTES;
+            let _hold = (!is_large).then_some(hold);
+            let runtime = self.runtime.clone();
+            let process = move || {
+                let _runtime = runtime.enter();
+                intake.context.process_copies(&mut intake.copy_decoders, copies);
+                intake.process_pushes(pushes);
+                intake
+            };
+            intake = thread.run_job(is_large, process).await;
+            self.intake_queue.record_processed(counts);
+        }
     }
 }
 
-impl IntakeThread {
+impl Intake {
     fn process_pushes(&mut self, backlog: Backlog) {
         self.context.store_pooled_evidence();
         let mut item_counts = HashMap::<Link, usize>::default();

@@ -5,6 +5,7 @@ mod fan_out;
 mod publisher;
 mod relay;
 mod relay_plan;
+mod sibling_readers;
 mod siblings;
 mod streams;
 

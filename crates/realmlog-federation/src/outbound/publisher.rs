@@ -1,12 +1,11 @@
-//! Publishes the governed ledger: in paced batches, one run per realm under one signature.
+//! Publishes the governed ledger: after each cycle, one run per realm under one signature.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use realmlog_ledger::{AppliedBatch, AppliedCommit, AppliedRun, RealmHead};
+use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
 use realmlog_protocol::{Action, CommitCertificate, OrganizationId, RealmId};
-use realmlog_transport::{Link, Pacer};
+use realmlog_transport::Link;
 
 use super::OutboundState;
 use super::fan_out::{OutgoingRun, Streams, count_events, is_too_large_to_push};
@@ -15,19 +14,10 @@ use crate::topology::Audience;
 use crate::wire::{HeadsKind, Message};
 use crate::workers::run_by_size;
 
-/// About 300 frames per second are published without delay.
-const PUBLISHED_FRAME_COST: Duration = Duration::from_micros(3_300);
 /// Events times receivers. More take over 1 ms to encode.
 const MAX_INLINE_DELIVERIES: usize = 512;
 
-/// Relayed realms are also published in the middle of a longer delay. That costs few frames, and
-/// makes up for their second hop.
-const MIN_SPLIT_DELAY: Duration = Duration::from_millis(20);
-
-/// The realms that use relays, each with the number of its first unpublished commit.
-type RelayedRealms = HashMap<RealmId, u64>;
-
-/// The commits of one realm since the last tick.
+/// The commits of one realm since the last publication.
 struct RealmUpdate {
     head: RealmHead,
     commits: Vec<Arc<AppliedCommit>>,
@@ -39,41 +29,20 @@ impl Context {
     pub fn handle_governed_batch(&self, batch: &Arc<AppliedBatch>) {
         self.update_topology(batch);
         if !batch.runs.is_empty() && self.is_gateway() {
-            let mut unpublished = self.outbound.unpublished.lock();
-            if unpublished.is_empty() {
-                self.outbound.publish_request.notify_one();
-            }
-            unpublished.push(batch.clone());
+            self.outbound.unpublished.lock().push(batch.clone());
+            self.outbound.publish_request.notify_one();
         }
     }
 
     /// Publishes one batch at a time. A busy leader's runtime thread is its bottleneck, so large
     /// batches are signed and encoded on another thread.
-    pub async fn run_publisher(self: Arc<Self>, max_interval: Duration) {
-        let mut pacer = Pacer::new(PUBLISHED_FRAME_COST, max_interval);
-        let mut relayed_realms = RelayedRealms::default();
+    pub async fn run_publisher(self: Arc<Self>) {
         loop {
             self.outbound.publish_request.notified().await;
-            let delay = pacer.compute_delay(Instant::now());
-            if delay >= MIN_SPLIT_DELAY && !relayed_realms.is_empty() {
-                tokio::time::sleep(delay / 2).await;
-                let batches = self.outbound.unpublished.lock().clone();
-                let (context, is_large) = (self.clone(), self.are_batches_large(&batches));
-                let publish = move || context.publish_relayed_realms(&batches, &relayed_realms);
-                relayed_realms = run_by_size(is_large, publish).await.unwrap_or_default();
-            }
-            let delay = pacer.compute_delay(Instant::now());
-            if !delay.is_zero() {
-                tokio::time::sleep(delay).await;
-            }
+            let _hold = self.transport.ticker().hold_tick();
             let batches = std::mem::take(&mut *self.outbound.unpublished.lock());
             let (context, is_large) = (self.clone(), self.are_batches_large(&batches));
-            let started_at = Instant::now();
-            let publish = move || context.publish_batches(&batches, &relayed_realms);
-            let (frame_count, next_relayed_realms) =
-                run_by_size(is_large, publish).await.unwrap_or_default();
-            relayed_realms = next_relayed_realms;
-            pacer.charge_batch(started_at, frame_count);
+            run_by_size(is_large, move || context.publish_batches(&batches)).await;
         }
     }
 
@@ -87,43 +56,11 @@ impl Context {
         })
     }
 
-    fn publish_relayed_realms(
-        self: &Arc<Self>,
-        batches: &[Arc<AppliedBatch>],
-        relayed_realms: &RelayedRealms,
-    ) -> RelayedRealms {
-        let updates =
-            self.merge_batches(batches, |run| relayed_realms.contains_key(&run.head.realm));
-        if self.publish_updates(&updates, Vec::new()) > 0 {
-            self.transport.flush_now();
-        }
-        updates.iter().map(|update| (update.head.realm, update.head.number + 1)).collect()
-    }
-
-    /// Returns the number of streams that received runs, and the realms that now use relays.
-    fn publish_batches(
-        self: &Arc<Self>,
-        batches: &[Arc<AppliedBatch>],
-        relayed_realms: &RelayedRealms,
-    ) -> (usize, RelayedRealms) {
-        let Some(last_batch) = batches.last() else { return Default::default() };
-        let is_unpublished = |run: &AppliedRun| {
-            relayed_realms.get(&run.head.realm).is_none_or(|number| run.head.number >= *number)
-        };
-        let updates = self.merge_batches(batches, is_unpublished);
-        let frame_count = self.publish_updates(&updates, self.list_removed_members(batches));
-        let mut state = self.outbound.state.lock();
-        state.published_cursor = last_batch.change_cursor;
-        let relayed_realms = state.wide_realms.iter().filter(|(_, realm)| realm.has_relays());
-        (frame_count, relayed_realms.map(|(id, _)| (*id, 0)).collect())
-    }
-
-    /// Sends `updates` and then `announcements`. Returns the number of streams that received runs.
-    fn publish_updates(
-        self: &Arc<Self>,
-        updates: &[RealmUpdate],
-        mut announcements: Vec<(RealmHead, OrganizationId)>,
-    ) -> usize {
+    /// Sends the runs of `batches`, and announces heads to those who must pull instead.
+    fn publish_batches(self: &Arc<Self>, batches: &[Arc<AppliedBatch>]) {
+        let Some(last_batch) = batches.last() else { return };
+        let updates = self.merge_batches(batches);
+        let mut announcements = self.list_removed_members(batches);
         let hashes: Vec<_> = updates.iter().map(|update| update.head.commit_hash).collect();
         let certificates = if hashes.is_empty() { None } else { self.certify_commits(&hashes) };
         let certificates = certificates.unwrap_or_default();
@@ -136,9 +73,9 @@ impl Context {
             };
             announcements.extend(skipped.into_iter().map(|peer| (update.head, peer)));
         }
-        let frame_count = self.send_buffers(&mut state.streams);
+        self.send_buffers(&mut state.streams);
         self.announce_heads(&mut state.streams, announcements);
-        frame_count
+        state.published_cursor = last_batch.change_cursor;
     }
 
     /// Lists the organizations that `batches` have removed, each with its realm's head.
@@ -159,17 +96,11 @@ impl Context {
 
     /// Returns one update per realm that has other organizations. Realms with the same audience
     /// are adjacent, so that their certificates share more of the Merkle path.
-    fn merge_batches(
-        &self,
-        batches: &[Arc<AppliedBatch>],
-        is_selected: impl Fn(&AppliedRun) -> bool,
-    ) -> Vec<RealmUpdate> {
+    fn merge_batches(&self, batches: &[Arc<AppliedBatch>]) -> Vec<RealmUpdate> {
         self.refresh_topology();
         let mut updates = HashMap::<RealmId, RealmUpdate>::default();
-        for run in batches
-            .iter()
-            .flat_map(|batch| &batch.runs)
-            .filter(|run| !run.commits.is_empty() && is_selected(run))
+        for run in
+            batches.iter().flat_map(|batch| &batch.runs).filter(|run| !run.commits.is_empty())
         {
             // Imported commits of a former station are already at the members.
             if run.commits[0]

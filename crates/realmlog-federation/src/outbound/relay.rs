@@ -61,10 +61,6 @@ impl WideRealm {
         self.relays_by_target.get(receiver)
     }
 
-    pub fn has_relays(&self) -> bool {
-        !self.plan.is_empty()
-    }
-
     /// Replaces `member`, whose session has ended, if it is a relay.
     pub fn remove_member(&mut self, streams: &mut Streams, member: &OrganizationId) {
         if self.assignments.contains_key(member) {
@@ -221,7 +217,7 @@ impl Context {
         let state = &mut *self.outbound.state.lock();
         if std::mem::take(&mut state.has_relayed_runs) && self.send_buffers(&mut state.streams) > 0
         {
-            self.transport.flush_now();
+            self.transport.ticker().flush_sessions();
         }
     }
 

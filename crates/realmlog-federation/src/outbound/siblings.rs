@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use realmlog_ledger::{AppliedBatch, LedgerBatch};
 use realmlog_protocol::encode;
 
+use super::sibling_readers::SiblingReaders;
 use crate::context::Context;
 use crate::evidence::SharedObject;
 use crate::wire::{AnnouncedHead, ByteMessage, HeadsKind, Message, MessageBuffer};
@@ -25,7 +26,7 @@ struct PendingCopies {
 #[derive(Default)]
 pub(crate) struct SiblingOutbox {
     pending: Mutex<PendingCopies>,
-    is_flush_requested: AtomicBool,
+    pub readers: SiblingReaders,
     /// Whether the mirror has commits from one sibling that the others have not been told of.
     has_unannounced_commits: AtomicBool,
 }
@@ -67,17 +68,9 @@ impl Context {
         }
     }
 
-    /// Sends what other threads than the intake thread have applied, on the next flush tick.
+    /// Sends what was applied outside the intake to siblings and relay targets, on the next tick.
     pub fn request_forwarding(&self) {
-        self.siblings.is_flush_requested.store(true, Ordering::Release);
-        self.transport.request_flush();
-    }
-
-    pub fn forward_if_requested(self: &Arc<Self>) {
-        if self.siblings.is_flush_requested.swap(false, Ordering::AcqRel) {
-            self.flush_relayed_runs();
-            self.flush_sibling_outbox();
-        }
+        self.intake_queue.request_batch();
     }
 
     pub fn flush_sibling_outbox(self: &Arc<Self>) {
@@ -101,8 +94,9 @@ impl Context {
 
     fn send_to_siblings(self: &Arc<Self>, payload: &[u8]) {
         for link in self.list_sibling_links() {
+            let delay = self.siblings.readers.get_copy_delay(link);
             if let Some(stream) = self.outbound.state.lock().streams.get_mut(&link) {
-                stream.send_payload(payload);
+                stream.send_payload_lazily(payload, delay);
                 self.detect_overflow(stream);
             }
         }

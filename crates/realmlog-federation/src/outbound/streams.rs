@@ -4,6 +4,7 @@
 //! it has drained, and the heads that changed meanwhile are announced instead.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use realmlog_ledger::RealmHead;
@@ -42,8 +43,15 @@ pub(super) struct OutboundStream {
 impl OutboundStream {
     /// Closes the session on failure: the dictionary or the cursor would be wrong after a loss.
     pub fn send_payload(&mut self, payload: &[u8]) {
+        self.send_payload_lazily(payload, Duration::ZERO);
+    }
+
+    /// See [`Session::send_lazily`].
+    pub fn send_payload_lazily(&mut self, payload: &[u8], min_delay: Duration) {
         self.has_sent_since_cursor = true;
-        if !self.is_overflowed && self.session.send(STREAM_CHANNEL, payload).is_err() {
+        if !self.is_overflowed
+            && self.session.send_lazily(STREAM_CHANNEL, payload, min_delay).is_err()
+        {
             self.session.close();
         }
     }

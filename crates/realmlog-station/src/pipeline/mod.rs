@@ -12,26 +12,22 @@ pub(crate) mod wire;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub(crate) use intake::register_intake;
 use realmlog_consensus::Priority;
 use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{Rejection, SignedEvent, Timestamp};
+use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
 pub(crate) use responses::ResponsePool;
 use tokio::sync::oneshot;
 
 use self::sequencing::Sequence;
 use crate::node::Node;
-use crate::scheduling::{Batch, CyclePermit, Job, Work, observe_remote_traffic, reject_jobs};
+use crate::scheduling::{Batch, CyclePermit, Job, Work, reject_jobs};
 
 /// A larger cycle, of about 100 events, takes over 1 ms and leaves the async threads.
 const MAX_INLINE_BYTES: usize = 128 << 10;
-
-/// The events that a cycle forwards wait this long for its outcomes and commits, so that all
-/// share one socket write per peer.
-const MAX_FLUSH_DELAY: Duration = Duration::from_millis(8);
 
 /// The events of one cycle by stage. Each list keeps the order of every request.
 #[derive(Default)]
@@ -70,18 +66,22 @@ impl Cycle {
 /// The result of a cycle's read barrier, or `None` if no event needs an admission.
 type AdmissionTime = Option<Result<Timestamp, Rejection>>;
 
-/// Gives every event of `batch` an outcome, or sends it on to another organization.
-pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, mut permit: CyclePermit) {
+/// Gives every event of `batch` an outcome, or sends it on to another organization. With `_hold`,
+/// the forwarded events, the outcomes and the commits share one socket write per peer.
+pub(crate) async fn run_cycle(
+    node: Arc<Node>,
+    mut batch: Batch,
+    mut permit: CyclePermit,
+    _hold: TickHold,
+) {
     node.counters.cycles.add(1);
-    node.transport.delay_flush(MAX_FLUSH_DELAY);
     node.queue.shed_stale_jobs(&mut batch);
     let (batch_bytes, is_long) = (batch.byte_count, batch.byte_count > MAX_INLINE_BYTES);
     let Some(sequence) = prepare_cycle(&node, batch, permit.is_isolated).await else {
-        node.submit_deferred_proposals();
-        return node.transport.flush_now();
+        return node.submit_deferred_proposals();
     };
     if is_long {
-        node.transport.flush_now();
+        node.transport.ticker().flush_sessions();
     }
     let Sequence { proposal, byte_count, waiting } = sequence;
     permit.shrink_to(byte_count);
@@ -93,7 +93,6 @@ pub(crate) async fn run_cycle(node: Arc<Node>, mut batch: Batch, mut permit: Cyc
     let job_node = node.clone();
     let answer = move || receipts::answer_events(&job_node, result, waiting);
     node.workers.run_job(is_long, answer).await;
-    node.transport.flush_now();
 }
 
 /// Verifies `batch` during its read barrier, and then calls [`route_cycle`].
@@ -143,7 +142,6 @@ fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
 
 /// Admits the verified events, forwards those of other stations, and returns those to order here.
 fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> Option<Sequence> {
-    let source = cycle.verified_entries.first().map(|job| job.item.get_bundle().get_organization());
     let mut messages = Vec::new();
     let load_evidence = |time| verification::load_event_evidence(node, &cycle).map(|_| time);
     match time.map(|result| result.and_then(load_evidence)) {
@@ -156,10 +154,6 @@ fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> Optio
             reject_jobs(cycle.verified_events.drain(..), &rejection);
         }
         None => {}
-    }
-    let largest_message = messages.iter().max_by_key(|message| message.jobs.len());
-    if let Some(peer) = source.or(largest_message.map(|message| message.route.organization)) {
-        observe_remote_traffic(node, peer);
     }
     messages.into_iter().for_each(|message| forwarding::send_message(node, message));
     sequencing::build_sequence(node, cycle.verified_entries, cycle.lookups)

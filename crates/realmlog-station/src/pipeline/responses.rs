@@ -1,7 +1,7 @@
 //! Turns the responses of other organizations into outcomes.
 //!
 //! One response holds few receipts, but costs a signature check and a write to each client's socket.
-//! So under load, responses with latency to spare wait briefly to be handled together.
+//! So all that one tick has read are handled together.
 
 use std::sync::Arc;
 
@@ -9,10 +9,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use realmlog_protocol::{ErrorCode, Outcome, decode};
 use realmlog_transport::TransportError;
-use tokio::time::{Instant, sleep_until};
 
 use super::foreign_receipts::replace_invalid_receipts;
-use super::forwarding::{Class, Message, Outbound, describe_failure, retry_later};
+use super::forwarding::{Message, Outbound, describe_failure, retry_later};
 use crate::node::Node;
 
 /// Verifying more receipts than this costs more than waking a worker.
@@ -20,27 +19,16 @@ const MAX_INLINE_RECEIPTS: usize = 64;
 
 type Response = (Message, Result<Bytes, TransportError>);
 
-/// The responses that wait, and when they are due. Their events hold a share of the queue's budget.
+/// The responses that wait. Their events hold a share of the queue's budget.
 #[derive(Default)]
-pub(crate) struct ResponsePool(Mutex<(Vec<Response>, Option<Instant>)>);
+pub(crate) struct ResponsePool(Mutex<Vec<Response>>);
 
 impl ResponsePool {
-    /// Returns whether `deadline` is now the earliest.
-    fn add_response(&self, response: Response, deadline: Instant) -> bool {
-        let (responses, earliest_deadline) = &mut *self.0.lock();
+    /// Returns whether `response` is the first, whose task must handle all.
+    fn add_response(&self, response: Response) -> bool {
+        let mut responses = self.0.lock();
         responses.push(response);
-        let is_earliest = earliest_deadline.is_none_or(|earliest| deadline < earliest);
-        if is_earliest {
-            *earliest_deadline = Some(deadline);
-        }
-        is_earliest
-    }
-
-    /// Returns `None` if a response with an earlier deadline has taken over the pool.
-    fn take_responses(&self, deadline: Instant) -> Option<Vec<Response>> {
-        let (responses, earliest_deadline) = &mut *self.0.lock();
-        earliest_deadline.take_if(|earliest| *earliest == deadline)?;
-        Some(std::mem::take(responses))
+        responses.len() == 1
     }
 }
 
@@ -50,19 +38,11 @@ pub(super) async fn handle_response(
     message: Message,
     result: Result<Bytes, TransportError>,
 ) {
-    let now = Instant::now();
-    let age = message.jobs.iter().map(|job| job.slot.get_age(now)).max().unwrap_or_default();
-    let deadline = match message.route.class {
-        Class::Content => now + node.pacing.compute_response_delay(now, age),
-        Class::Urgent | Class::Relay => now,
-    };
-    if !node.response_pool.add_response((message, result), deadline) {
+    if !node.response_pool.add_response((message, result)) {
         return;
     }
-    if deadline > now {
-        sleep_until(deadline).await;
-    }
-    let Some(responses) = node.response_pool.take_responses(deadline) else { return };
+    let _hold = node.transport.ticker().join_tick().await;
+    let responses = std::mem::take(&mut *node.response_pool.0.lock());
     let event_count: usize = responses.iter().map(|(message, _)| message.jobs.len()).sum();
     match event_count > MAX_INLINE_RECEIPTS {
         true => node.workers.clone().spawn_job(move || deliver_responses(&node, responses)),

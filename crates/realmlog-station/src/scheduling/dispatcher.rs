@@ -1,13 +1,13 @@
-//! Takes requests from the queue and starts cycles, as often as pacing and their limit allow.
+//! Takes requests from the queue and starts cycles, as often as the tick and their limit allow.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use realmlog_transport::Ticker;
 use tokio::time::{Instant, timeout_at};
 
-use super::wake_ups::set_next_cycle_time;
+use super::Batch;
 use super::work_queue::{MIN_CYCLE_BYTES, QueueState};
-use super::{Batch, Pacing};
 use crate::node::Node;
 use crate::pipeline::run_cycle;
 
@@ -16,7 +16,7 @@ const URGENT_CYCLE_COUNT: usize = 2;
 /// After this long without a new cycle, the running ones count as stalled, as by a slow fsync.
 const STALL_DURATION: Duration = Duration::from_millis(25);
 const MAX_STALLED_CYCLES: usize = 64;
-/// Without remote traffic, this many cycles may share the bytes that full ones would hold.
+/// On a node that is not paced, this many cycles may share the bytes that full ones would hold.
 const MAX_LOCAL_CYCLES: usize = 24;
 /// Such a cycle waits until it holds one part in this many of the running bytes.
 const LOCAL_CYCLE_DIVISOR: usize = 12;
@@ -52,10 +52,8 @@ impl Drop for CyclePermit {
             true => state.has_isolated_cycle = false,
             false => state.shared_cycle_count -= 1,
         }
-        let is_between_cycles =
-            state.shared_cycle_count == 0 && state.lanes.get_content_bytes() > 0;
         drop(state);
-        if may_unblock_cycle || is_between_cycles {
+        if may_unblock_cycle {
             self.node.queue.changed.notify_one();
         }
     }
@@ -67,7 +65,7 @@ fn get_max_content_cycles(node: &Node) -> usize {
     (3 * node.config.get_worker_count() - 2).min(8)
 }
 
-/// Returns the content that starts a cycle while no interval applies. Starting one whenever the limit
+/// Returns the content that starts a cycle on a node that is not paced. Starting one whenever the limit
 /// allows would give a few tiny cycles and one large one, and leave the stages idle in turn.
 fn compute_min_local_bytes(state: &QueueState) -> usize {
     let overhead_bytes = state.shared_cycle_count.saturating_sub(1) * CYCLE_OVERHEAD_BYTES;
@@ -77,19 +75,18 @@ fn compute_min_local_bytes(state: &QueueState) -> usize {
 enum Decision {
     Start { batch: Batch, is_isolated: bool },
     WaitUntil(Instant),
+    WaitForTick,
     WaitForChange,
 }
 
 struct Dispatcher {
     max_content_cycles: usize,
-    has_delayed: bool,
     last_start_time: Instant,
 }
 
 impl Dispatcher {
-    fn decide_next_step(&mut self, state: &mut QueueState, pacing: &Pacing) -> Decision {
+    fn decide_next_step(&mut self, state: &mut QueueState, ticker: &Ticker) -> Decision {
         state.awaited_bytes = None;
-        set_next_cycle_time(None);
         if !state.has_isolated_cycle
             && let Some(batch) = state.lanes.take_isolated_batch(MIN_CYCLE_BYTES)
         {
@@ -103,7 +100,7 @@ impl Dispatcher {
                 && state.shared_cycle_count < MAX_STALLED_CYCLES
                 && (content_bytes > 0 || state.lanes.has_urgent_request())
         });
-        let is_local = !pacing.has_remote_traffic(now);
+        let is_local = !ticker.is_paced();
         let may_exceed_limit = is_local && state.shared_cycle_count < MAX_LOCAL_CYCLES;
         let may_start = |max_count| {
             state.shared_cycle_count < max_count
@@ -115,12 +112,9 @@ impl Dispatcher {
         if !has_content && !has_urgent {
             return stall_time.map_or(Decision::WaitForChange, Decision::WaitUntil);
         }
-        let (delay, is_full) =
-            (pacing.compute_delay(now), has_content && content_bytes >= state.cycle_bytes);
-        if !delay.is_zero() && !is_full {
-            self.has_delayed = true;
-            set_next_cycle_time((state.shared_cycle_count == 0).then(|| now + delay));
-            return Decision::WaitUntil(now + delay);
+        let is_full = has_content && content_bytes >= state.cycle_bytes;
+        if !is_full && !ticker.is_due() {
+            return Decision::WaitForTick;
         }
         if is_local && !has_urgent && !is_full {
             let required_bytes = compute_min_local_bytes(state);
@@ -133,10 +127,6 @@ impl Dispatcher {
         let batch = state.lanes.take_batch(state.cycle_bytes, has_content);
         state.shared_cycle_count += 1;
         self.last_start_time = now;
-        match std::mem::take(&mut self.has_delayed) && !is_full && batch.has_one_request() {
-            true => pacing.refill_bucket(now),
-            false => pacing.charge_cycle(now),
-        }
         Decision::Start { batch, is_isolated: false }
     }
 }
@@ -144,20 +134,27 @@ impl Dispatcher {
 /// Starts cycles until the task is aborted.
 pub(crate) async fn run_dispatcher(node: Arc<Node>) {
     let max_content_cycles = get_max_content_cycles(&node);
-    let mut dispatcher =
-        Dispatcher { max_content_cycles, has_delayed: false, last_start_time: Instant::now() };
+    let mut dispatcher = Dispatcher { max_content_cycles, last_start_time: Instant::now() };
+    let ticker = node.transport.ticker();
+    let mut joined_tick = None;
     loop {
-        let decision = dispatcher.decide_next_step(&mut node.queue.state.lock(), &node.pacing);
+        let decision = dispatcher.decide_next_step(&mut node.queue.state.lock(), ticker);
+        let hold = joined_tick.take().filter(|_| matches!(decision, Decision::Start { .. }));
         match decision {
             Decision::Start { batch, is_isolated } => {
                 let byte_count = batch.byte_count;
                 node.queue.state.lock().running_bytes += byte_count;
                 let permit = CyclePermit { node: node.clone(), byte_count, is_isolated };
-                tokio::spawn(run_cycle(node.clone(), batch, permit));
+                let hold = hold.unwrap_or_else(|| ticker.hold_tick());
+                tokio::spawn(run_cycle(node.clone(), batch, permit, hold));
             }
             Decision::WaitUntil(start_time) => {
                 drop(timeout_at(start_time, node.queue.changed.notified()).await)
             }
+            Decision::WaitForTick => tokio::select! {
+                hold = ticker.join_tick() => joined_tick = Some(hold),
+                () = node.queue.changed.notified() => {}
+            },
             Decision::WaitForChange => node.queue.changed.notified().await,
         }
     }

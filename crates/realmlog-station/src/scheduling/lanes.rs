@@ -24,11 +24,6 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    pub fn has_one_request(&self) -> bool {
-        let direct_requests = self.events.iter().filter(|job| job.slot.is_first());
-        direct_requests.take(2).count() + self.requests.len() == 1
-    }
-
     /// Returns whether any event awaits an admission by this organization.
     pub fn needs_admission(&self) -> bool {
         let mut jobs = self.requests.iter().flat_map(|request| &request.jobs);

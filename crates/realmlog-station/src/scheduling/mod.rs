@@ -1,21 +1,18 @@
-//! The leader's bounded, fair queue, and the pacing that turns it into cycles.
+//! The leader's bounded, fair queue, and the dispatcher that turns it into cycles.
 
 mod budget;
 mod dispatcher;
 mod fair_queue;
 mod lanes;
-mod pacing;
 mod request;
 mod send_window;
 mod sender;
 mod suspects;
-mod wake_ups;
 mod work_queue;
 
 pub(crate) use budget::Budget;
 pub(crate) use dispatcher::{CyclePermit, run_dispatcher};
 pub(crate) use lanes::Batch;
-pub(crate) use pacing::{Pacing, observe_remote_traffic, register_probe_handler};
 pub use request::encode_outcomes;
 pub(crate) use request::{
     Job, OutcomeHandler, Reply, Request, Slot, Work, estimate_event_bytes, estimate_job_bytes,
@@ -24,5 +21,4 @@ pub(crate) use request::{
 pub(crate) use send_window::{SendWindows, apply_send_window};
 pub use sender::ClientId;
 pub(crate) use sender::{Party, Sender};
-pub use wake_ups::coalesce_wake_ups;
 pub(crate) use work_queue::{MAX_REQUEST_BYTES, WorkQueue};

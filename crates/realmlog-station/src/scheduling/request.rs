@@ -190,11 +190,6 @@ impl Slot {
         now - self.arrival_time
     }
 
-    /// Returns whether this is the first event of its request.
-    pub fn is_first(&self) -> bool {
-        self.index == 0
-    }
-
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
     }

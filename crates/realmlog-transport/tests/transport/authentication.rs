@@ -3,7 +3,7 @@
 use realmlog_protocol::{KeyEpoch, Signable, SigningKey, StationCertificate, StationIdentity};
 use realmlog_transport::testing::TestNetwork;
 use realmlog_transport::{
-    DEFAULT_MAX_FLUSH_INTERVAL, DirectoryEntry, DirectoryError, Link, Transport, TransportConfig,
+    DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry, DirectoryError, Link, Transport, TransportConfig,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -36,7 +36,7 @@ async fn organization_without_membership_is_refused() {
         entry: get_own_entry(&other_member[0]),
         station_key,
         consortium_key: realmlog_protocol::VerifyingKey::parse(&consortium_key.public_key()).ok(),
-        max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+        max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
     })
     .unwrap();
     outsider.directory().insert_entry(get_own_entry(&alpha[0])).unwrap();
@@ -167,7 +167,7 @@ async fn second_rotation_from_one_root_key_is_neither_stored_nor_connected() {
         entry: entries[1].clone(),
         station_key,
         consortium_key: realmlog_protocol::VerifyingKey::parse(&consortium_key.public_key()).ok(),
-        max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
+        max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
     })
     .unwrap();
     conflicting_node.directory().insert_entry(get_own_entry(&alpha[0])).unwrap();

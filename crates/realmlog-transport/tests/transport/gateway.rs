@@ -1,9 +1,9 @@
-//! Organization links and the flush tick.
+//! Organization links and the tick.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use realmlog_transport::testing::TestNetwork;
+use realmlog_transport::{LinkFaults, LinkRule};
 
 use crate::support::*;
 
@@ -63,19 +63,35 @@ async fn simultaneous_dials_leave_one_connection_per_pair() {
 }
 
 #[tokio::test]
-async fn frames_of_a_flush_hook_leave_on_the_same_tick() {
+async fn frames_arrive_in_order_while_pacing_starts_and_ends() {
     let network = TestNetwork::new();
     let (alpha, _) = start_organization(&network, "alpha", 1);
     let (beta, recorders) = start_organization(&network, "beta", 1);
     let session = connect_stable(&alpha[0], get_organization_link(&beta[0])).await;
-    let pending = Arc::new(Mutex::new(vec![b"first", b"other"]));
-    alpha[0].add_flush_hook(move || {
-        pending.lock().drain(..).for_each(|payload| session.send(CHANNEL, payload).unwrap());
-    });
-    let tick_count = alpha[0].get_counters().flush_ticks;
-    alpha[0].request_flush();
-    wait_until("both frames arrive", || recorders[0].list_payloads().len() == 2).await;
-    assert_eq!(alpha[0].get_counters().flush_ticks, tick_count + 1);
+    let delay = LinkRule { delay_ms: 20.0, ..LinkRule::default() };
+    alpha[0].set_faults(LinkFaults { rules: vec![delay], ..LinkFaults::default() });
+    let (mut expected, nodes) = (Vec::new(), [&alpha[0], &beta[0]]);
+
+    while !nodes.iter().all(|node| node.ticker().is_paced()) {
+        assert!(expected.len() < 10_000, "the load has not started the pacing");
+        expected.push(vec![expected.len() as u8; 16 << 10]);
+        session.send(CHANNEL, &expected[expected.len() - 1]).unwrap();
+        // The receiver measures its round trip only when it sends too.
+        beta[0].send(get_organization_link(&alpha[0]), CHANNEL, b"reply").unwrap();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    // One frame fills the socket, and one may wait for longer than the pacing lasts.
+    expected.extend([vec![1; 12 << 20], vec![2]]);
+    session.send(CHANNEL, &expected[expected.len() - 2]).unwrap();
+    session.wait_until_queue_below(1).await.unwrap();
+    session.send_lazily(CHANNEL, &[2], Duration::from_secs(3600)).unwrap();
+
+    wait_until("all frames arrive", || recorders[0].list_payloads().len() == expected.len()).await;
+    assert!(recorders[0].list_payloads() == expected);
+    wait_until("the pacing ends", || !nodes.iter().any(|node| node.ticker().is_paced())).await;
+    session.send(CHANNEL, b"idle").unwrap();
+    wait_until("a later frame arrives", || recorders[0].list_payloads().len() > expected.len())
+        .await;
 }
 
 #[tokio::test]

@@ -1,0 +1,126 @@
+//! Derives the interval between ticks from a gateway's load and its distance from its peers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// What a socket read or write counts for beside its bytes.
+pub(super) const BYTES_PER_SOCKET_CALL: usize = 512;
+/// A node that is not paced reviews its load after this much traffic.
+pub(super) const REVIEW_BYTES: usize = 16 << 10;
+/// The load is an exponential average with this time constant.
+const LOAD_WINDOW: Duration = Duration::from_millis(500);
+/// Pacing starts at this many bytes per second, about 100 events, and ends below half of it. One
+/// client that waits for each answer from a distant station stays below it.
+const MIN_PACED_LOAD: f64 = 200_000.0;
+/// However near its peers are, a node's interval is at least its load divided by this: 1 ms for each
+/// 2 MB/s. A client that waits for each answer causes too little load to be slowed down.
+const LOAD_PER_INTERVAL_SECOND: f64 = 2e9;
+/// The aim for a round trip plus three intervals, which is the most that a commit takes.
+const LATENCY_BUDGET: Duration = Duration::from_millis(130);
+/// A shorter interval would cost more for its timer than it saves.
+const MIN_INTERVAL: Duration = Duration::from_millis(2);
+const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) struct IntervalPolicy {
+    max_interval: Duration,
+    /// In bytes per second.
+    load: f64,
+    updated_at: Instant,
+    is_loaded: bool,
+    round_trips: VecDeque<Duration>,
+    median_round_trip: Duration,
+    next_probe_at: Instant,
+}
+
+impl IntervalPolicy {
+    pub fn new(max_interval: Duration, now: Instant) -> Self {
+        Self {
+            max_interval,
+            load: 0.0,
+            updated_at: now,
+            is_loaded: false,
+            round_trips: VecDeque::new(),
+            median_round_trip: Duration::ZERO,
+            next_probe_at: now,
+        }
+    }
+
+    /// Adds the traffic since the last call. Returns `None` if the node should react at once.
+    pub fn update_interval(&mut self, traffic_bytes: usize, now: Instant) -> Option<Duration> {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.load = self.load * (-elapsed.div_duration_f64(LOAD_WINDOW)).exp()
+            + traffic_bytes as f64 / LOAD_WINDOW.as_secs_f64();
+        self.is_loaded = self.load >= MIN_PACED_LOAD / if self.is_loaded { 2.0 } else { 1.0 };
+        let by_load = Duration::from_secs_f64(self.load / LOAD_PER_INTERVAL_SECOND);
+        let interval = compute_interval(self.median_round_trip, by_load).min(self.max_interval);
+        (self.is_loaded && interval >= MIN_INTERVAL).then_some(interval)
+    }
+
+    /// Returns whether to measure a round trip now. An idle node needs none.
+    pub fn claim_probe(&mut self, now: Instant) -> bool {
+        let is_due = self.is_loaded && now >= self.next_probe_at;
+        if is_due {
+            self.next_probe_at = now + PROBE_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+        self.round_trips.push_front(round_trip);
+        let mut sorted = Vec::from(self.round_trips.clone());
+        sorted.sort_unstable();
+        self.median_round_trip = sorted[(sorted.len() - 1) / 2];
+    }
+}
+
+/// A client pays `round_trip` anyway, so waiting for a part of it costs little, as far as the latency
+/// budget allows. Below a sixth of `round_trip`, more ticks would save a client almost nothing.
+fn compute_interval(round_trip: Duration, by_load: Duration) -> Duration {
+    let budgeted = LATENCY_BUDGET.saturating_sub(round_trip) / 3;
+    budgeted.min((round_trip * 3 / 4).max(by_load)).max(round_trip / 6)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// Returns the interval after two seconds of `bytes_per_second`.
+    fn apply_load(policy: &mut IntervalPolicy, bytes_per_second: usize) -> Option<Duration> {
+        let update = |_| {
+            policy.update_interval(bytes_per_second / 100, policy.updated_at + 10 * MILLISECOND)
+        };
+        (0..200).map(update).fold(None, |_, interval| interval)
+    }
+
+    #[test]
+    fn pacing_starts_under_load_and_ends_after_it() {
+        let mut policy = IntervalPolicy::new(25 * MILLISECOND, Instant::now());
+        policy.record_round_trip(40 * MILLISECOND);
+        assert_eq!(apply_load(&mut policy, 150_000), None);
+        assert_eq!(apply_load(&mut policy, 300_000), Some(25 * MILLISECOND));
+        assert_eq!(apply_load(&mut policy, 150_000), Some(25 * MILLISECOND));
+        assert_eq!(apply_load(&mut policy, 50_000), None);
+    }
+
+    #[test]
+    fn near_peers_are_paced_only_under_heavy_load() {
+        let mut policy = IntervalPolicy::new(25 * MILLISECOND, Instant::now());
+        policy.record_round_trip(MILLISECOND);
+        assert_eq!(apply_load(&mut policy, 1_000_000), None);
+        assert_eq!(apply_load(&mut policy, 20_000_000).unwrap().as_millis(), 9);
+    }
+
+    #[test]
+    fn interval_follows_the_round_trip_within_the_latency_budget() {
+        for (round_trip_ms, expected_ms) in [(8, 6), (40, 30), (70, 20), (120, 20)] {
+            let interval = compute_interval(round_trip_ms * MILLISECOND, Duration::ZERO);
+            assert_eq!(interval, expected_ms * MILLISECOND);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The tick, which paces all of a gateway's work for other organizations.
+//!
+//! A wake-up, a Raft round and a socket write cost about the same for one event as for fifty. An
+//! idle node reacts to each arrival at once. A loaded node is *paced*: once per interval it reads its
+//! [`TickSocket`]s, opens a tick, lets the tasks that have work finish it, and then writes once to
+//! each peer. See `journal/tick.md`.
+
+mod interval;
+mod round_trip;
+mod socket;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use self::interval::IntervalPolicy;
+pub(crate) use self::round_trip::{PROBE_CHANNEL, answer_probes};
+use self::socket::DeferredSockets;
+pub use self::socket::TickSocket;
+use crate::session::Session;
+
+/// The longest interval between two ticks, unless configured otherwise.
+pub const DEFAULT_MAX_TICK_INTERVAL: Duration = Duration::from_millis(30);
+/// The delay that lets a lazy frame wait for one more tick.
+pub const UNTIL_NEXT_TICK: Duration = Duration::from_nanos(1);
+/// The longest that a tick stays open, so that a slow fsync does not delay all output.
+const MAX_OPEN_DURATION: Duration = Duration::from_millis(8);
+
+/// A node's tick. Clones share it.
+#[derive(Clone)]
+pub struct Ticker(Arc<Shared>);
+
+struct Shared {
+    policy: Mutex<IntervalPolicy>,
+    sockets: DeferredSockets,
+    /// The bytes on organization links since the policy last saw them.
+    traffic_bytes: AtomicUsize,
+    is_paced: AtomicBool,
+    is_open: AtomicBool,
+    opened: Notify,
+    hold_count: AtomicUsize,
+    /// Ends the wait of an idle node for work, and that of an open tick for its holds.
+    wakeup: Notify,
+    scheduled_sessions: Mutex<Vec<Session>>,
+    lazy_sessions: Mutex<Vec<(Session, Instant)>>,
+    tick_count: AtomicU64,
+}
+
+/// Keeps the tick open, so that the holder's output shares the tick's socket writes.
+#[must_use = "the tick may end as soon as this is dropped"]
+pub struct TickHold(Ticker);
+
+impl Drop for TickHold {
+    fn drop(&mut self) {
+        let shared = &self.0.0;
+        if shared.hold_count.fetch_sub(1, Ordering::SeqCst) == 1 {
+            shared.wakeup.notify_one();
+        }
+        // Work that has missed its tick does not wait for the next one.
+        if !shared.is_open.load(Ordering::SeqCst) {
+            self.0.flush_sessions();
+        }
+    }
+}
+
+impl Ticker {
+    pub(crate) fn new(max_interval: Duration) -> Self {
+        Self(Arc::new(Shared {
+            policy: Mutex::new(IntervalPolicy::new(max_interval, Instant::now())),
+            sockets: DeferredSockets::default(),
+            traffic_bytes: AtomicUsize::new(0),
+            is_paced: AtomicBool::new(false),
+            is_open: AtomicBool::new(false),
+            opened: Notify::new(),
+            hold_count: AtomicUsize::new(0),
+            wakeup: Notify::new(),
+            scheduled_sessions: Mutex::default(),
+            lazy_sessions: Mutex::default(),
+            tick_count: AtomicU64::new(0),
+        }))
+    }
+
+    /// Returns whether work waits for ticks.
+    pub fn is_paced(&self) -> bool {
+        self.0.is_paced.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether work may start now: in an open tick, or at any time on an idle node.
+    pub fn is_due(&self) -> bool {
+        !self.is_paced() || self.0.is_open.load(Ordering::SeqCst)
+    }
+
+    /// Waits until [`Self::is_due`], and holds that tick.
+    pub async fn join_tick(&self) -> TickHold {
+        let opened = self.0.opened.notified();
+        if !self.is_due() {
+            opened.await;
+        }
+        self.hold_tick()
+    }
+
+    /// Holds the open tick without waiting for one. Between ticks, output leaves when the hold ends.
+    pub fn hold_tick(&self) -> TickHold {
+        self.0.hold_count.fetch_add(1, Ordering::SeqCst);
+        TickHold(self.clone())
+    }
+
+    /// Writes the queued frames of all organization links now.
+    pub fn flush_sessions(&self) {
+        let sessions = std::mem::take(&mut *self.0.scheduled_sessions.lock());
+        sessions.iter().for_each(Session::start_flush);
+    }
+
+    pub(crate) fn schedule_session(&self, session: Session) {
+        self.0.scheduled_sessions.lock().push(session);
+        if !self.is_paced() {
+            self.0.wakeup.notify_one();
+        }
+    }
+
+    pub(crate) fn schedule_lazy_session(&self, session: Session, deadline: Instant) {
+        self.0.lazy_sessions.lock().push((session, deadline));
+        if !self.is_paced() {
+            self.0.wakeup.notify_one();
+        }
+    }
+
+    fn flush_lazy_sessions(&self, tick_time: Instant) {
+        self.0.lazy_sessions.lock().retain(|(session, deadline)| {
+            let is_queued = session.has_lazy_frames(*deadline);
+            let is_due = *deadline <= tick_time || !self.is_paced();
+            if is_queued && is_due {
+                session.start_flush();
+            }
+            is_queued && !is_due
+        });
+    }
+
+    /// Counts one socket read or write on an organization link towards the node's load.
+    pub(crate) fn record_traffic(&self, byte_count: usize) {
+        let weight = byte_count + interval::BYTES_PER_SOCKET_CALL;
+        let total = self.0.traffic_bytes.fetch_add(weight, Ordering::Relaxed);
+        if total >= interval::REVIEW_BYTES && !self.is_paced() {
+            self.0.wakeup.notify_one();
+        }
+    }
+
+    pub(crate) fn get_tick_count(&self) -> u64 {
+        self.0.tick_count.load(Ordering::Relaxed)
+    }
+
+    /// Drops the sessions, which refer back to this ticker, and ends the pacing.
+    pub(crate) fn stop(&self) {
+        self.set_paced(false);
+        self.0.scheduled_sessions.lock().clear();
+        self.0.lazy_sessions.lock().clear();
+    }
+
+    fn set_paced(&self, is_paced: bool) {
+        if self.0.is_paced.swap(is_paced, Ordering::SeqCst) && !is_paced {
+            self.0.sockets.wake_all();
+            self.0.opened.notify_waiters();
+            self.0.wakeup.notify_one();
+        }
+    }
+
+    pub(crate) async fn run_ticks(self) {
+        let (shared, mut started_at) = (&self.0, Instant::now());
+        loop {
+            let traffic_bytes = shared.traffic_bytes.swap(0, Ordering::Relaxed);
+            let interval = shared.policy.lock().update_interval(traffic_bytes, Instant::now());
+            self.set_paced(interval.is_some());
+            match interval {
+                Some(interval) => {
+                    started_at = (started_at + interval).max(Instant::now());
+                    sleep_until(started_at).await;
+                    shared.sockets.wake_readable();
+                    yield_now().await;
+                }
+                None => {
+                    shared.wakeup.notified().await;
+                    started_at = Instant::now();
+                }
+            }
+            self.run_tick(interval.unwrap_or(Duration::MAX).min(MAX_OPEN_DURATION)).await;
+            self.flush_lazy_sessions(started_at);
+        }
+    }
+
+    async fn run_tick(&self, max_duration: Duration) {
+        let (shared, deadline) = (&self.0, Instant::now() + max_duration);
+        shared.is_open.store(true, Ordering::SeqCst);
+        shared.opened.notify_waiters();
+        loop {
+            // The tasks that were woken take their holds meanwhile.
+            yield_now().await;
+            if shared.hold_count.load(Ordering::SeqCst) == 0
+                || timeout_at(deadline, shared.wakeup.notified()).await.is_err()
+            {
+                break;
+            }
+        }
+        shared.is_open.store(false, Ordering::SeqCst);
+        shared.tick_count.fetch_add(1, Ordering::Relaxed);
+        round_trip::probe_if_due(self, &shared.scheduled_sessions.lock());
+        self.flush_sessions();
+    }
+}
