@@ -55,6 +55,8 @@ pub trait NodeView: Send + Sync + 'static {
     fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, Vec<Denial>>;
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
+    /// Returns why `realm` has been unable to commit or catch up for some time, if it has.
+    fn get_stall_reason(&self, realm: &RealmId) -> Option<String>;
     /// Applies the commits that the node has received and deferred. Called before each read.
     fn prepare_for_read(&self) -> BoxFuture<'_, ()>;
     /// Waits until a restarted node has caught up in `realm`, or in all realms if it is `None`.

@@ -117,6 +117,10 @@ impl NodeView for Node {
         })
     }
 
+    fn get_stall_reason(&self, realm: &RealmId) -> Option<String> {
+        self.stalls.get_stall(realm).map(|stall| stall.cause)
+    }
+
     fn get_leader_url(&self) -> Option<String> {
         let leader = NodeId { index: self.transport.gateway()?, ..self.transport.local_node() };
         Some(self.transport.directory().get_address(leader)?.client_url)

@@ -49,6 +49,10 @@ struct StallState {
 pub(crate) struct Stalls(Mutex<StallState>);
 
 impl Stalls {
+    pub fn get_stall(&self, realm: &RealmId) -> Option<Stall> {
+        self.0.lock().stalls.get(realm).cloned()
+    }
+
     pub fn list_stalls(&self) -> BTreeMap<RealmId, Stall> {
         self.0.lock().stalls.clone()
     }

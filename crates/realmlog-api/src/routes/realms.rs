@@ -143,8 +143,9 @@ fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result
     let name =
         source.get_descriptor(id.get_root_circle())?.ok().map(|descriptor| descriptor.name.clone());
     let stop_reason = source.api.node.check_realm(&id).err();
+    let stall_reason = source.api.node.get_stall_reason(&id);
     let is_pending = source.is_pending(bundle)?;
-    Ok(RealmView { id, name, is_pending, role, head, settings, stop_reason })
+    Ok(RealmView { id, name, is_pending, role, head, settings, stop_reason, stall_reason })
 }
 
 /// Returns a realm's newest commit on this node.

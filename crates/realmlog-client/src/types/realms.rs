@@ -117,6 +117,9 @@ pub struct RealmView {
     /// Why the node accepts no more commits of the realm, so that `head` may be stale.
     #[schema(value_type = Option<super::RejectionSchema>)]
     pub stop_reason: Option<Rejection>,
+    /// Why the realm has been unable to commit or catch up for at least 10 s. The node keeps retrying.
+    #[serde(default)]
+    pub stall_reason: Option<String>,
 }
 
 /// A circle of which the caller's person is a member.

@@ -10,7 +10,9 @@ use realmlog_protocol::{Action, OrganizationId, Predecessor, require};
 use serde_json::json;
 
 use super::Session;
-use crate::output::{format_fields, format_name, format_table, format_time, shorten_id};
+use crate::output::{
+    escape_text, format_fields, format_name, format_table, format_time, shorten_id,
+};
 use crate::station::TransferAcceptance;
 
 #[derive(Subcommand)]
@@ -131,10 +133,11 @@ async fn accept_realm(reference: &str, client: &Client, session: &Session) -> Re
 async fn list_realms(client: &Client, session: &Session) -> Result<()> {
     let (realms, directory) = tokio::try_join!(client.list_realms(), client.list_organizations())?;
     let rows = realms.iter().map(
-        |RealmView { id, name, is_pending, role, head, settings, stop_reason }| {
+        |RealmView { id, name, is_pending, role, head, settings, stop_reason, stall_reason }| {
             let state = match stop_reason {
                 _ if *is_pending => "pending",
                 Some(_) => "stopped",
+                None if stall_reason.is_some() => "stalled",
                 None if settings.closed => "closed",
                 None => "open",
             };
@@ -149,7 +152,13 @@ async fn list_realms(client: &Client, session: &Session) -> Result<()> {
             ]
         },
     );
-    let table = format_table(["NAME", "ID", "ROLE", "STATION", "STATE", "EVENTS"], rows);
+    let mut table = format_table(["NAME", "ID", "ROLE", "STATION", "STATE", "EVENTS"], rows);
+    for RealmView { id, stop_reason, stall_reason, .. } in &realms {
+        let stop_reason = stop_reason.as_ref().map(|reason| &reason.message);
+        if let Some(reason) = stop_reason.or(stall_reason.as_ref()) {
+            table += &format!("\n{}: {}", shorten_id(id), escape_text(reason));
+        }
+    }
     session.output.print(&json!({ "realms": realms }), table)
 }
 
@@ -173,7 +182,8 @@ async fn show_realm(reference: &str, client: &Client, session: &Session) -> Resu
         ("continues", format!("{realm} at commit {commit_number}"))
     });
     let stop_reason = view.stop_reason.as_ref().map(|reason| ("stopped", reason.message.clone()));
-    let fields = fields.into_iter().chain(predecessor).chain(stop_reason);
+    let stall_reason = view.stall_reason.clone().map(|reason| ("stalled", reason));
+    let fields = fields.into_iter().chain(predecessor).chain(stop_reason).chain(stall_reason);
     session.output.print(&view, format_fields(fields))
 }
 

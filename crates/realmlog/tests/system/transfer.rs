@@ -284,6 +284,11 @@ async fn stalled_transfer_is_reported_with_its_cause_until_it_completes() {
 
     wait_for_count(1).await;
     cli.assert_failure(&doctor, &format!("{realm} is stalled")).await;
+    let arguments =
+        format!("realm list --credential member.json --endpoint {}", next.node(0).client_url());
+    let table =
+        String::from_utf8(cli.build_command(&arguments).output().await.unwrap().stdout).unwrap();
+    assert!(table.contains("has not sent all bodies"), "{table}");
 
     partners.federation.heal_partitions().await.unwrap();
     wait_for_count(0).await;
