@@ -27,6 +27,13 @@ pub struct HistoryRequest {
     pub include_bodies: bool,
 }
 
+impl HistoryRequest {
+    /// Returns what an entry counts toward `max_bytes`.
+    pub fn estimate_entry_bytes(body_length: usize) -> usize {
+        ENTRY_BYTES_ESTIMATE + body_length
+    }
+}
+
 /// Consecutive commits that end at a commit that has or can get a certificate.
 #[derive(Clone, Debug)]
 pub struct HistoryPage {
@@ -251,8 +258,9 @@ impl RealmReader<'_> {
             }
             for entry in chunk.into_located_entries() {
                 let body = if include_bodies { self.read_body(&entry)? } else { None };
-                decoded.byte_count +=
-                    ENTRY_BYTES_ESTIMATE + body.as_ref().map_or(0, |body| body.content.len());
+                decoded.byte_count += HistoryRequest::estimate_entry_bytes(
+                    body.as_ref().map_or(0, |body| body.content.len()),
+                );
                 bodies.push(body);
                 decoded.commit.entries.push(entry.stored.entry);
             }

@@ -18,12 +18,13 @@ use realmlog_testkit::Organization;
 use crate::clock::get_time;
 use crate::model::Micros;
 use crate::session::report_progress;
-use crate::verify::generator::{Generator, GeneratorOptions};
+use crate::verify::generator::{Generator, GeneratorOptions, Traffic};
 use crate::verify::history::{Batch, Shape};
 
-const BODY_LENGTH: usize = 64;
+/// Part of the name of a cached history. Raise it when the generator changes.
+const GENERATOR_VERSION: u32 = 2;
 /// A station stores no certificates and signs each history page, so this affects only mirrors.
-const COMMITS_PER_CERTIFICATE: usize = 100;
+const COMMITS_PER_CERTIFICATE: usize = 10;
 const MAX_QUEUED_BATCHES: usize = 64;
 const PROGRESS_INTERVAL: Micros = 5_000_000;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -81,7 +82,12 @@ impl HistoryArguments {
         station: &Organization,
         administrator: Identity,
     ) -> Result<CachedHistory> {
-        let key = sha256(&encode(&(self.get_shape(), self.revocations, administrator)));
+        let key = sha256(&encode(&(
+            GENERATOR_VERSION,
+            self.get_shape(),
+            self.revocations,
+            administrator,
+        )));
         let name = format!("history-{}-{:.8}", self.events, key.to_string());
         let directory = self.cache.as_deref().unwrap_or(default_directory).join(name);
         let (head_path, ledger_directory) =
@@ -126,7 +132,7 @@ impl HistoryArguments {
             &Arc::default(),
         );
         let options = GeneratorOptions {
-            body_length: BODY_LENGTH,
+            traffic: Traffic::Mixed,
             commits_per_certificate: COMMITS_PER_CERTIFICATE,
             station: Some(station),
         };
@@ -182,7 +188,8 @@ fn apply_batch(ledger: &Ledger, Batch { evidence, runs, bodies }: Batch) -> Resu
     for result in Verifier::new(cache, SignaturePolicy::Trusted).verify_runs(runs) {
         let run = result.map_err(|run| anyhow!("a generated run is invalid: {:?}", run.error))?;
         let realm = run.commits[0].get_header().realm;
-        let bodies = bodies.by_ref().take(run.commits.len()).collect();
+        let entry_count = run.commits.iter().map(|commit| commit.get_entries().len()).sum();
+        let bodies = bodies.by_ref().take(entry_count).collect();
         let outcome = writes.apply_commits(&realm, run.commits, bodies, Some(run.certificate))?;
         ensure!(outcome.failure.is_none(), "a generated commit is invalid: {:?}", outcome.failure);
     }

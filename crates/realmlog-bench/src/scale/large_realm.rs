@@ -24,6 +24,7 @@ pub struct LargeRealm {
     pub id: RealmId,
     /// The length of the log before any live traffic.
     pub event_count: u64,
+    commit_count: u64,
     pub station: Arc<Organization>,
     pub member: Arc<Organization>,
     /// A person of `station` who manages every circle.
@@ -74,7 +75,17 @@ impl LargeRealm {
         let members = [writer.credential().identity()];
         add_writers(&administrator, id, &[id.get_root_circle()], &members).await?;
         let event_count = history.event_count + 1;
-        Ok(Self { id, event_count, station, member, administrator, writer, federation })
+        let commit_count = administrator.get_head(id).await?.commit_number + 1;
+        Ok(Self {
+            id,
+            event_count,
+            commit_count,
+            station,
+            member,
+            administrator,
+            writer,
+            federation,
+        })
     }
 
     /// Starts posts by the administrator and the writer in turn.
@@ -89,7 +100,7 @@ impl LargeRealm {
     /// Compares pages from all parts of the history, as `reader` and the station return them.
     pub async fn check_bodies(&self, reader: &Client, violations: &mut Violations) -> Result<()> {
         for index in 0..SAMPLED_PAGE_COUNT {
-            let commit_number = self.event_count * index / SAMPLED_PAGE_COUNT;
+            let commit_number = self.commit_count * index / SAMPLED_PAGE_COUNT;
             let query = EventQuery {
                 after: Some(Cursor { commit_number, entry_index: 0 }),
                 limit: Some(EVENTS_PER_SAMPLED_PAGE),

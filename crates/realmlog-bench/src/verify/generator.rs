@@ -1,16 +1,22 @@
-//! Generates a realm's history with the least favorable batching: one commit and one admission
-//! signature per event, and one certificate per four commits.
+//! Generates a realm's history, with membership and key churn.
+
+mod mixed_traffic;
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use rand::RngExt;
 use realmlog_core::SignaturePolicy;
 use realmlog_core::testing::{START_TIME, TestOrganization, TestRealm, TestSigner};
 use realmlog_protocol::{
-    Action, Admission, Body, CircleId, Entry, Event, EventId, EvidenceObject, ExpectedVersion,
-    GrantId, GrantKind, GrantTerms, Hash, Identity, Permission, RecordKey, RevocationEntry, Role,
-    Selection, Signable, encode,
+    Action, Admission, Basis, Body, CircleId, Entry, Event, EventId, EvidenceObject,
+    ExpectedVersion, GrantId, GrantKind, GrantTerms, Hash, Identity, MessageReference, Permission,
+    RecordKey, RevocationEntry, Role, Selection, Signable, encode,
 };
 
+use self::mixed_traffic::{
+    EDIT_FRACTION, REDACTION_FRACTION, draw_basis_age, draw_body_length, draw_commit_lengths,
+};
 use super::history::{Batch, EncodedHistory, Shape};
 use crate::model::distribution::{SeededRng, Zipf, create_rng};
 
@@ -21,15 +27,16 @@ const RECORD_KEYS_PER_CIRCLE: usize = 1000;
 const CHILDREN_PER_CIRCLE: usize = 4;
 const SUB_AGENT_FRACTION: f64 = 0.1;
 const GRANT_LIFETIME_MILLISECONDS: u64 = 86_400_000;
-/// The content events of one round share a basis, so they can be signed in parallel.
+/// No content event has a basis in its own round, so they can be signed in parallel.
 const EVENTS_PER_ROUND: u64 = 2000;
+const EVENTS_PER_MILLISECOND: usize = 2;
 const MAX_SIGNING_THREADS: usize = 16;
 const MEMBER_REJOINS_PER_ROUND: usize = 4;
 const AGENT_REPLACEMENTS_PER_ROUND: usize = 2;
 
 pub fn generate_history(shape: Shape) -> Result<EncodedHistory> {
     let options = GeneratorOptions {
-        body_length: BODY_LENGTH,
+        traffic: Traffic::Unbatched,
         commits_per_certificate: COMMITS_PER_CERTIFICATE,
         station: None,
     };
@@ -41,8 +48,17 @@ pub fn generate_history(shape: Shape) -> Result<EncodedHistory> {
     generator.finish_history(batches)
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Traffic {
+    /// The least favorable batching: one commit and one admission signature per event.
+    Unbatched,
+    /// Commits of 1 to 1,000 events with one admission signature per organization, bodies of uneven
+    /// length, edits, redactions and old bases.
+    Mixed,
+}
+
 pub struct GeneratorOptions {
-    pub body_length: usize,
+    pub traffic: Traffic,
     pub commits_per_certificate: usize,
     /// The default is the first member organization.
     pub station: Option<TestOrganization>,
@@ -60,9 +76,20 @@ pub struct Generator {
     /// The agent or sub-agent that signs each member's content.
     agents: Vec<TestSigner>,
     circles: Vec<CircleId>,
+    /// The head at the start of each round of content.
+    round_bases: Vec<Basis>,
+    activities: Vec<MemberActivity>,
     realm: TestRealm,
     open_batch: Batch,
     batches: Vec<Batch>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct MemberActivity {
+    /// The first round whose basis follows the member's last addition.
+    first_round: usize,
+    /// The member's last post, unless it is redacted.
+    last_post: Option<(CircleId, EventId)>,
 }
 
 /// An unsigned content event of `member`.
@@ -102,6 +129,8 @@ impl Generator {
             persons,
             agents: Vec::new(),
             circles: vec![realm.get_root_circle()],
+            round_bases: Vec::new(),
+            activities: vec![MemberActivity::default(); shape.member_count],
             realm,
             open_batch: Batch { bodies: vec![TestRealm::build_default_body()], ..Batch::default() },
             batches: Vec::new(),
@@ -184,6 +213,7 @@ impl Generator {
     }
 
     fn add_member(&mut self, member: usize) -> Result<()> {
+        self.activities[member].first_round = self.round_bases.len();
         let action =
             Action::MemberAdd { member: self.persons[member].get_identity(), role: Role::Writer };
         for circle in self.list_circles(member).into_iter().rev() {
@@ -195,8 +225,11 @@ impl Generator {
     fn grant_agent(&mut self, member: usize) -> Result<TestSigner> {
         let restrict_terms = |terms: &mut GrantTerms| {
             terms.scope.realms = Selection::Only(vec![self.realm.id]);
-            terms.scope.actions =
-                Selection::Only(vec![Permission::MessagePost, Permission::RecordPut]);
+            let mut actions = vec![Permission::MessagePost, Permission::RecordPut];
+            if self.options.traffic == Traffic::Mixed {
+                actions.splice(1..1, [Permission::MessageEdit, Permission::MessageRedact]);
+            }
+            terms.scope.actions = Selection::Only(actions);
             terms.expires_at = Some(START_TIME + GRANT_LIFETIME_MILLISECONDS);
         };
         let organization = &mut self.organizations[member % self.shape.organization_count];
@@ -237,9 +270,15 @@ impl Generator {
     }
 
     fn commit_content(&mut self, event_count: u64) -> Result<()> {
-        let drafts: Vec<_> = (0..event_count).map(|_| self.build_draft()).collect();
-        for (entry, draft) in self.sign_drafts(&drafts).into_iter().zip(drafts) {
-            self.commit_entry(entry, draft.body)?;
+        self.round_bases.push(self.realm.get_head().header.get_basis());
+        let lengths = match self.options.traffic {
+            Traffic::Unbatched => vec![1; event_count as usize],
+            Traffic::Mixed => draw_commit_lengths(event_count as usize, &mut self.rng),
+        };
+        let build_commit = |length| Vec::from_iter((0..length).map(|_| self.build_draft()));
+        let commits: Vec<_> = lengths.into_iter().map(build_commit).collect();
+        for (entries, drafts) in self.sign_commits(&commits).into_iter().zip(commits) {
+            self.commit_entries(entries, drafts.into_iter().map(|draft| draft.body))?;
         }
         Ok(())
     }
@@ -249,8 +288,12 @@ impl Generator {
         let member =
             self.shape.member_count - 1 - self.zipf.sample(self.shape.member_count, &mut self.rng);
         let circles = self.list_circles(member);
-        let circle = self.circles[circles[self.rng.random_range(0..circles.len())]];
-        let action = if self.rng.random_bool(RECORD_WRITE_FRACTION) {
+        let mut circle = self.circles[circles[self.rng.random_range(0..circles.len())]];
+        let is_mixed = self.options.traffic == Traffic::Mixed;
+        let action = if let Some((post_circle, action)) = self.draw_post_change(member) {
+            circle = post_circle;
+            action
+        } else if self.rng.random_bool(RECORD_WRITE_FRACTION) {
             let rank = self.zipf.sample(RECORD_KEYS_PER_CIRCLE, &mut self.rng);
             let key = RecordKey(realmlog_crypto::sha256(&encode(&(circle, rank))));
             Action::RecordPut {
@@ -262,23 +305,45 @@ impl Generator {
         } else {
             Action::MessagePost
         };
-        let mut content = vec![0_u8; self.options.body_length];
+        let length = if is_mixed { draw_body_length(&mut self.rng) } else { BODY_LENGTH };
+        let mut content = vec![0_u8; length];
         self.rng.fill(&mut content[..]);
         let body = Body { salt: self.rng.random(), content: content.into() };
         let mut event = self.realm.build_event(&self.agents[member], circle, action);
         event.body = Some(body.compute_digest());
+        if is_mixed {
+            let activity = &mut self.activities[member];
+            let round = (self.round_bases.len() - 1).saturating_sub(draw_basis_age(&mut self.rng));
+            event.basis = self.round_bases[round.max(activity.first_round)];
+            if event.action == Action::MessagePost {
+                activity.last_post = Some((circle, event.compute_id()));
+            }
+        }
         Draft { member, event, body }
     }
 
-    /// Signs and admits `drafts` on all cores.
-    fn sign_drafts(&self, drafts: &[Draft]) -> Vec<Entry> {
+    /// Sometimes returns an edit or a redaction of the last post of `member`, with its circle.
+    fn draw_post_change(&mut self, member: usize) -> Option<(CircleId, Action)> {
+        let (circle, post) = self.activities[member].last_post?;
+        let message = MessageReference { author: self.persons[member].get_identity(), post };
+        let fraction: f64 = self.rng.random();
+        if fraction < REDACTION_FRACTION {
+            self.activities[member].last_post = None;
+            return Some((circle, Action::MessageRedact(message)));
+        }
+        (fraction < REDACTION_FRACTION + EDIT_FRACTION)
+            .then_some((circle, Action::MessageEdit(message)))
+    }
+
+    /// Signs and admits the drafts of `commits` on all cores.
+    fn sign_commits(&self, commits: &[Vec<Draft>]) -> Vec<Vec<Entry>> {
         let thread_count =
             std::thread::available_parallelism().map_or(1, usize::from).min(MAX_SIGNING_THREADS);
-        let sign_chunk = |chunk: &[Draft]| -> Vec<_> {
-            chunk.iter().map(|draft| self.sign_draft(draft, &self.agents[draft.member])).collect()
+        let sign_chunk = |chunk: &[Vec<Draft>]| {
+            Vec::from_iter(chunk.iter().map(|drafts| self.sign_commit(drafts)))
         };
         std::thread::scope(|scope| {
-            let chunks = drafts.chunks(drafts.len().div_ceil(thread_count));
+            let chunks = commits.chunks(commits.len().div_ceil(thread_count));
             let threads: Vec<_> =
                 chunks.map(|chunk| scope.spawn(move || sign_chunk(chunk))).collect();
             threads
@@ -288,12 +353,33 @@ impl Generator {
         })
     }
 
-    fn sign_draft(&self, draft: &Draft, signer: &TestSigner) -> Entry {
-        let organization = &self.organizations[draft.member % self.shape.organization_count];
-        organization.admit_event(draft.event.clone().sign(&signer.key))
+    /// Admits the `drafts` of each organization with one signature, and keeps their order.
+    fn sign_commit(&self, drafts: &[Draft]) -> Vec<Entry> {
+        let get_organization = |draft: &Draft| draft.member % self.shape.organization_count;
+        let mut events = BTreeMap::<_, Vec<_>>::new();
+        for draft in drafts {
+            let event = draft.event.clone().sign(&self.agents[draft.member].key);
+            events.entry(get_organization(draft)).or_default().push(event);
+        }
+        let admit_events = |(index, events): (usize, _)| {
+            (index, self.organizations[index].admit_events(events).into_iter())
+        };
+        let mut entries: BTreeMap<_, _> = events.into_iter().map(admit_events).collect();
+        drafts
+            .iter()
+            .filter_map(|draft| entries.get_mut(&get_organization(draft))?.next())
+            .collect()
     }
 
     fn commit_entry(&mut self, entry: Entry, body: Body) -> Result<EventId> {
+        Ok(self.commit_entries(vec![entry], [body])?[0])
+    }
+
+    fn commit_entries(
+        &mut self,
+        entries: Vec<Entry>,
+        bodies: impl IntoIterator<Item = Body>,
+    ) -> Result<Vec<EventId>> {
         if self.realm.run.commits.len() == self.options.commits_per_certificate {
             if self.open_batch.bodies.len() >= self.shape.batch_event_count {
                 let batch = self.close_batch();
@@ -302,9 +388,9 @@ impl Generator {
                 self.close_run();
             }
         }
-        self.realm.time += 1;
-        self.open_batch.bodies.push(body);
-        Ok(self.realm.commit_entry(entry)?)
+        self.realm.time += entries.len().div_ceil(EVENTS_PER_MILLISECOND) as u64;
+        self.open_batch.bodies.extend(bodies);
+        Ok(self.realm.commit_entries(entries).into_iter().collect::<Result<_, _>>()?)
     }
 
     fn close_run(&mut self) {
@@ -323,8 +409,9 @@ impl Generator {
     fn finish_history(mut self, batches: Vec<Vec<u8>>) -> Result<EncodedHistory> {
         let state_digest = self.realm.get_head().header.state_digest;
         let draft = self.build_draft();
-        let wrong_signer = &self.persons[draft.member];
-        self.commit_entry(self.sign_draft(&draft, wrong_signer), draft.body)?;
+        let forged_event = draft.event.sign(&self.persons[draft.member].key);
+        let organization = &self.organizations[draft.member % self.shape.organization_count];
+        self.commit_entry(organization.admit_event(forged_event), draft.body)?;
         let forged_batch = encode(&self.close_batch());
         Ok(EncodedHistory { realm: self.realm.id, batches, state_digest, forged_batch })
     }

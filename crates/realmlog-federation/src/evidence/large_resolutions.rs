@@ -16,6 +16,8 @@ use crate::wire::EvidenceRequest;
 
 /// Objects of one sender that are requested but not yet stored, at about 1.5 KB each.
 const MAX_OBJECTS_PER_SENDER: usize = 2_048;
+/// The same for the pages of a replay, which name many of the same objects and are not relayed.
+const MAX_OBJECTS_PER_BULK_LINK: usize = 16_384;
 const RECENT_REALM_CAPACITY: usize = 256;
 const RECENT_DURATION: Duration = Duration::from_secs(2);
 
@@ -33,17 +35,17 @@ impl LargeResolutions {
         sender: Link,
         requests: &[EvidenceRequest],
     ) -> Option<OwnedSemaphorePermit> {
-        let create_window = || Arc::new(Semaphore::new(MAX_OBJECTS_PER_SENDER));
+        let create_window = || Arc::new(Semaphore::new(select_window_size(sender)));
         let window = self.windows.lock().entry(sender).or_insert_with(create_window).clone();
         let permit = window.acquire_many_owned(requests.len().min(MAX_OBJECTS_PER_SENDER) as u32);
         tokio::time::timeout(LARGE_REQUEST_TIMEOUT, permit).await.ok()?.ok()
     }
 
     pub fn is_any_running(&self) -> bool {
-        self.windows
-            .lock()
-            .values()
-            .any(|window| window.available_permits() < MAX_OBJECTS_PER_SENDER)
+        let windows = self.windows.lock();
+        windows
+            .iter()
+            .any(|(sender, window)| window.available_permits() < select_window_size(*sender))
     }
 
     /// Notes that a run which the station of `realm` has certified needs a large resolution.
@@ -55,6 +57,10 @@ impl LargeResolutions {
     pub fn has_recent_miss(&self, realm: &RealmId) -> bool {
         self.miss_times.lock().get(realm).is_some_and(|time| time.elapsed() < RECENT_DURATION)
     }
+}
+
+fn select_window_size(sender: Link) -> usize {
+    if matches!(sender, Link::Bulk(_)) { MAX_OBJECTS_PER_BULK_LINK } else { MAX_OBJECTS_PER_SENDER }
 }
 
 #[cfg(test)]

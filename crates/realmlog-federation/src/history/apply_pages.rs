@@ -15,8 +15,7 @@ use crate::workers::run_by_size;
 /// A page that has passed [`Context::check_page_keys`].
 pub(super) struct ReadyPage {
     pub delivery: VerifiedDelivery,
-    /// `None` if the request for the rest of a short page has taken it over.
-    pub reservation: Option<Reservation>,
+    pub reservation: Reservation,
 }
 
 impl Context {

@@ -1,7 +1,7 @@
 //! Bounds the memory of history pages in flight, without letting stalled sources block others.
 //!
-//! A page counts as its `max_bytes`. It is usually half as large, and about three times as large
-//! once decoded.
+//! A page counts as its `max_bytes` until it arrives, and then as at most twice its size, which is
+//! about what it takes once decoded.
 
 use std::sync::Arc;
 
@@ -21,7 +21,16 @@ const GUARANTEED_BYTES_PER_SOURCE: usize = MAX_PAGE_BYTES as usize;
 /// Threads that apply small pages. More would only contend for the store's lock.
 const MAX_SMALL_PAGE_WRITERS: usize = 2;
 
-pub(super) type Reservation = [OwnedSemaphorePermit; 2];
+pub(super) struct Reservation([OwnedSemaphorePermit; 2]);
+
+impl Reservation {
+    /// Releases what a page of `byte_count` does not need.
+    pub fn shrink_to_page(&mut self, byte_count: u64) {
+        for permit in &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(2 * byte_count as usize)));
+        }
+    }
+}
 
 #[derive(Clone)]
 struct SourceBudget {
@@ -83,8 +92,8 @@ impl PageBudgets {
         let within_limit = acquire(limit).await?;
         tokio::select! {
             biased;
-            Some(memory) = acquire(guaranteed) => Some([within_limit, memory]),
-            Some(memory) = acquire(self.shared.clone()) => Some([within_limit, memory]),
+            Some(memory) = acquire(guaranteed) => Some(Reservation([within_limit, memory])),
+            Some(memory) = acquire(self.shared.clone()) => Some(Reservation([within_limit, memory])),
             else => None,
         }
     }

@@ -3,6 +3,7 @@
 mod apply_pages;
 mod budgets;
 mod catch_up;
+mod page_plan;
 mod pull;
 mod retired;
 mod serve;

@@ -1,10 +1,11 @@
 //! Pulls a range of commits from one source: pages are fetched and verified in parallel, and
 //! applied in order. The mirror's head is the only state, so any pull resumes after a restart.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use realmlog_ledger::HistoryRequest;
 use realmlog_protocol::RealmId;
 use realmlog_transport::Link;
 use tokio::sync::mpsc;
@@ -12,51 +13,51 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::apply_pages::ReadyPage;
 use super::budgets::Reservation;
+use super::page_plan::{MIN_PAGE_LIMIT_BYTES, PagePlan};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::intake::{Delivery, Origin, VerifiedDelivery};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest, Request, Response, decode_page};
 
-/// Limits the first page of a pull, which an unsigned claim can cause.
-const MAX_COMMITS_IN_FIRST_PAGE: u64 = 32;
-const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
-const INITIAL_BYTES_PER_COMMIT: u64 = 4 << 10;
-/// Bounds how long one page holds its realm's write lock.
-const MAX_COMMITS_PER_PAGE: u64 = 1_024;
 /// Verified pages that the applying thread can take without waiting for the runtime.
 const MAX_READY_PAGES: usize = 6;
 /// Keeps a thread busy while each page waits several round trips for itself and its evidence.
 const MAX_PAGES_PER_THREAD: usize = 24;
-/// A source counts an entry as about this much more than its compact encoding.
-const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// The window after the first page. It then doubles with each page that arrives.
+const INITIAL_WINDOW: usize = 8;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
 const SMALL_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(8);
 
-pub(super) struct FetchedPage {
-    pub delivery: VerifiedDelivery,
+/// What is known of a page before it is verified.
+struct Arrival {
+    first_number: u64,
+    last_number: u64,
+    /// As its source counts it.
     byte_count: u64,
 }
 
 struct PageInFlight {
     request: PageRequest,
-    task: AbortOnDropHandle<Result<FetchedPage>>,
+    /// The page's last commit, once it has arrived.
+    last_number: Option<u64>,
+    task: AbortOnDropHandle<Result<VerifiedDelivery>>,
     reservation: Reservation,
 }
 
 struct Pull {
     context: Arc<Context>,
-    realm: RealmId,
     origin: Origin,
+    plan: PagePlan,
     last_number: u64,
-    /// The first commit that has not been requested.
-    next_number: u64,
     /// The first commit that has not been passed on to be applied.
     unsent_number: u64,
-    bytes_per_commit: u64,
-    /// Starts at 1 and doubles with each page, so that a failing source costs one request.
+    /// 1 until the mirror has accepted a page, so that a failing source costs one request.
     window: usize,
-    pages: VecDeque<PageInFlight>,
+    /// By their first commit.
+    pages: BTreeMap<u64, PageInFlight>,
+    arrivals: mpsc::UnboundedReceiver<Arrival>,
+    arrival_sender: mpsc::UnboundedSender<Arrival>,
 }
 
 impl Context {
@@ -67,21 +68,11 @@ impl Context {
         origin: Origin,
         last_number: u64,
     ) -> Result<()> {
-        let mut pull = Pull {
-            context: self.clone(),
-            realm,
-            origin,
-            last_number,
-            next_number: 0,
-            unsent_number: 0,
-            bytes_per_commit: INITIAL_BYTES_PER_COMMIT,
-            window: 1,
-            pages: VecDeque::new(),
-        };
         while self.get_next_number(&realm) <= last_number {
             if !self.is_accepting_commits(&realm, origin) {
                 return Err(FederationError::RealmStopped(realm));
             }
+            let pull = Pull::new(self.clone(), realm, origin, last_number);
             let (sender, receiver) = mpsc::channel(MAX_READY_PAGES);
             // The pages before a failed fetch are still applied.
             let fetch_pages = async { Ok(pull.send_pages(sender).await) };
@@ -106,7 +97,7 @@ impl Context {
             max_bytes: MAX_PAGE_BYTES,
         };
         let page = self.clone().fetch_page(source.into(), request).await?;
-        self.submit_delivery_in_order(page.delivery).await;
+        self.submit_delivery_in_order(page).await;
         Ok(())
     }
 
@@ -114,7 +105,15 @@ impl Context {
         self: Arc<Self>,
         origin: Origin,
         request: PageRequest,
-    ) -> Result<FetchedPage> {
+    ) -> Result<VerifiedDelivery> {
+        self.verify_with_evidence(self.download_page(origin, request).await?, &[]).await
+    }
+
+    async fn download_page(
+        self: &Arc<Self>,
+        origin: Origin,
+        request: PageRequest,
+    ) -> Result<Delivery> {
         let is_small = u64::from(request.max_bytes) == MIN_PAGE_LIMIT_BYTES;
         let timeout = if is_small { SMALL_PAGE_TIMEOUT } else { LARGE_PAGE_TIMEOUT };
         let response = if origin.link == Link::Bulk(self.transport.local_node()) {
@@ -130,8 +129,7 @@ impl Context {
         };
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
         self.counters.history_pages_fetched.add(1);
-        let byte_count = bytes.len();
-        let is_large = byte_count > MAX_INLINE_PAGE_BYTES || self.catch_up.is_busy();
+        let is_large = bytes.len() > MAX_INLINE_PAGE_BYTES || self.catch_up.is_busy();
         let page = self.workers.run_job(is_large, move || decode_page(&bytes));
         let page =
             page.await.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
@@ -142,90 +140,153 @@ impl Context {
                 run.first_number, run.realm, request.first_number
             )));
         }
-        let delivery = self.verify_with_evidence(Delivery::new(origin, page), &[]).await?;
-        Ok(FetchedPage { delivery, byte_count: byte_count as u64 })
+        Ok(Delivery::new(origin, page))
+    }
+}
+
+impl Arrival {
+    /// A failed request counts as complete. It ends the pull once the pages before it are sent.
+    fn new(request: &PageRequest, page: Option<&Delivery>) -> Self {
+        let PageRequest { first_number, last_number, max_bytes, .. } = *request;
+        let Some(page) = page else {
+            return Self { first_number, last_number, byte_count: (max_bytes / 2).into() };
+        };
+        // Bodies are counted by their headers, because a source sizes a page before it withholds any.
+        let entries = page.run.certified.run.commits.iter().flat_map(|commit| &commit.entries);
+        let lengths = entries.map(|entry| entry.event.body.map_or(0, |digest| digest.length));
+        Self {
+            first_number,
+            last_number: page.get_last_number(),
+            byte_count: lengths
+                .map(|length| HistoryRequest::estimate_entry_bytes(length as usize) as u64)
+                .sum(),
+        }
     }
 }
 
 impl Pull {
-    async fn fill_window(&mut self) {
-        self.next_number = self.next_number.max(self.unsent_number);
-        let source = self.context.get_link_organization(self.origin.link);
-        while self.pages.len() < self.window && self.next_number <= self.last_number {
-            let request = self.plan_request();
-            // Waiting while holding reservations could deadlock with other pulls.
-            let reservation = self.context.page_budgets.reserve_bytes(
-                source,
-                request.max_bytes,
-                self.pages.is_empty(),
-            );
-            let Some(reservation) = reservation.await else { return };
-            self.next_number = request.last_number + 1;
-            self.pages.push_back(self.start_page(request, reservation));
-        }
-    }
-
-    /// Aims at half the byte limit, so that few pages end early.
-    fn plan_request(&self) -> PageRequest {
-        let max_count =
-            if self.window == 1 { MAX_COMMITS_IN_FIRST_PAGE } else { MAX_COMMITS_PER_PAGE };
-        let target_count =
-            (u64::from(MAX_PAGE_BYTES) / 2 / self.bytes_per_commit).clamp(1, max_count);
-        let last_number = self.last_number.min(self.next_number + target_count - 1);
-        let expected_bytes = (last_number - self.next_number + 1) * self.bytes_per_commit;
-        let max_bytes = (2 * expected_bytes).clamp(MIN_PAGE_LIMIT_BYTES, MAX_PAGE_BYTES.into());
-        PageRequest {
-            realm: self.realm,
-            first_number: self.next_number,
+    /// Reads the mirror's head only here, because the applying thread then holds the realm's lock
+    /// nearly all the time.
+    fn new(context: Arc<Context>, realm: RealmId, origin: Origin, last_number: u64) -> Self {
+        let unsent_number = context.get_next_number(&realm);
+        let plan = PagePlan::new(realm, unsent_number, last_number);
+        let (arrival_sender, arrivals) = mpsc::unbounded_channel();
+        let pages = BTreeMap::new();
+        Self {
+            context,
+            origin,
+            plan,
             last_number,
-            max_bytes: max_bytes as u32,
+            unsent_number,
+            window: 1,
+            pages,
+            arrivals,
+            arrival_sender,
         }
     }
 
-    fn start_page(&self, request: PageRequest, reservation: Reservation) -> PageInFlight {
-        let task = tokio::spawn(self.context.clone().fetch_page(self.origin, request));
-        PageInFlight { request, task: AbortOnDropHandle::new(task), reservation }
+    /// Sends the pages of the plan in order.
+    async fn send_pages(mut self, sender: mpsc::Sender<ReadyPage>) -> Result<()> {
+        while self.unsent_number <= self.last_number {
+            self.fill_window().await;
+            let Some(mut first) = self.pages.first_entry() else { break };
+            let is_next = *first.key() <= self.unsent_number;
+            let complete_first =
+                async { (sender.reserve().await, (&mut first.get_mut().task).await) };
+            let (permit, result) = tokio::select! {
+                biased;
+                Some(arrival) = self.arrivals.recv() => {
+                    self.record_arrival(arrival);
+                    continue;
+                }
+                completion = complete_first, if is_next => completion,
+            };
+            let permit = permit.map_err(|_| FederationError::ShuttingDown)?;
+            let delivery = result.map_err(|_| FederationError::ShuttingDown)??;
+            while let Ok(arrival) = self.arrivals.try_recv() {
+                self.record_arrival(arrival);
+            }
+            let Some((_, PageInFlight { reservation, .. })) = self.pages.pop_first() else {
+                continue;
+            };
+            let last_number = delivery.get_last_number();
+            if last_number < self.unsent_number {
+                // An earlier page went on to the next commit that had a certificate.
+                continue;
+            }
+            self.context.check_page_keys(&delivery)?;
+            self.unsent_number = last_number.saturating_add(1);
+            self.plan.cover_commits(0, last_number);
+            if self.window == 1 {
+                self.context.apply_page(delivery).await?;
+                self.window = INITIAL_WINDOW;
+            } else {
+                permit.send(ReadyPage { delivery, reservation });
+            }
+        }
+        Ok(())
     }
 
-    /// Sends the pages from the mirror's head through `last_number`. It reads the head only once,
-    /// because the applying thread holds the realm's lock nearly all the time.
-    async fn send_pages(&mut self, sender: mpsc::Sender<ReadyPage>) -> Result<()> {
-        (self.next_number, self.unsent_number) = (0, self.context.get_next_number(&self.realm));
-        loop {
-            self.fill_window().await;
-            let Some(page) = self.pages.pop_front() else { return Ok(()) };
-            let is_first = self.window == 1;
-            let page = self.complete_page(page).await?;
-            if is_first {
-                // The window opens only once the mirror has accepted a page of this source.
-                self.context.apply_page(page.delivery).await?;
-            } else {
-                sender.send(page).await.map_err(|_| FederationError::ShuttingDown)?;
+    fn record_arrival(&mut self, Arrival { first_number, last_number, byte_count }: Arrival) {
+        if let Some(page) = self.pages.get_mut(&first_number) {
+            page.last_number = Some(last_number);
+            page.reservation.shrink_to_page(byte_count);
+            if self.window > 1 {
+                let thread_count = self.context.workers.get_thread_count();
+                self.window = (2 * self.window).min(MAX_PAGES_PER_THREAD * thread_count);
+            }
+            self.plan.record_page(&page.request, last_number, byte_count);
+            if let Some(last_sent) = self.unsent_number.checked_sub(1) {
+                self.plan.cover_commits(0, last_sent);
             }
         }
     }
 
-    /// Waits for `page`, and requests the rest of its range if it ends early.
-    async fn complete_page(&mut self, page: PageInFlight) -> Result<ReadyPage> {
-        let PageInFlight { request, task, reservation } = page;
-        let FetchedPage { delivery, byte_count } =
-            task.await.map_err(|_| FederationError::ShuttingDown)??;
-        self.context.check_page_keys(&delivery)?;
-        let last_number = delivery.get_last_number();
-        let byte_count = byte_count + delivery.bodies.len() as u64 * ENTRY_OVERHEAD_BYTES;
-        self.bytes_per_commit = byte_count.div_ceil(last_number - request.first_number + 1);
-        self.window =
-            (2 * self.window).min(MAX_PAGES_PER_THREAD * self.context.workers.get_thread_count());
-        self.unsent_number = self.unsent_number.max(last_number.saturating_add(1));
-        if self.pages.is_empty() {
-            // No later page is requested, so the rest is planned anew with the measured size.
-            self.next_number = self.unsent_number;
+    /// Requests the earliest commits that no page covers, as far as the window and the budget allow.
+    async fn fill_window(&mut self) {
+        let source = self.context.get_link_organization(self.origin.link);
+        while let Some(request) = self.plan.get_next_request() {
+            if let Some(page) = self.pages.get(&request.first_number) {
+                // Pages that overlap have left a gap that a request covers already.
+                let last_number = page.last_number.unwrap_or(page.request.last_number);
+                self.plan.cover_commits(request.first_number, last_number);
+                continue;
+            }
+            let budgets = &self.context.page_budgets;
+            // Waiting while holding reservations could deadlock with other pulls.
+            let may_wait = self.pages.is_empty();
+            let reservation = match self.pages.len() < self.window {
+                true => budgets.reserve_bytes(source, request.max_bytes, may_wait).await,
+                false => None,
+            };
+            match reservation {
+                Some(reservation) => self.start_page(request, reservation),
+                None if self.discard_last_page(request.first_number) => {}
+                None => return,
+            }
         }
-        if self.pages.is_empty() || self.unsent_number > request.last_number {
-            return Ok(ReadyPage { delivery, reservation: Some(reservation) });
-        }
-        let rest = PageRequest { first_number: self.unsent_number, ..request };
-        self.pages.push_front(self.start_page(rest, reservation));
-        Ok(ReadyPage { delivery, reservation: None })
+    }
+
+    /// Frees room for the commits from `gap_number`, if most pages lie behind them and wait for them.
+    /// A page that has not arrived stays, since it counts against the source's limit.
+    fn discard_last_page(&mut self, gap_number: u64) -> bool {
+        let is_urgent = 2 * self.pages.range(..gap_number).count() < self.pages.len();
+        let Some(last) = self.pages.last_entry().filter(|_| is_urgent) else { return false };
+        let Some(last_number) = last.get().last_number else { return false };
+        self.plan.uncover_commits(last.remove_entry().0, last_number);
+        true
+    }
+
+    fn start_page(&mut self, request: PageRequest, reservation: Reservation) {
+        let (context, origin, arrivals) =
+            (self.context.clone(), self.origin, self.arrival_sender.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let page = context.download_page(origin, request).await;
+            let _ = arrivals.send(Arrival::new(&request, page.as_ref().ok()));
+            context.verify_with_evidence(page?, &[]).await
+        }));
+        self.plan.cover_commits(request.first_number, request.last_number);
+        let page = PageInFlight { request, last_number: None, task, reservation };
+        self.pages.insert(request.first_number, page);
     }
 }

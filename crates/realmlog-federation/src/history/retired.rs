@@ -81,7 +81,7 @@ impl Context {
     ) -> Result<()> {
         let origin = Origin { link: source, route: Route::CoveredHistory };
         for (request, expected_hash) in self.find_covered_pages(realm, source, last_number).await? {
-            let page = self.clone().fetch_page(origin, request).await?.delivery;
+            let page = self.clone().fetch_page(origin, request).await?;
             if page.run.commits.last().map(VerifiedCommit::get_hash) != Some(expected_hash) {
                 let message = format!("the page at commit {} has changed", request.first_number);
                 return Err(FederationError::InvalidResponse(message));
@@ -110,7 +110,7 @@ impl Context {
             PageRequest { realm, first_number, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
         let mut pages = Vec::new();
         while request.first_number <= last_number {
-            let page = self.clone().fetch_page(source.into(), request).await?.delivery;
+            let page = self.clone().fetch_page(source.into(), request).await?;
             if self.key_epochs.has_conflicting_certifier(&page.run) {
                 // Its transfer could name any organization as the one whose key covers the page.
                 let number = request.first_number;

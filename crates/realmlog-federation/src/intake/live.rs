@@ -46,17 +46,28 @@ impl ByteBudget {
     }
 }
 
+/// The runs of one realm that wait for evidence.
+struct WaitingRuns {
+    count: usize,
+    /// The first commit of any run since `count` was 0.
+    first_number: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct LiveRuns {
-    /// The number of runs per realm that wait for evidence.
-    waiting: Mutex<(HashMap<RealmId, usize>, ByteBudget)>,
+    waiting: Mutex<(HashMap<RealmId, WaitingRuns>, ByteBudget)>,
     /// Peers that have sent a bad run, and until when each is verified in a batch of its own.
     isolated_links: Mutex<HashMap<Link, Instant>>,
 }
 
 impl LiveRuns {
     pub fn is_waiting_for_evidence(&self, realm: &RealmId) -> bool {
-        self.waiting.lock().0.contains_key(realm)
+        self.get_first_waiting_number(realm).is_some()
+    }
+
+    /// Returns a commit of `realm` before which no run waits for evidence, if any run does.
+    pub fn get_first_waiting_number(&self, realm: &RealmId) -> Option<u64> {
+        self.waiting.lock().0.get(realm).map(|runs| runs.first_number)
     }
 
     /// Returns whether `link` was not isolated before.
@@ -155,17 +166,19 @@ impl Context {
         let (last_number, byte_count) = (delivery.get_last_number(), delivery.estimate_bytes());
         let mut waiting = self.live_runs.waiting.lock();
         if waiting.1.try_reserve(link, byte_count) {
-            *waiting.0.entry(realm).or_default() += 1;
+            let first_number = delivery.run.certified.run.first_number;
+            let runs = waiting.0.entry(realm).or_insert(WaitingRuns { count: 0, first_number });
+            (runs.count, runs.first_number) = (runs.count + 1, runs.first_number.min(first_number));
             let context = self.clone();
             self.spawn_task(async move {
                 if let Err(error) = context.apply_with_evidence(delivery, requests).await {
                     tracing::debug!(%realm, %error, "cannot verify a pushed run");
                 }
                 context.request_forwarding();
-                let (counts, budget) = &mut *context.live_runs.waiting.lock();
+                let (realms, budget) = &mut *context.live_runs.waiting.lock();
                 budget.release(link, byte_count);
-                if let Some(count @ 2..) = counts.remove(&realm) {
-                    counts.insert(realm, count - 1);
+                if let Some(runs @ WaitingRuns { count: 2.., .. }) = realms.remove(&realm) {
+                    realms.insert(realm, WaitingRuns { count: runs.count - 1, ..runs });
                 } else {
                     context.catch_up.request_observation(&realm);
                 }

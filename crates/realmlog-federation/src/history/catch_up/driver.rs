@@ -45,7 +45,7 @@ impl Context {
                 self.intake_queue.wait_for_received_pushes().await;
                 buffered_number = self.reorder_buffer.wait_for_gap_end(&realm).await;
             }
-            let observe = || Observation { buffered_number, ..self.observe_realm(&realm) };
+            let observe = || self.observe_realm(&realm, buffered_number);
             let (actions, is_idle) = self.catch_up.send_observation(&realm, observe);
             for action in actions {
                 match action {
@@ -71,17 +71,18 @@ impl Context {
         }
     }
 
-    /// Leaves out `buffered_number`.
-    fn observe_realm(&self, realm: &RealmId) -> Observation {
+    fn observe_realm(&self, realm: &RealmId, buffered_number: Option<u64>) -> Observation {
         let large_resolutions = &self.evidence_fetcher.large_resolutions;
         let evidence_timeout = match large_resolutions.is_any_running() {
             true => LARGE_EVIDENCE_TIMEOUT,
             false => EVIDENCE_TIMEOUT,
         };
         // Read before the head, so that a run that has got its evidence is seen in one of them.
-        let is_waiting_for_evidence = self.live_runs.is_waiting_for_evidence(realm);
+        let waiting_number = self.live_runs.get_first_waiting_number(realm);
         let head = self.ledgers.mirror.get_head(realm);
         let next_number = head.map_or(0, |head| head.number + 1);
+        let is_waiting_for_evidence = waiting_number.is_some_and(|number| number <= next_number);
+        let waiting_number = waiting_number.filter(|_| !is_waiting_for_evidence);
         let station = head.map(|head| Link::Organization(head.station));
         let mut members = self.list_fallback_sources(realm);
         members.retain(|member| Some(*member) != station);
@@ -93,7 +94,7 @@ impl Context {
             station,
             members,
             has_governed_copy: governed_head.is_some_and(|head| head.number >= next_number),
-            buffered_number: None,
+            buffered_number: buffered_number.into_iter().chain(waiting_number).min(),
             pulled_number: self.reorder_buffer.get_last_pulled_number(realm),
             evidence_timeout: is_waiting_for_evidence.then_some(evidence_timeout),
             is_relay_excused: large_resolutions.has_recent_miss(realm),

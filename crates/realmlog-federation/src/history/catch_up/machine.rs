@@ -71,11 +71,11 @@ pub(super) struct Observation {
     pub members: Vec<Link>,
     /// Whether the governed ledger holds commit `next_number`.
     pub has_governed_copy: bool,
-    /// The first commit of the verified runs that wait behind the gap.
+    /// The first commit of the pushed runs that wait behind the gap.
     pub buffered_number: Option<u64>,
     /// The last commit that arrived by a pull.
     pub pulled_number: Option<u64>,
-    /// While pushed runs wait for evidence, how long they may do so before they are pulled too.
+    /// While the next commit waits for evidence, how long it may do so before it is pulled too.
     pub evidence_timeout: Option<Duration>,
     /// Whether the realm has recently needed so much evidence that its relay is expected to be late.
     pub is_relay_excused: bool,
