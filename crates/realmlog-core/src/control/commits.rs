@@ -181,7 +181,9 @@ impl ControlState {
             (ControlAction::Grant(grant), _) => {
                 changes.new_grants.push(self.add_grant(event.signer, grant, timestamp)?)
             }
-            (_, Some(lineage)) => self.revoke_agent(event.signer, &lineage, changes)?,
+            (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), Some(lineage)) => {
+                self.revoke_agent(event.signer, grant, &lineage, changes)?
+            }
             (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), None) => {
                 self.check_revoker(event.signer, grant)?;
                 self.append_revocation(*grant, changes);
@@ -278,6 +280,7 @@ impl ControlState {
     fn revoke_agent(
         &mut self,
         revoker: Option<GrantId>,
+        target: &GrantId,
         lineage: &AgentLineage,
         changes: &mut Changes,
     ) -> Result<(), Rejection> {
@@ -289,8 +292,12 @@ impl ControlState {
                 "grant {revoker} may not revoke agent {agent}"
             );
         }
-        // Other stations test only grant ids, so each live grant needs an entry of its own.
-        for grant in self.live_grants.list_agent_grants(agent.to_revocation_id()) {
+        // Other stations test only grant ids, so each live grant needs an entry of its own. So does
+        // an expired `target`, under which admitted events can still be in flight.
+        let has_ended =
+            self.get_grant(target).is_none() && self.find_revocation_commit(target)?.is_none();
+        let live_grants = self.live_grants.list_agent_grants(agent.to_revocation_id());
+        for grant in live_grants.into_iter().chain(has_ended.then_some(*target)) {
             self.append_revocation(grant, changes);
         }
         self.append_revocation(agent.to_revocation_id(), changes);

@@ -237,7 +237,7 @@ fn a_revoked_agent_loses_every_grant_and_cannot_be_renewed() {
         organization.control = decode(&encode(&organization.control)).unwrap();
         // Another station sees only the log.
         let log = organization.cache.resolve_checkpoint(&organization.control.get_checkpoint());
-        for signer in [&first, &second, &sub_agent] {
+        for signer in [&first, &second, &sub_agent, target] {
             let bundle = organization.cache.get_bundle(&signer.evidence_id).unwrap();
             assert_code(log.as_ref().unwrap().check_bundle(&bundle, 0), GrantRevoked);
             assert_code(check_liveness(&organization, signer), GrantRevoked);
