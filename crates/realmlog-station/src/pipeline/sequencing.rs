@@ -56,8 +56,9 @@ pub(super) fn build_sequence(
 /// Refuses a redaction that the rules accept, although it would erase nothing.
 fn check_redaction_target(node: &Node, event: &Event) -> Result<(), Rejection> {
     let Action::MessageRedact(message) = &event.action else { return Ok(()) };
-    let is_misdirected =
-        node.ledgers.governed.is_redaction_misdirected(&event.realm, event.circle, message);
+    // During a takeover the post is only in the mirror, and its import can precede this proposal.
+    let Some(ledger) = node.ledgers.select_ledger(&event.realm) else { return Ok(()) };
+    let is_misdirected = ledger.is_redaction_misdirected(&event.realm, event.circle, message);
     require!(
         !is_misdirected.map_err(convert_ledger_error)?,
         InvalidRequest,
