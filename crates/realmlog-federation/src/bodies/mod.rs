@@ -71,8 +71,15 @@ impl Context {
         cursor: Cursor,
     ) -> Result<Option<Body>> {
         let Some(ledger) = self.ledgers.select_ledger(realm) else { return Ok(None) };
-        let Some(StoredEntry { body: BodyStatus::Present(body), entry, event_id, .. }) =
-            ledger.read_entry(realm, cursor)?
+        // A former station's mirror is ahead of its governed copy, but may lack earlier bodies.
+        let governed = &self.ledgers.governed;
+        let mut stored = ledger.read_entry(realm, cursor)?;
+        if stored.as_ref().is_some_and(|stored| stored.body == BodyStatus::Unavailable)
+            && governed.get_head(realm).is_some()
+        {
+            stored = governed.read_entry(realm, cursor)?;
+        }
+        let Some(StoredEntry { body: BodyStatus::Present(body), entry, event_id, .. }) = stored
         else {
             return Ok(None);
         };

@@ -141,15 +141,14 @@ impl Context {
     /// Fetches the bodies of `plan` from `station`, and marks those that it lacks as gone.
     ///
     /// A node that is behind or has lost data lacks bodies too. So its answers count only on a
-    /// session on which it has first served the plan's last commit, which it must certify to do.
+    /// session on which it has first answered an authority probe for the plan's last commit.
     async fn settle_bodies(
         self: &Arc<Self>,
         realm: RealmId,
         plan: &RepairPlan,
         station: OrganizationId,
     ) -> Result<()> {
-        let number = plan.commit_count - 1;
-        let page = PageRequest { realm, first_number: number, last_number: number, max_bytes: 1 };
+        let page = PageRequest::for_authority_probe(realm, plan.commit_count - 1);
         let settle = async |link| -> Result<()> {
             let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
             self.call_peer(link, &Request::History(page), REQUEST_TIMEOUT).await?;

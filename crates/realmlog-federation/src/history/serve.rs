@@ -31,6 +31,9 @@ impl Context {
         let realm = &request.realm;
         let last_visible =
             self.get_last_visible_commit(realm, caller).ok_or(FederationError::NotFound)?;
+        if request.is_authority_probe() && !self.has_authority(realm, request.first_number) {
+            return Err(FederationError::Unavailable);
+        }
         let request = HistoryRequest {
             first_number: request.first_number,
             last_number: request.last_number.min(last_visible),
@@ -45,6 +48,12 @@ impl Context {
             self.remove_unentitled_bodies(caller, &mut page).ok_or(FederationError::NotFound)?;
         }
         Ok(page)
+    }
+
+    /// A mirror, and a governed ledger during a recovery, have certificates but may lack bodies.
+    fn has_authority(&self, realm: &RealmId, number: u64) -> bool {
+        self.ledgers.governed.get_head(realm).is_some_and(|head| head.number >= number)
+            && self.certify_commits(&[]).is_some()
     }
 
     /// Certifies commits of the own tenure on demand, and otherwise uses a stored certificate.

@@ -196,6 +196,22 @@ pub struct PageRequest {
     pub max_bytes: u32,
 }
 
+impl PageRequest {
+    /// Marks an authority probe. A node of an older version answers it as any other request.
+    const AUTHORITY_PROBE_BYTES: u32 = 2;
+
+    /// Asks for commit `number`, which a node returns only if its station governs that commit and
+    /// can sign. Only such a node holds every body through it that is not gone.
+    pub(crate) fn for_authority_probe(realm: RealmId, number: u64) -> Self {
+        let max_bytes = Self::AUTHORITY_PROBE_BYTES;
+        Self { realm, first_number: number, last_number: number, max_bytes }
+    }
+
+    pub(crate) fn is_authority_probe(&self) -> bool {
+        self.max_bytes == Self::AUTHORITY_PROBE_BYTES
+    }
+}
+
 /// A commit of a realm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct CommitReference {

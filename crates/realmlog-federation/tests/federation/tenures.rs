@@ -275,3 +275,28 @@ async fn an_organization_that_was_removed_before_a_transfer_gets_its_removal_aft
         })
         .await;
 }
+
+#[tokio::test]
+async fn a_station_that_has_a_commit_only_in_its_mirror_makes_no_body_gone() {
+    let consortium = Consortium::start(&[1, 1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 1);
+    consortium.append_posts(&mut realm, 0, 1);
+    let certified = realm.take_run(consortium.get_keys(0));
+    // Both hold the commits without their bodies, as while the station replays them after a restore.
+    for node in [0, 1].map(|index| consortium.get_gateway(index)) {
+        node.store_evidence(&consortium.get_keys(0).evidence);
+        let verifier = Verifier::new(&node.cache, SignaturePolicy::Trusted);
+        let run = verifier.verify_runs(vec![certified.clone()]).remove(0).unwrap();
+        let mut batch = node.ledgers.mirror.begin_batch();
+        batch.apply_commits(&realm.id, run.commits, Vec::new(), Some(run.certificate)).unwrap();
+        batch.finish().unwrap();
+    }
+    consortium.connect_all(&[0, 1]).await;
+
+    let member = consortium.get_gateway(1);
+    assert!(member.federation.complete_bodies(realm.id).await.is_err());
+    assert_eq!(member.read_body(&realm, 2), BodyStatus::Unavailable);
+}
