@@ -36,7 +36,7 @@ struct Gap {
 
 pub(super) struct PagePlan {
     realm: RealmId,
-    /// The commits that no request or page covers, by their first number.
+    /// The commits that no request or page covers, by their first number. Gaps can overlap.
     gaps: BTreeMap<u64, Gap>,
     /// The pages received, each with half the weight of the next.
     recent_pages: Sample,
@@ -73,7 +73,7 @@ impl PagePlan {
             && let Some(gap) = self.gaps.remove(&gap_start)
         {
             if gap.last_number > last_number {
-                self.gaps.insert(last_number + 1, gap);
+                self.add_gap(last_number + 1, gap.last_number, gap.sample);
             }
         }
     }
@@ -171,6 +171,41 @@ mod tests {
             let min_count = total_bytes.div_ceil(32 * TARGET_PAGE_BYTES);
             assert!(u64::from(round_count) <= 2 * min_count + 4, "period {period}: {round_count}");
             assert_eq!(sent_bytes, total_bytes);
+        }
+    }
+
+    #[test]
+    fn every_commit_stays_in_a_gap_or_a_page_when_pages_overlap_and_are_discarded() {
+        for mut state in 0..500_u64 {
+            let mut draw_below = |bound: u64| {
+                state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                (state >> 33) % bound
+            };
+            let mut plan = PagePlan::new(RealmId::default(), 0, 199);
+            let (mut requests, mut pages) = (Vec::<PageRequest>::new(), Vec::new());
+            for _ in 0..100 {
+                match draw_below(4) {
+                    0 if !requests.is_empty() => {
+                        let request = requests.remove(draw_below(requests.len() as u64) as usize);
+                        let last_number = request.first_number + draw_below(12);
+                        plan.record_page(&request, last_number, TARGET_PAGE_BYTES);
+                        pages.push(request.first_number..=last_number);
+                    }
+                    1 if !pages.is_empty() => {
+                        let page = pages.remove(draw_below(pages.len() as u64) as usize);
+                        plan.uncover_commits(*page.start(), *page.end());
+                    }
+                    _ => requests.extend(plan.get_next_request().inspect(|request| {
+                        plan.cover_commits(request.first_number, request.last_number);
+                    })),
+                }
+                let requested =
+                    requests.iter().map(|request| request.first_number..=request.last_number);
+                let gaps =
+                    plan.gaps.iter().map(|(first_number, gap)| *first_number..=gap.last_number);
+                let ranges = Vec::from_iter(requested.chain(gaps).chain(pages.iter().cloned()));
+                assert!((0..200).all(|number| ranges.iter().any(|range| range.contains(&number))));
+            }
         }
     }
 
