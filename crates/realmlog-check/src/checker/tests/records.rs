@@ -52,8 +52,12 @@ fn write_to_a_held_record_violates_p3() {
 fn record_write_may_follow_its_batch_only_in_a_later_commit() {
     for (cursor, expected) in [((5, 0), &[][..]), ((4, 1), &["P2 reordered_batch"])] {
         assert_violations(expected, |history| {
-            history.commit_post_after(|_, _| {});
-            put_record(history, MEMBER, None, false);
+            let expected = ExpectedVersion::Any;
+            let action =
+                Action::RecordPut { key: KEY, expected, hold_until: None, override_hold: false };
+            let post = history.sign_post();
+            let put = history.sign_event(MEMBER, ROOT_CIRCLE, action);
+            [post, put].into_iter().for_each(|event| history.commit_event(event));
             history.records.retain(|record| !matches!(record, Record::Request(_)));
             let mut receipt = create_receipt(cursor.0);
             receipt.cursor.entry_index = cursor.1;
