@@ -92,7 +92,14 @@ class Adapter:
 class CaseRun:
     """The clients and variables of one run of a case. `endpoints` replaces Alice's."""
 
-    def __init__(self, adapter: Adapter, directory: Path, endpoints: list[str]) -> None:
+    def __init__(
+        self,
+        adapter: Adapter,
+        directory: Path,
+        endpoints: list[str],
+        timeouts: Fields | None = None,
+    ) -> None:
+        self._timeouts = timeouts or {}
         self._adapter, self._directory, self._endpoints = adapter, directory, endpoints
         name = f"case-{secrets.token_hex(6)}"
         self.variables: Fields = {"name": name, "directory": str(directory), "null": None}
@@ -163,6 +170,7 @@ class CaseRun:
         name, organization = context_name.split("@")
         default = {"credential_path": str(self._directory / f"{name}.json")}
         return {
+            "timeouts": self._timeouts,
             "id": f"{self.variables['name']}/{reference}",
             "endpoints": self._endpoints
             if organization == "alpha"

@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 
+from links import run_hung_node, run_slow_link
 from proxies import run_proxy
 from runner import ADAPTER_COMMANDS, DIRECTORY, Adapter, CaseRun, Fields, list_endpoints
 
@@ -27,9 +28,13 @@ def test_case(
 ) -> None:
     with ExitStack() as stack:
         endpoints = list_endpoints("alpha")
-        if proxy != "direct":
+        if proxy == "hung-node":
+            endpoints = [stack.enter_context(run_hung_node()), *endpoints]
+        elif proxy == "slow-link":
+            endpoints = [stack.enter_context(run_slow_link(endpoints[0]))]
+        elif proxy != "direct":
             endpoints = [stack.enter_context(run_proxy(proxy, endpoints[0], tmp_path))]
-        run = CaseRun(adapters[sdk], tmp_path, endpoints)
+        run = CaseRun(adapters[sdk], tmp_path, endpoints, case.get("timeouts"))
         for item in case.get("each", [None]):
             run.variables["each"] = run.substitute_variables(item)
             for step in case["steps"]:

@@ -39,7 +39,7 @@ impl ApiState {
         }
         self.station.read_authority().await?;
         // An organization without grants has no person, and so no membership to wait for.
-        if self.station.read_control_state(|control| control.get_head().is_some()) {
+        if self.station.read_control_state(|control| control.list_grants().next().is_some()) {
             self.node.prepare_for_read().await;
             self.node.wait_for_catch_up(None).await?;
         }

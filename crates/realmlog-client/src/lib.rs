@@ -36,7 +36,7 @@ mod transport;
 pub mod types;
 
 pub use client::{Client, Committed, Draft, RecordWrite};
-pub use connection::{Connection, ConnectionOptions};
+pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};
 pub use credential::{Credential, get_current_time, get_time_after};
 pub use error::{ClientError, Result};

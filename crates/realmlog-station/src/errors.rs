@@ -3,7 +3,7 @@
 use realmlog_consensus::ConsensusError;
 use realmlog_core::{CheckError, Pending};
 use realmlog_ledger::LedgerError;
-use realmlog_protocol::{Outcome, Rejection, reject};
+use realmlog_protocol::{ErrorCode, Outcome, Rejection, reject};
 
 pub(crate) fn convert_consensus_error(error: ConsensusError) -> Rejection {
     match error {
@@ -48,11 +48,14 @@ pub(crate) fn convert_to_outcome(rejection: Rejection) -> Outcome {
 /// Returns the outcome of a submission of which an earlier attempt went unanswered. That attempt
 /// may still commit, so a refusal of the later one proves nothing.
 pub(crate) fn weaken_refusal(outcome: Outcome) -> Outcome {
-    match outcome {
-        Outcome::Refused(rejection) => Outcome::Unknown(reject!(
-            Timeout,
-            "one attempt went unanswered, and the next was refused with {rejection}"
-        )),
-        certain => certain,
-    }
+    let rejection = match outcome {
+        Outcome::Refused(rejection) => rejection,
+        // This code tells the client that its copy has gone nowhere.
+        Outcome::Unknown(rejection) if rejection.code == ErrorCode::UnknownRealm => rejection,
+        certain => return certain,
+    };
+    Outcome::Unknown(reject!(
+        Timeout,
+        "one attempt went unanswered, and the next was refused with {rejection}"
+    ))
 }

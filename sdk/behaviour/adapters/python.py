@@ -220,7 +220,8 @@ async def answer_request(clients: dict[str, Client], request: Fields) -> Fields:
     settings, arguments = request["client"], request["arguments"]
     try:
         if settings["id"] not in clients:
-            connection = Connection(settings["endpoints"])
+            timeouts = {f"{name}_timeout": value for name, value in settings["timeouts"].items()}
+            connection = Connection(settings["endpoints"], **timeouts)
             clients[settings["id"]] = Client(connection, settings["credential_path"])
         client = clients[settings["id"]]
         if circle := arguments.get("circle"):

@@ -31,6 +31,7 @@ struct Request {
 #[derive(Deserialize)]
 struct ClientSettings {
     id: String,
+    timeouts: HashMap<String, u64>,
     #[serde(flatten)]
     context: Context,
 }
@@ -276,10 +277,19 @@ async fn post_to_subscribers(
     Ok(())
 }
 
+fn create_client(ClientSettings { context, timeouts, .. }: &ClientSettings) -> Result<Client> {
+    let mut options = context.load_connection_options()?;
+    let get_timeout = |name| timeouts.get(name).copied().map(std::time::Duration::from_secs);
+    options.request_timeout = get_timeout("request").unwrap_or(options.request_timeout);
+    options.retry_timeout = get_timeout("retry").unwrap_or(options.retry_timeout);
+    let path = context.credential_path.as_ref().expect("the runner gives a credential");
+    Client::from_file(realmlog_client::Connection::new(options)?, path)
+}
+
 async fn answer_request(clients: &mut HashMap<String, Client>, request: Request) -> Result<Value> {
-    let client = match clients.entry(request.client.id) {
+    let client = match clients.entry(request.client.id.clone()) {
         Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => entry.insert(request.client.context.create_client()?),
+        Entry::Vacant(entry) => entry.insert(create_client(&request.client)?),
     };
     call_client(client, &request.call, &request.arguments).await
 }

@@ -157,10 +157,15 @@ async function answerRequest({
   call,
   arguments: input,
 }: Fields): Promise<Fields> {
+  const { request, retry } = settings.timeouts;
+  const options = {
+    requestTimeoutMs: request && request * 1000,
+    retryTimeoutMs: retry && retry * 1000,
+  };
   try {
     const client =
       clients.get(settings.id) ??
-      new Client(new Connection(settings.endpoints), settings.credential_path);
+      new Client(new Connection(settings.endpoints, options), settings.credential_path);
     clients.set(settings.id, client);
     const circle = input.circle && client.getCircle(input.circle.realm, input.circle.circle);
     return { result: (await OPERATIONS[call]({ ...input, client, circle })) ?? null };

@@ -8,16 +8,16 @@ const MAX_DELAY_MS = 400;
 
 /** Exponential backoff with jitter, for at most `timeoutMs`. */
 export class Backoff {
-  readonly #deadline: number;
+  readonly deadline: number;
   #delayMs = MIN_DELAY_MS;
 
   constructor(timeoutMs: number) {
-    this.#deadline = performance.now() + timeoutMs;
+    this.deadline = performance.now() + timeoutMs;
   }
 
   /** Sleeps before the next attempt. Returns false at once if the timeout has passed. */
   async wait(): Promise<boolean> {
-    if (performance.now() >= this.#deadline) return false;
+    if (performance.now() >= this.deadline) return false;
     await sleep((this.#delayMs * (1 + Math.random())) / 2);
     this.#delayMs = Math.min(this.#delayMs * 2, MAX_DELAY_MS);
     return true;

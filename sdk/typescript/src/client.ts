@@ -101,7 +101,7 @@ export class Client {
     };
     const draft = { circle: ZERO_HASH, action, content: createDescriptor(name) };
     const submission = signDraft(credential, ZERO_HASH, ZERO_BASIS, draft);
-    const [outcome] = await submitEvents(this.connection, [submission]);
+    const [outcome] = await submitEvents(this.connection, station, [submission], performance.now());
     await this.#getWriter(submission.eventId).session.acceptOutcome(submission, outcome, station);
     return this.getCircle(submission.eventId);
   }

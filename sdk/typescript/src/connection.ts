@@ -11,9 +11,12 @@ import {
   RealmlogError,
   TransportError,
 } from "./errors.js";
+import { StationFlow } from "./flow.js";
+import { NodeHealth } from "./health.js";
 import { type Station, verifyStationIdentity } from "./proofs.js";
 import type { StationIdentity } from "./protocol.js";
 import { parseJson } from "./types.js";
+import { UploadRate } from "./upload.js";
 
 const FAILED_NODE_AVOIDANCE_MS = 10_000;
 const MAX_RESPONSE_BYTES = 256 * 1024 * 1024;
@@ -34,7 +37,7 @@ export interface Request {
 export interface ConnectionOptions {
   /** A PEM file of the certificates to trust instead of the default ones. */
   caCertificate?: string;
-  /** How long a node may stay silent during one attempt. The default is 10 s. */
+  /** How long a node may stay silent in one attempt, beside the upload. The default is 10 s. */
   requestTimeoutMs?: number;
   /** How long new attempts start. The default is 30 s. */
   retryTimeoutMs?: number;
@@ -79,7 +82,11 @@ export class Connection {
   readonly endpoints: string[];
   preferredIndex = 0;
   readonly #agent: Agent;
+  readonly #requestTimeoutMs: number;
   readonly #retryTimeoutMs: number;
+  readonly #health: NodeHealth[];
+  readonly #uploadRate = new UploadRate();
+  readonly #flows = new Map<string, StationFlow>();
   readonly #avoidedUntil: number[];
   readonly #stations = new Map<string, Station>();
   #isClosed = false;
@@ -89,9 +96,14 @@ export class Connection {
     if (endpoints.length === 0) throw new RealmlogError("invalid_request", "endpoints is empty");
     this.endpoints = endpoints.map(parseEndpoint);
     this.#avoidedUntil = endpoints.map(() => 0);
+    this.#requestTimeoutMs = timeout;
     this.#retryTimeoutMs = retryTimeoutMs;
+    const probes = this.endpoints.map(
+      (origin) => (signal: AbortSignal) => this.#sendProbe(origin, signal),
+    );
+    this.#health = probes.map((probe, index) => new NodeHealth(probe, probes.toSpliced(index, 1)));
     const connect = { ca: caCertificate ? readCertificates(caCertificate) : undefined, timeout };
-    this.#agent = new Agent({ connect, headersTimeout: timeout, bodyTimeout: timeout });
+    this.#agent = new Agent({ connect, bodyTimeout: timeout });
   }
 
   /** Closes all sockets. Subscriptions and later requests fail with the code `closed`. */
@@ -104,18 +116,40 @@ export class Connection {
     return new Backoff(this.#retryTimeoutMs);
   }
 
-  /** Prefers the node after `failedIndex`, unless another request has already moved on. */
+  /** A write fails unsent after it has waited this long with no answer from its station. */
+  getStallTimeoutMs(): number {
+    return this.#retryTimeoutMs + this.#requestTimeoutMs;
+  }
+
+  getFlow(station: string): StationFlow {
+    const flow = this.#flows.get(station) ?? new StationFlow();
+    this.#flows.set(station, flow);
+    return flow;
+  }
+
+  /**
+   * Prefers the next node that has not failed lately, or else simply the next, unless another
+   * request has already moved on from `failedIndex`.
+   */
   preferNextNode(failedIndex: number): void {
-    if (this.preferredIndex === failedIndex) {
-      this.preferredIndex = (failedIndex + 1) % this.endpoints.length;
-    }
+    if (this.preferredIndex !== failedIndex) return;
+    const indexes = this.endpoints.map(
+      (_, offset) => (failedIndex + offset + 1) % this.endpoints.length,
+    );
+    const isUsable = (index: number) =>
+      index !== failedIndex && performance.now() >= this.#avoidedUntil[index];
+    this.preferredIndex = indexes.find(isUsable) ?? indexes[0];
   }
 
   /** Makes one attempt and yields the response body. With `idleTimeoutMs`, it must not end. */
   async *streamResponse(request: Request, idleTimeoutMs?: number): AsyncGenerator<Buffer> {
     const index = this.preferredIndex;
+    const controller = new AbortController();
+    const abortRequest = () => controller.abort();
+    request.signal?.throwIfAborted();
+    request.signal?.addEventListener("abort", abortRequest);
     try {
-      yield* (await this.#sendRequest(this.endpoints[index], request, idleTimeoutMs)).body;
+      yield* (await this.#sendRequest(index, request, controller, idleTimeoutMs)).body;
       if (idleTimeoutMs) throw new Error("the stream ended without a close message");
     } catch (error) {
       request.signal?.throwIfAborted();
@@ -127,6 +161,8 @@ export class Connection {
       this.#avoidedUntil[index] = performance.now() + FAILED_NODE_AVOIDANCE_MS;
       this.preferNextNode(index);
       throw new TransportError(this.endpoints[index], error);
+    } finally {
+      request.signal?.removeEventListener("abort", abortRequest);
     }
   }
 
@@ -162,26 +198,41 @@ export class Connection {
   }
 
   async #sendRequest(
-    origin: string,
-    { path, query = {}, body, authorization, signal }: Request,
+    index: number,
+    { path, query = {}, body, authorization }: Request,
+    controller: AbortController,
     bodyTimeout?: number,
   ): Promise<Dispatcher.ResponseData> {
     const isJson = body !== undefined && !Buffer.isBuffer(body);
-    const response = await this.#agent.request({
-      origin,
+    const content = isJson ? Buffer.from(JSON.stringify(body)) : body;
+    const byteCount = content?.length ?? 0;
+    const uploadMs = this.#uploadRate.estimateMs(byteCount);
+    const startTime = performance.now();
+    const request = this.#agent.request({
+      origin: this.endpoints[index],
       path,
-      signal,
+      signal: controller.signal,
+      headersTimeout: uploadMs + this.#requestTimeoutMs,
       bodyTimeout,
       method: body ? "POST" : "GET",
       query: Object.fromEntries(Object.entries(query).filter(([, value]) => value != null)),
       headers: { authorization, "content-type": isJson ? "application/json" : undefined },
-      body: isJson ? JSON.stringify(body) : body,
+      body: content,
     });
+    const response = await this.#health[index]
+      .watchRequest(request, controller, uploadMs)
+      .finally(() => this.#uploadRate.recordRequest(byteCount, performance.now() - startTime));
     if (response.statusCode !== 200) {
       throw parseProblem((await readBody(response.body)).toString(), response.statusCode);
     }
     if (body) this.#followLeaderHint(String(response.headers["realmlog-leader"]));
     return response;
+  }
+
+  async #sendProbe(origin: string, signal: AbortSignal): Promise<void> {
+    const response = await this.#agent.request({ origin, path: "/v1/node", method: "GET", signal });
+    await response.body.dump();
+    if (response.statusCode !== 200) throw new Error(`status ${response.statusCode}`);
   }
 
   /** A hint selects among the configured endpoints. It never adds one. */

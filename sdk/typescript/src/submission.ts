@@ -1,5 +1,6 @@
 /** Signs events, and submits the same bytes until their outcome is known. */
 
+import type { Backoff } from "./backoff.js";
 import { decode, encode, U32 } from "./borsh.js";
 import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
@@ -11,6 +12,7 @@ import {
   RealmlogError,
   TransportError,
 } from "./errors.js";
+import { countBatch, measureCost, type SendWindow } from "./flow.js";
 import { generateHex } from "./keys.js";
 import {
   type Action,
@@ -44,6 +46,7 @@ export interface Submission {
   eventId: string;
   action: Action;
   encoded: Buffer;
+  cost: number;
   /** True once any copy has had an unknown outcome. */
   wasUnknown: boolean;
 }
@@ -72,7 +75,7 @@ export function signDraft(
     body: body && computeBodyDigest(body),
   });
   const encoded = encode(SUBMISSION, { event, body });
-  return { eventId: event.hash, action, encoded, wasUnknown: false };
+  return { eventId: event.hash, action, encoded, cost: measureCost(content), wasUnknown: false };
 }
 
 /** Returns whether any copy may be in the log or reach it, given the latest outcome. */
@@ -102,6 +105,10 @@ async function submitOnce(connection: Connection, submissions: Submission[]): Pr
       if (outcome.type === "committed") return outcome;
       const { type, code, message } = outcome;
       const name = ERROR_CODES[code] ?? `code_${code}`;
+      if (type === "unknown" && name === "unknown_realm") {
+        // The node has sent this copy nowhere, and the realm may be about to reach it.
+        return { type: "refused", error: new RealmlogError(name, message, true) };
+      }
       return { type, error: new RealmlogError(name, message, code >= FIRST_RETRYABLE_CODE) };
     });
   } catch (error) {
@@ -120,23 +127,82 @@ function needsRetry(outcome: Outcome): boolean {
   return outcome.type === "unknown" || outcome.error.retryable;
 }
 
+/** Sends the requests of one batch, each when the station's window allows it. */
+class Attempts {
+  #backoff: Backoff;
+  #failure?: RealmlogError;
+  #successCount = 0;
+
+  constructor(
+    readonly connection: Connection,
+    readonly window: SendWindow,
+    readonly queueTime: number,
+  ) {
+    this.#backoff = connection.startBackoff();
+  }
+
+  /** Throws the reason if it is too late to send `chunk`. */
+  async submitChunk(chunk: Submission[]): Promise<Outcome[]> {
+    const { connection, window } = this;
+    const byteCount = chunk.reduce((total, submission) => total + submission.cost, 0);
+    let isProbe = false;
+    if (this.#failure) {
+      await this.#backoff.wait();
+      isProbe = await window.waitForRetry(this.#successCount, this.#backoff.deadline);
+      if (!isProbe && performance.now() >= this.#backoff.deadline) throw this.#failure;
+    }
+    await window.reserveSpace(byteCount);
+    try {
+      if (!this.#failure) {
+        window.checkProgress(this.queueTime, connection.getStallTimeoutMs());
+        this.#backoff = connection.startBackoff();
+      }
+      return await this.#sendRequest(chunk, byteCount);
+    } finally {
+      window.releaseSpace(byteCount);
+      if (isProbe) window.endProbe();
+    }
+  }
+
+  async #sendRequest(chunk: Submission[], byteCount: number): Promise<Outcome[]> {
+    const nodeIndex = this.connection.preferredIndex;
+    const startTime = performance.now();
+    const outcomes = await submitOnce(this.connection, chunk);
+    for (const [index, { type }] of outcomes.entries())
+      chunk[index].wasUnknown ||= type === "unknown";
+    const failures = outcomes.filter((outcome) => outcome.type !== "committed");
+    const errors = failures.filter(needsRetry).map((failure) => failure.error);
+    if (errors.length === chunk.length) this.connection.preferNextNode(nodeIndex);
+    const feedback = this.#failure || failures.length < chunk.length ? "success" : "refusal";
+    const latencyMs = performance.now() - startTime;
+    this.window.recordFeedback(byteCount, latencyMs, errors.length > 0 ? "failure" : feedback);
+    this.#failure = errors[0];
+    this.#successCount = this.window.successCount;
+    return outcomes;
+  }
+}
+
 /** Returns each event's unverified receipt, or its latest failure within `retryTimeoutMs`. */
 export async function submitEvents(
   connection: Connection,
+  station: string,
   submissions: Submission[],
+  queueTime: number,
 ): Promise<Outcome[]> {
+  const attempts = new Attempts(connection, connection.getFlow(station).window, queueTime);
   const outcomes: Outcome[] = [];
-  const backoff = connection.startBackoff();
-  let pending = [...submissions.keys()];
-  do {
-    const nodeIndex = connection.preferredIndex;
-    const copies = pending.map((index) => submissions[index]);
-    for (const [copyIndex, outcome] of (await submitOnce(connection, copies)).entries()) {
-      outcomes[pending[copyIndex]] = outcome;
-      copies[copyIndex].wasUnknown ||= outcome.type === "unknown";
+  const pending = [...submissions.keys()];
+  try {
+    while (pending.length > 0) {
+      const costs = pending.map((index) => submissions[index].cost);
+      const indexes = pending.slice(0, countBatch(costs, attempts.window.getBatchBytes()));
+      const latest = await attempts.submitChunk(indexes.map((index) => submissions[index]));
+      for (const [chunkIndex, index] of indexes.entries()) outcomes[index] = latest[chunkIndex];
+      pending.splice(0, indexes.length, ...indexes.filter((index) => needsRetry(outcomes[index])));
     }
-    pending = pending.filter((index) => needsRetry(outcomes[index]));
-    if (pending.length === copies.length) connection.preferNextNode(nodeIndex);
-  } while (pending.length > 0 && (await backoff.wait()));
+  } catch (error) {
+    if (!(error instanceof RealmlogError)) throw error;
+    for (const index of pending) outcomes[index] ??= { type: "refused", error };
+  }
   return outcomes;
 }

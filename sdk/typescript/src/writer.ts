@@ -1,7 +1,9 @@
 /** Collects one realm's concurrent writes into batches, and replaces events that cannot commit. */
 
 import { setImmediate } from "node:timers/promises";
+import type { Backlog } from "./backlog.js";
 import { RealmlogError } from "./errors.js";
+import { countBatch, measureCost, type StationFlow } from "./flow.js";
 import { MAX_BODY_BYTES } from "./protocol.js";
 import type { RealmSession } from "./session.js";
 import { isGrantError } from "./signer.js";
@@ -15,16 +17,15 @@ import {
 import type { Committed } from "./types.js";
 
 const MAX_BATCH_EVENTS = 256;
-/** Batches stay below nginx's default `client_max_body_size` of 1 MiB. */
-const MAX_BATCH_BYTES = 1_000_000;
-const EVENT_OVERHEAD_BYTES = 512;
 const MAX_CONCURRENT_BATCHES = 8;
-const MAX_QUEUED_WRITES = 100_000;
 
 interface Write {
   draft: Draft;
   resolve(committed: Committed): void;
   reject(error: unknown): void;
+  backlog: Backlog;
+  position: number;
+  queueTime: number;
 }
 
 /** After an unknown outcome, only `expired` permits a second signature. */
@@ -33,6 +34,10 @@ function needsReplacement(submission: Submission, outcome: Outcome, wasRenewed: 
   const { error } = outcome;
   const isOutdated = error.code === "role_newer_than_basis" || (wasRenewed && isGrantError(error));
   return isOutdated && !submission.wasUnknown;
+}
+
+function getQueueTime(batch: Write[]): number {
+  return batch[batch.length - 1].queueTime;
 }
 
 /** Writes that start in one event loop iteration, or behind busy requests, share a request. */
@@ -48,10 +53,9 @@ export class Writer {
       if (length > MAX_BODY_BYTES) {
         throw new RealmlogError("body_too_large", `${length} body bytes exceed ${MAX_BODY_BYTES}`);
       }
-      if (this.#queue.length >= MAX_QUEUED_WRITES) {
-        throw new RealmlogError("overloaded", `${MAX_QUEUED_WRITES} writes are queued`, true);
-      }
-      this.#queue.push({ draft, resolve, reject });
+      const { backlog } = this.#getFlow();
+      const position = backlog.admitWrite(length, /^(message|record)\./.test(draft.action.type));
+      this.#queue.push({ draft, resolve, reject, backlog, position, queueTime: performance.now() });
       if (this.#workerCount < MAX_CONCURRENT_BATCHES) void this.#drainQueue();
     });
   }
@@ -66,22 +70,26 @@ export class Writer {
       } catch (error) {
         for (const write of batch) write.reject(error);
       }
+      for (const { backlog, draft } of batch) backlog.releaseWrite(draft.content?.length ?? 0);
     }
     this.#workerCount--;
   }
 
   #takeBatch(): Write[] {
-    const maxCount = Math.min(this.#queue.length, MAX_BATCH_EVENTS);
-    let count = 0;
-    for (let byteCount = 0; count < maxCount; count++) {
-      byteCount += (this.#queue[count].draft.content?.length ?? 0) + EVENT_OVERHEAD_BYTES;
-      if (count > 0 && byteCount > MAX_BATCH_BYTES) break;
-    }
-    return this.#queue.splice(0, count);
+    const costs = this.#queue
+      .slice(0, MAX_BATCH_EVENTS)
+      .map(({ draft }) => measureCost(draft.content));
+    return this.#queue.splice(0, countBatch(costs, this.#getFlow().window.getBatchBytes()));
+  }
+
+  #getFlow(): StationFlow {
+    return this.session.connection.getFlow(this.session.station);
   }
 
   async #commitBatch(batch: Write[]): Promise<void> {
-    const backoff = this.session.connection.startBackoff();
+    const { connection } = this.session;
+    this.#getFlow().window.checkProgress(getQueueTime(batch), connection.getStallTimeoutMs());
+    const backoff = connection.startBackoff();
     let replaced = await this.#signAndSubmit(batch, true);
     while (replaced.length > 0) {
       const canReplace = await backoff.wait();
@@ -109,7 +117,7 @@ export class Writer {
     });
     if (signed.length === 0) return [];
     const submissions = signed.map((item) => item.submission);
-    const outcomes = await submitEvents(connection, submissions);
+    const outcomes = await submitEvents(connection, station, submissions, getQueueTime(batch));
     const errors = outcomes.flatMap((outcome) => (outcome.type === "refused" ? outcome.error : []));
     const wasRenewed = await signer.waitForRenewal(credential, errors.find(isGrantError));
     const replaced = [];
@@ -118,6 +126,8 @@ export class Writer {
         replaced.push(write);
       } else {
         const result = this.session.acceptOutcome(submission, outcomes[index], station);
+        if (outcomes[index].type === "committed")
+          write.backlog.recordCommit(write.position, write.queueTime);
         await result.then(write.resolve, write.reject);
       }
     }

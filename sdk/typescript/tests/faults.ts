@@ -2,6 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "realmlog";
+import { Backlog } from "../dist/backlog.js";
 import { decode, encode } from "../dist/borsh.js";
 import type { Request } from "../dist/connection.js";
 import { ERROR_CODES } from "../dist/error-codes.js";
@@ -115,4 +118,53 @@ test("a watch has no gap or repeat if records change between pages", async (cont
   }
   assert.deepEqual(new Set(histories.keys()), new Set(keys));
   assert.deepEqual(new Set(histories.values()), new Set(["old;new;", "new;"]));
+});
+
+test("a backlog under sustained overload drains within seconds", (context) => {
+  let now = performance.now();
+  const clock = context.mock.method(performance, "now", () => now);
+  const backlog = new Backlog();
+  const writes: [number, number][] = [];
+  // Each step of 10 ms offers 250 writes and commits 50.
+  for (let step = 0; step < 600; step++, now += 10) {
+    try {
+      for (let count = 0; count < 250; count++) writes.push([backlog.admitWrite(0, true), now]);
+    } catch (error) {
+      assert.equal(error.code, "overloaded");
+      backlog.admitWrite(0, false);
+      backlog.releaseWrite(0);
+    }
+    for (const [position, queueTime] of writes.splice(0, 50)) {
+      backlog.recordCommit(position, queueTime);
+      backlog.releaseWrite(0);
+    }
+  }
+  clock.mock.restore();
+  assert(writes.length > 5000 && writes.length < 15_000, `${writes.length} writes wait`);
+});
+
+test("failed writes probe one at a time", async (context) => {
+  const { circle, client, handlers } = await startProxy(context);
+  const circles = Array.from({ length: 20 }, () =>
+    new Client(client.connection, client.credential).getCircle(circle.realmId, circle.id),
+  );
+  await Promise.all(circles.map((item) => item.getHead()));
+  const reject = createRejection("unknown", "station_unavailable");
+  const probeCounts: number[] = [];
+  let [firstAttemptCount, probeCount] = [0, 0];
+  const failFirstAttempt: Handler = async (forwardRequest) => {
+    firstAttemptCount++;
+    while (firstAttemptCount < circles.length) await sleep(1);
+    return reject(forwardRequest);
+  };
+  const failProbe: Handler = async (forwardRequest) => {
+    probeCount++;
+    await sleep(20);
+    probeCounts.push(probeCount--);
+    return reject(forwardRequest);
+  };
+  handlers.batch = [...circles.map(() => failFirstAttempt), ...Array(5).fill(failProbe)];
+  await Promise.all(circles.map((item) => item.postMessage("once")));
+  assert.deepEqual(probeCounts, [1, 1, 1, 1, 1]);
+  assert.equal((await readLog(circle, "message.post")).length, circles.length);
 });

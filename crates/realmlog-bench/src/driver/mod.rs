@@ -13,7 +13,6 @@ mod invalid;
 mod population;
 mod read_back;
 mod receipts;
-mod retry;
 mod setup;
 mod signer;
 mod submit;

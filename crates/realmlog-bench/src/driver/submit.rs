@@ -1,11 +1,11 @@
-//! The one path by which the generator submits events: it retries, checks each answer and records it.
+//! The one path by which the generator submits events: it retries at the SDK's pace,
+//! checks each answer and records it.
 
 use std::num::NonZeroU64;
 
-use realmlog_client::Connection;
+use realmlog_client::{Attempts, needs_retry};
 use realmlog_protocol::{ErrorCode, EventId, Outcome, Receipt, Rejection};
 
-use super::retry::Retry;
 use super::{FailedEvent, PendingEvent, RevocationSample, Worker};
 use crate::clock::get_time;
 use crate::observer::{EventClass, ReceiptRecord, ViolationKind};
@@ -31,20 +31,19 @@ impl Worker {
     /// answer until each has one. If the future is dropped, the remaining events count as unanswered.
     pub async fn submit_events(&self, events: Vec<PendingEvent>) -> Vec<EventResult> {
         self.tally.lock().submitted_count += events.len() as u64;
-        let (connections, retry_limiter) = match events.first().map(|event| event.context.class) {
-            Some(EventClass::Backlog) => (&self.backlog_connections, &self.backlog_retry_limiter),
-            _ => (&self.connections, &self.retry_limiter),
+        let Some(context) = events.first().map(|event| &event.context) else { return Vec::new() };
+        let connections = match context.class {
+            EventClass::Backlog => &self.backlog_connections,
+            _ => &self.connections,
         };
+        let station = self.driver.organizations[context.realm.station].station.organization;
+        let mut attempts = connections[context.signer.organization].start_attempts(Some(station));
         let mut request =
             Request { worker: self, events: events.into_iter().map(EventState::new).collect() };
-        let (mut retry, mut is_retry) = (Retry::default(), false);
-        while let Some(path) = request.find_unanswered_path() {
-            if std::mem::replace(&mut is_retry, true) {
-                // Boxed to keep the task small: most requests never wait.
-                Box::pin(retry.wait_for_turn(retry_limiter, path)).await;
-                self.tally.lock().retry_count += 1;
-            }
-            request.send_unanswered(&connections[path.0]).await;
+        request.send_unanswered(&mut attempts).await;
+        while request.events.iter().any(|state| state.result.is_none()) {
+            request.send_unanswered(&mut attempts).await;
+            self.tally.lock().retry_count += 1;
         }
         request.events.iter().filter_map(|state| state.result.clone()).collect()
     }
@@ -95,21 +94,10 @@ struct Request<'a> {
 }
 
 impl Request<'_> {
-    /// Returns the signer's organization and the station of the first event without a final answer.
-    fn find_unanswered_path(&self) -> Option<(usize, usize)> {
-        let context = &self.events.iter().find(|state| state.result.is_none())?.event.context;
-        Some((context.signer.organization, context.realm.station))
-    }
-
-    async fn send_unanswered(&mut self, connection: &Connection) {
+    async fn send_unanswered(&mut self, attempts: &mut Attempts<'_>) {
         let unanswered = self.events.iter().filter(|state| state.result.is_none());
         let submissions: Vec<_> = unanswered.map(|state| state.event.submission.clone()).collect();
-        let outcomes = connection.submit_once(&submissions).await;
-        let outcomes = outcomes.unwrap_or_else(|error| {
-            let create_outcome =
-                if error.is_retryable() { Outcome::Unknown } else { Outcome::Refused };
-            vec![create_outcome(error.to_rejection()); submissions.len()]
-        });
+        let outcomes = attempts.submit(&submissions).await;
         for (state, outcome) in
             self.events.iter_mut().filter(|state| state.result.is_none()).zip(outcomes)
         {
@@ -155,27 +143,26 @@ impl EventState {
     }
 
     fn apply_outcome(&mut self, worker: &Worker, outcome: Outcome) {
-        let (rejection, is_final) = match outcome {
+        let may_change = needs_retry(&outcome);
+        let rejection = match outcome {
             Outcome::Committed(receipt) => {
                 self.result = Some(Ok(self.record_receipt(worker, &receipt)));
                 return;
             }
             Outcome::Unknown(rejection) => {
                 self.is_in_doubt = true;
-                // A server cannot tell a realm that does not exist from one that it has not received yet.
-                let is_final = self.event.context.class == EventClass::Invalid
-                    && rejection.code == ErrorCode::UnknownRealm;
-                (rejection, is_final)
+                rejection
             }
             Outcome::Expired(rejection) => {
                 self.is_in_doubt = false;
-                (rejection, true)
+                rejection
             }
-            Outcome::Refused(rejection) => {
-                let is_final = !rejection.code.is_retryable();
-                (rejection, is_final)
-            }
+            Outcome::Refused(rejection) => rejection,
         };
+        // Only the generator knows that an invalid event's realm will never reach the node.
+        let is_final = !may_change
+            || (self.event.context.class == EventClass::Invalid
+                && rejection.code == ErrorCode::UnknownRealm);
         self.last_code = rejection.code;
         let may_sign_again = !self.is_in_doubt
             && !self.event.is_copy

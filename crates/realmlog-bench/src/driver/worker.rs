@@ -13,7 +13,6 @@ use tokio::task::JoinSet;
 use super::content::ContentEvent;
 use super::read_back::BodyReservoir;
 use super::receipts::ReceiptVerifier;
-use super::retry::RetryLimiter;
 use super::setup::SETUP_CONCURRENCY;
 use super::{Driver, OrganizationAccess, Tally};
 use crate::hosts::balance_loads;
@@ -33,10 +32,8 @@ pub struct Worker {
     pub(super) index: usize,
     pub(super) tally: Mutex<Tally>,
     pub(super) verifier: Mutex<ReceiptVerifier>,
-    pub(super) retry_limiter: RetryLimiter,
     /// A backlog comes from other clients than the live traffic, so it shares no connection or retry queue with it.
     pub(super) backlog_connections: Vec<Connection>,
-    pub(super) backlog_retry_limiter: RetryLimiter,
     pub(super) body_samples: Mutex<BodyReservoir>,
     pub(super) presigned_events: Mutex<Vec<ContentEvent>>,
     pub(super) setup_permits: Semaphore,
@@ -83,11 +80,9 @@ impl Generator {
                     .iter()
                     .map(connect)
                     .collect::<Result<_, _>>()?,
-                backlog_retry_limiter: RetryLimiter::default(),
                 index,
                 tally: Mutex::default(),
                 verifier: Mutex::default(),
-                retry_limiter: RetryLimiter::default(),
                 body_samples: Mutex::default(),
                 presigned_events: Mutex::default(),
                 setup_permits: Semaphore::new(SETUP_CONCURRENCY),

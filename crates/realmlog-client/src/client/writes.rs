@@ -8,6 +8,7 @@ use realmlog_protocol::{
     Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, OrganizationId,
     Outcome, RealmId, Receipt, Submission,
 };
+use tokio::time::Instant;
 
 use super::RealmPosition;
 use super::signer::is_grant_error;
@@ -72,11 +73,30 @@ impl Client {
     }
 
     /// Commits `drafts` in order and returns one result for each. The outer error means that
-    /// nothing was sent.
+    /// nothing was sent; it is `overloaded` if too many writes already wait for the station.
     ///
     /// A draft is signed again, and then follows the others, only if its basis was too old or its
     /// grant has been renewed, and no copy of the first event can commit.
     pub async fn send_all(
+        &self,
+        realm: RealmId,
+        drafts: Vec<Draft>,
+    ) -> Result<Vec<Result<Committed>>> {
+        let flow =
+            self.connection.get_flow(self.get_position(realm).map(|position| position.station));
+        let byte_count = drafts.iter().map(|draft| draft.content.len()).sum();
+        let is_content = drafts.iter().all(|draft| draft.action.is_content());
+        let admission = flow.backlog.admit_writes(drafts.len(), byte_count, is_content);
+        let admission = admission.map_err(ClientError::Refused)?;
+        // Boxed so that a refused write allocates little.
+        let results = Box::pin(self.commit_drafts(realm, drafts)).await?;
+        if results.iter().any(Result::is_ok) {
+            admission.record_commit();
+        }
+        Ok(results)
+    }
+
+    async fn commit_drafts(
         &self,
         realm: RealmId,
         mut drafts: Vec<Draft>,
@@ -129,8 +149,10 @@ impl Client {
         };
         let submissions: Vec<_> = drafts.into_iter().map(sign).collect();
         let outcomes = match submissions.as_slice() {
-            [only] => vec![self.connection.submit_batched(only.clone()).await],
-            all => self.connection.submit(all).await,
+            [only] => vec![self.connection.submit_batched(position.station, only.clone()).await],
+            all => {
+                self.connection.submit_to_station(Some(position.station), all, Instant::now()).await
+            }
         };
         let mut results = Vec::with_capacity(outcomes.len());
         for (submission, outcome) in submissions.into_iter().zip(outcomes) {

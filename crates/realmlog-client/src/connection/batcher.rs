@@ -2,52 +2,101 @@
 //!
 //! Realms are kept apart because a response waits for its slowest station.
 
+use std::collections::VecDeque;
+
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{Outcome, RealmId, Submission, reject};
+use realmlog_protocol::{OrganizationId, Outcome, RealmId, Submission, reject};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
+use super::flow::measure_cost;
+use super::submit::measure_chunk;
 use crate::Connection;
+
+/// Further submissions of a realm wait, and so form larger batches.
+const MAX_CONCURRENT_BATCHES: usize = 64;
+
+type QueueKey = (RealmId, OrganizationId);
 
 #[derive(Default)]
 pub(super) struct Batcher {
-    queues: Mutex<HashMap<RealmId, Queue>>,
+    queues: Mutex<HashMap<QueueKey, Queue>>,
 }
 
 #[derive(Default)]
 struct Queue {
-    submissions: Vec<Submission>,
-    senders: Vec<oneshot::Sender<Outcome>>,
+    items: VecDeque<(Submission, oneshot::Sender<Outcome>, Instant)>,
+    task_count: usize,
+    /// A task has been started that has not yet taken a batch.
+    has_new_task: bool,
 }
 
 impl Connection {
     /// Like [`Self::submit`], in one request with the submissions of other runnable tasks.
-    pub(crate) async fn submit_batched(&self, submission: Submission) -> Outcome {
-        let outcome = self.enqueue_submission(submission).await;
+    pub(crate) async fn submit_batched(
+        &self,
+        station: OrganizationId,
+        submission: Submission,
+    ) -> Outcome {
+        let outcome = self.enqueue_submission(station, submission).await;
         outcome
             .unwrap_or_else(|_| Outcome::Unknown(reject!(Internal, "the runtime is shutting down")))
     }
 
-    fn enqueue_submission(&self, submission: Submission) -> oneshot::Receiver<Outcome> {
-        let (realm, (sender, receiver)) = (submission.event.realm, oneshot::channel());
+    fn enqueue_submission(
+        &self,
+        station: OrganizationId,
+        submission: Submission,
+    ) -> oneshot::Receiver<Outcome> {
+        let (key, (sender, receiver)) = ((submission.event.realm, station), oneshot::channel());
         let mut queues = self.0.batcher.queues.lock();
-        let queue = queues.entry(realm).or_insert_with(|| {
-            tokio::spawn(self.clone().flush_queue(realm));
-            Queue::default()
-        });
-        queue.submissions.push(submission);
-        queue.senders.push(sender);
+        let queue = queues.entry(key).or_default();
+        queue.items.push_back((submission, sender, Instant::now()));
+        self.start_task_if_needed(key, queue);
         receiver
     }
 
-    async fn flush_queue(self, realm: RealmId) {
-        tokio::task::yield_now().await;
-        let queue = self.0.batcher.queues.lock().remove(&realm).unwrap_or_default();
-        for (outcome, sender) in
-            self.submit(&queue.submissions).await.into_iter().zip(queue.senders)
+    fn start_task_if_needed(&self, key: QueueKey, queue: &mut Queue) {
+        if !queue.items.is_empty()
+            && !queue.has_new_task
+            && queue.task_count < MAX_CONCURRENT_BATCHES
         {
-            // The caller may have been cancelled.
+            (queue.task_count, queue.has_new_task) = (queue.task_count + 1, true);
+            tokio::spawn(self.clone().submit_next_batch(key));
+        }
+    }
+
+    async fn submit_next_batch(self, key @ (_, station): QueueKey) {
+        tokio::task::yield_now().await;
+        let max_bytes = self.get_flow(Some(station)).window.get_batch_bytes();
+        let items = self.update_queue(key, |queue| {
+            let costs = queue.items.iter().map(|(submission, ..)| measure_cost(submission));
+            let (item_count, _) = measure_chunk(costs, max_bytes);
+            queue.has_new_task = false;
+            // A caller that has been cancelled no longer counts in the backlog.
+            Vec::from_iter(
+                queue.items.drain(..item_count).filter(|(_, sender, _)| !sender.is_closed()),
+            )
+        });
+        let queue_time = items.last().map_or_else(Instant::now, |(.., time)| *time);
+        let (submissions, senders): (Vec<_>, Vec<_>) =
+            items.into_iter().map(|(submission, sender, _)| (submission, sender)).unzip();
+        let outcomes = self.submit_to_station(Some(station), &submissions, queue_time).await;
+        for (outcome, sender) in outcomes.into_iter().zip(senders) {
             let _ = sender.send(outcome);
         }
+        self.update_queue(key, |queue| queue.task_count -= 1);
+    }
+
+    fn update_queue<T>(&self, key: QueueKey, update: impl FnOnce(&mut Queue) -> T) -> T {
+        let mut queues = self.0.batcher.queues.lock();
+        let queue = queues.get_mut(&key).expect("a queue exists while it has a task");
+        let result = update(queue);
+        self.start_task_if_needed(key, queue);
+        if queue.task_count == 0 {
+            queues.remove(&key);
+        }
+        result
     }
 }

@@ -5,8 +5,8 @@ use realmlog_protocol::{
     SignedControlEvent, SigningKey,
 };
 
-use super::submit::take_chunk;
-use crate::transport::Request;
+use super::submit::measure_chunk;
+use crate::transport::{MAX_BATCH_BYTES, Request};
 use crate::{
     ClientError, Connection, ControlCommit, ControlOutcome, ControlSubmission, GrantRequest, Result,
 };
@@ -61,7 +61,9 @@ impl Connection {
         let mut outcomes = Vec::with_capacity(submissions.len());
         let measure = |item: &_| serde_json::to_vec(item).map_or(0, |json| json.len() + 1);
         while outcomes.len() < submissions.len() {
-            let chunk = take_chunk(&submissions[outcomes.len()..], MAX_CHUNK_EVENTS, measure);
+            let remaining = &submissions[outcomes.len()..];
+            let sizes = remaining.iter().take(MAX_CHUNK_EVENTS).map(measure);
+            let chunk = &remaining[..measure_chunk(sizes, MAX_BATCH_BYTES).0];
             outcomes.extend(self.submit_control_chunk(chunk).await?);
         }
         Ok(outcomes)

@@ -1,7 +1,10 @@
 //! A connection to the nodes of one organization, and the calls that need no credential.
 
+mod attempts;
+mod backlog;
 mod batcher;
 mod control;
+mod flow;
 mod submit;
 mod verifier;
 
@@ -9,10 +12,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_protocol::OrganizationId;
 use serde::de::DeserializeOwned;
 
+pub use self::attempts::{Attempts, needs_retry};
+use self::backlog::Backlog;
 use self::batcher::Batcher;
 pub(crate) use self::control::Issuer;
+use self::flow::SendWindow;
 use self::verifier::Verifier;
 use crate::transport::{Request, Transport};
 use crate::{ClientError, NodeInfo, Result};
@@ -24,7 +33,7 @@ pub struct ConnectionOptions {
     pub endpoints: Vec<String>,
     /// The certificates to trust instead of the system's.
     pub ca_certificate_pem: Option<String>,
-    /// The limit of one attempt.
+    /// How long a node may stay silent in one attempt, beside the time that the upload takes.
     pub request_timeout: Duration,
     /// No attempt starts later than this after the first. Zero disables retries.
     pub retry_timeout: Duration,
@@ -55,9 +64,18 @@ pub struct Connection(Arc<ConnectionState>);
 struct ConnectionState {
     transport: Transport,
     batcher: Batcher,
+    /// `None` is for requests whose station is not known.
+    flows: Mutex<HashMap<Option<OrganizationId>, Arc<StationFlow>>>,
     verifier: Verifier,
     /// The number of responses that held a receipt.
     success_count: AtomicU64,
+}
+
+/// The flow control of the writes to one station. A stalled station holds up no other.
+#[derive(Default)]
+pub(crate) struct StationFlow {
+    pub backlog: Backlog,
+    window: SendWindow,
 }
 
 impl Connection {
@@ -66,6 +84,7 @@ impl Connection {
         Ok(Self(Arc::new(ConnectionState {
             transport: Transport::new(&options)?,
             batcher: Batcher::default(),
+            flows: Mutex::default(),
             verifier: Verifier::default(),
             success_count: AtomicU64::new(0),
         })))
@@ -74,6 +93,10 @@ impl Connection {
     /// Returns the organization and role of the node in use.
     pub async fn get_node_info(&self) -> Result<NodeInfo> {
         self.fetch_json(&Request::get("/v1/node", &())?).await
+    }
+
+    pub(crate) fn get_flow(&self, station: Option<OrganizationId>) -> Arc<StationFlow> {
+        self.0.flows.lock().entry(station).or_default().clone()
     }
 
     pub(crate) fn transport(&self) -> &Transport {

@@ -1,19 +1,33 @@
 //! Submits signed events, and repeats the same bytes until their outcome is known.
 
-use std::io::ErrorKind;
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, Submission, decode, encode};
+use borsh::BorshSerialize;
+use realmlog_protocol::{
+    Action, ErrorCode, ExpectedVersion, OrganizationId, Outcome, Rejection, Submission, decode,
+    encode, reject,
+};
+use tokio::time::{Instant, timeout};
 
-use crate::transport::MAX_BATCH_BYTES;
+use super::attempts::{is_transient, is_unknown_realm, needs_retry};
+use super::flow::measure_cost;
 use crate::{ClientError, Connection, Result};
 
-/// Events in one request of [`Connection::submit`].
-const MAX_CHUNK_EVENTS: usize = 1_024;
+/// How long a realm that the caller has not seen may take to reach the node.
+const UNKNOWN_REALM_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 impl Connection {
     /// Sends exactly one request and returns one outcome per submission. Verifies no receipt.
     pub async fn submit_once(&self, submissions: &[Submission]) -> Result<Vec<Outcome>> {
+        self.send_batch(submissions).await
+    }
+
+    pub(super) async fn send_batch(
+        &self,
+        submissions: &[impl BorshSerialize],
+    ) -> Result<Vec<Outcome>> {
         let node_index = self.transport().get_preferred_index();
         let success_count = self.0.success_count.load(Ordering::Relaxed);
         let response = self.transport().submit_once(encode(&submissions)).await?;
@@ -26,7 +40,7 @@ impl Connection {
         // If other requests commit meanwhile, the fault is at this realm's station, not this node.
         if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_))) {
             self.0.success_count.fetch_add(1, Ordering::Relaxed);
-        } else if outcomes.iter().any(needs_retry)
+        } else if outcomes.iter().any(is_transient)
             && self.0.success_count.load(Ordering::Relaxed) == success_count
         {
             self.transport().prefer_next_node(node_index);
@@ -40,78 +54,91 @@ impl Connection {
     /// `Refused` means that no copy that this call sent can commit. If an earlier copy still can,
     /// the outcome is `Unknown` with the refusal as its reason.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Outcome> {
-        let mut outcomes = Vec::with_capacity(submissions.len());
-        while outcomes.len() < submissions.len() {
-            let measure = |item: &_| borsh::object_length(item).unwrap_or(MAX_BATCH_BYTES);
-            let chunk = take_chunk(&submissions[outcomes.len()..], MAX_CHUNK_EVENTS, measure);
-            let chunk_outcomes = self.submit_chunk(chunk).await;
-            let failure = chunk_outcomes.iter().find_map(|outcome| match outcome {
-                Outcome::Unknown(reason) | Outcome::Refused(reason)
-                    if reason.code.is_retryable() =>
+        self.submit_to_station(None, submissions, Instant::now()).await
+    }
+
+    /// Like [`Self::submit`], for events that have waited since `queue_time`.
+    pub(crate) async fn submit_to_station(
+        &self,
+        station: Option<OrganizationId>,
+        submissions: &[Submission],
+        queue_time: Instant,
+    ) -> Vec<Outcome> {
+        let (transport, flow) = (self.transport(), self.get_flow(station));
+        let mut attempts = self.start_attempts(station);
+        let mut outcomes = vec![None; submissions.len()];
+        let mut pending = VecDeque::from_iter(0..submissions.len());
+        let mut first_attempt_time = queue_time;
+        let failure = loop {
+            let Some(&first_index) = pending.front() else { break None };
+            if let Some(outcome) = outcomes[first_index].as_ref().filter(|_| attempts.has_failed())
+            {
+                let limit = match station.is_none() && is_unknown_realm(outcome) {
+                    true => transport.retry_timeout.min(UNKNOWN_REALM_TIMEOUT),
+                    false => transport.retry_timeout,
+                };
+                let remaining = limit.saturating_sub(first_attempt_time.elapsed());
+                if remaining.is_zero()
+                    || timeout(remaining, attempts.wait_for_retry()).await.is_err()
                 {
-                    Some(reason.clone())
+                    break get_reason(outcome).cloned();
                 }
-                _ => None,
-            });
-            outcomes.extend(chunk_outcomes);
-            // The retry timeout has passed, so the remaining events are not sent.
-            if let Some(reason) = failure {
-                outcomes.resize(submissions.len(), Outcome::Refused(reason));
             }
-        }
-        outcomes
-    }
-
-    async fn submit_chunk(&self, submissions: &[Submission]) -> Vec<Outcome> {
-        let mut backoff = self.transport().start_backoff();
-        let mut outcomes = self.attempt_submission(submissions).await;
-        let mut pending: Vec<_> =
-            (0..outcomes.len()).filter(|index| needs_retry(&outcomes[*index])).collect();
-        while !pending.is_empty() && backoff.wait().await {
-            let copies: Vec<_> = pending.iter().map(|index| submissions[*index].clone()).collect();
-            let new_outcomes = self.attempt_submission(&copies).await;
-            for (index, outcome) in std::mem::take(&mut pending).into_iter().zip(new_outcomes) {
+            let costs = pending.iter().map(|index| measure_cost(&submissions[*index]));
+            let (event_count, byte_count) = measure_chunk(costs, flow.window.get_batch_bytes());
+            let reservation = flow.window.reserve_space(byte_count).await;
+            if !attempts.has_failed() {
+                let limit = transport.retry_timeout.saturating_add(transport.request_timeout);
+                if let Err(reason) = flow.window.check_progress(queue_time, limit) {
+                    break Some(reason);
+                }
+                first_attempt_time = Instant::now();
+            }
+            let indexes = Vec::from_iter(pending.drain(..event_count));
+            let chunk = Vec::from_iter(indexes.iter().map(|index| &submissions[*index]));
+            let latest = attempts.send_request(reservation, &chunk).await;
+            for (index, outcome) in indexes.into_iter().zip(latest).rev() {
                 if needs_retry(&outcome) {
-                    pending.push(index);
+                    pending.push_front(index);
                 }
-                outcomes[index] =
-                    merge_outcomes(&submissions[index].event.action, &outcomes[index], outcome);
+                outcomes[index] = Some(match &outcomes[index] {
+                    Some(earlier) => {
+                        merge_outcomes(&submissions[index].event.action, earlier, outcome)
+                    }
+                    None => outcome,
+                });
             }
+        };
+        let refuse_unsent = || {
+            Outcome::Refused(
+                failure.clone().unwrap_or_else(|| reject!(Internal, "the event was not sent")),
+            )
+        };
+        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(refuse_unsent)).collect()
+    }
+}
+
+/// Returns the length and the sum of the longest prefix within `max_bytes`, or of the first item.
+pub(super) fn measure_chunk(
+    sizes: impl Iterator<Item = usize>,
+    max_bytes: usize,
+) -> (usize, usize) {
+    let (mut item_count, mut byte_count) = (0, 0);
+    for size in sizes {
+        if item_count > 0 && byte_count + size > max_bytes {
+            break;
         }
-        outcomes
+        (item_count, byte_count) = (item_count + 1, byte_count + size);
     }
-
-    async fn attempt_submission(&self, submissions: &[Submission]) -> Vec<Outcome> {
-        self.submit_once(submissions).await.unwrap_or_else(|error| {
-            let was_not_processed = match &error {
-                ClientError::Api(problem) => problem.status < 500,
-                ClientError::Transport { cause, .. } => {
-                    cause.kind() == ErrorKind::ConnectionRefused
-                }
-                _ => false,
-            };
-            let create_outcome =
-                if was_not_processed { Outcome::Refused } else { Outcome::Unknown };
-            vec![create_outcome(error.to_rejection()); submissions.len()]
-        })
-    }
+    (item_count, byte_count)
 }
 
-/// Returns the longest prefix that fits one request, and at least one item.
-pub(super) fn take_chunk<T>(items: &[T], max_count: usize, measure: impl Fn(&T) -> usize) -> &[T] {
-    let mut byte_count = 0;
-    let fits = |item: &&T| {
-        byte_count += measure(item);
-        byte_count <= MAX_BATCH_BYTES
-    };
-    &items[..items.iter().take(max_count).take_while(fits).count().max(1)]
-}
-
-fn needs_retry(outcome: &Outcome) -> bool {
+fn get_reason(outcome: &Outcome) -> Option<&Rejection> {
     match outcome {
-        Outcome::Unknown(_) => true,
-        Outcome::Refused(reason) => reason.code.is_retryable(),
-        Outcome::Committed(_) | Outcome::Expired(_) => false,
+        Outcome::Unknown(reason) | Outcome::Refused(reason) | Outcome::Expired(reason) => {
+            Some(reason)
+        }
+        Outcome::Committed(_) => None,
     }
 }
 
@@ -142,7 +169,7 @@ fn is_permanent(code: ErrorCode, action: &Action) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::{RecordKey, Rejection};
+    use realmlog_protocol::RecordKey;
 
     use super::*;
 

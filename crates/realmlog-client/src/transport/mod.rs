@@ -2,15 +2,17 @@
 
 mod address;
 mod event_stream;
+mod health;
 mod http1;
 mod http2;
 mod node;
 mod pipeline;
 mod pool;
+mod upload;
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
@@ -18,19 +20,22 @@ use http::uri::PathAndQuery;
 use http::{HeaderValue, Method, StatusCode};
 use realmlog_protocol::reject;
 use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
 
 use self::address::Address;
 pub(crate) use self::event_stream::{Message, MessageDecoder};
+use self::health::{SUSPICION_DELAY, wait_until_hung};
 use self::node::Node;
-use self::pool::ResponseBody;
 pub(crate) use self::pool::read_chunk;
+use self::pool::{ResponseBody, read_body};
+use self::upload::UploadRate;
 use crate::types::Problem;
 use crate::{ClientError, ConnectionOptions, Result};
 
 /// Batches stay below nginx's default `client_max_body_size` of 1 MiB.
 pub(crate) const MAX_BATCH_BYTES: usize = 1_000_000;
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
-/// How long a leader hint is ignored after a request to that node failed.
+/// How long a node is passed over after a request to it failed.
 const FAILED_NODE_AVOIDANCE: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
@@ -95,8 +100,9 @@ pub(crate) struct Transport {
     nodes: Vec<Node>,
     preferred_index: AtomicUsize,
     may_pipeline: bool,
-    request_timeout: Duration,
-    retry_timeout: Duration,
+    upload_rate: UploadRate,
+    pub request_timeout: Duration,
+    pub retry_timeout: Duration,
 }
 
 /// The body of a response that is still arriving.
@@ -117,6 +123,7 @@ impl Transport {
             nodes: options.endpoints.iter().map(create_node).collect::<Result<_>>()?,
             preferred_index: AtomicUsize::new(0),
             may_pipeline: !options.submit_over_http2,
+            upload_rate: UploadRate::new(),
             request_timeout: options.request_timeout,
             retry_timeout: options.retry_timeout,
         })
@@ -124,22 +131,24 @@ impl Transport {
 
     /// Makes one attempt to submit the encoded batch `body`, and returns the response body.
     pub async fn submit_once(&self, body: Vec<u8>) -> Result<Bytes> {
-        let index = self.get_preferred_index();
-        self.run_attempt(index, self.nodes[index].submit_batch(body.into(), self.may_pipeline))
-            .await
+        let (index, byte_count) = (self.get_preferred_index(), body.len());
+        let exchange = self.nodes[index].submit_batch(body.into(), self.may_pipeline);
+        self.run_attempt(index, byte_count, exchange).await
     }
 
     /// Makes one attempt and returns the whole response body.
     pub async fn send_once(&self, request: &Request) -> Result<Bytes> {
-        let index = self.get_preferred_index();
-        self.run_attempt(index, self.nodes[index].fetch_response(request)).await
+        let OpenStream { body, node_index } = self.open_stream(request).await?;
+        let result = read_body(body, self.request_timeout).await;
+        result.map_err(|cause| self.report_unreachable_node(node_index, cause))
     }
 
     /// Makes one attempt and returns once the response's headers have arrived.
     pub async fn open_stream(&self, request: &Request) -> Result<OpenStream> {
         let node_index = self.get_preferred_index();
-        let body = self.run_attempt(node_index, self.nodes[node_index].open_response(request));
-        Ok(OpenStream { body: body.await?, node_index })
+        let exchange = self.nodes[node_index].open_response(request);
+        let body = self.run_attempt(node_index, request.body.len(), exchange).await?;
+        Ok(OpenStream { body, node_index })
     }
 
     /// Sends an idempotent request until it succeeds, fails permanently or `retry_timeout` passes.
@@ -162,12 +171,36 @@ impl Transport {
         self.report_unreachable_node(stream.node_index, cause)
     }
 
+    /// Runs `exchange`, which uploads `byte_count` bytes, until it times out or the node is hung.
     async fn run_attempt<T>(
         &self,
         node_index: usize,
+        byte_count: usize,
         exchange: impl Future<Output = io::Result<Response<T>>>,
     ) -> Result<T> {
-        let response = self.nodes[node_index].limit_exchange(self.request_timeout, exchange).await;
+        let (node, start_time) = (&self.nodes[node_index], Instant::now());
+        let upload_duration = self.upload_rate.estimate_duration(byte_count);
+        let wait_for_failure = async {
+            let suspicion_delay = SUSPICION_DELAY.min(self.request_timeout);
+            sleep(upload_duration + suspicion_delay).await;
+            let check = Box::pin(wait_until_hung(&self.nodes, node_index, start_time));
+            timeout(self.request_timeout - suspicion_delay, check).await.unwrap_or_else(|_| {
+                self.upload_rate.record_request(byte_count, start_time.elapsed());
+                let message = format!("no response within {:.1?}", start_time.elapsed());
+                io::Error::new(io::ErrorKind::TimedOut, message)
+            })
+        };
+        let response = tokio::select! {
+            biased;
+            response = exchange => response.inspect(|_| {
+                node.record_response();
+                self.upload_rate.record_request(byte_count, start_time.elapsed());
+            }),
+            error = wait_for_failure => {
+                node.reconnect_if_silent(start_time);
+                Err(error)
+            }
+        };
         self.accept_response(node_index, response)
     }
 
@@ -203,21 +236,27 @@ impl Transport {
         ClientError::Transport { url: self.nodes[index].address.url.clone(), cause }
     }
 
-    /// Prefers the node after `failed_index`, unless another request has already moved on.
+    /// Prefers the next node that has not failed lately, or else simply the next, unless another
+    /// request has already moved on from `failed_index`.
     pub fn prefer_next_node(&self, failed_index: usize) {
-        let (next_index, order) = ((failed_index + 1) % self.nodes.len(), Ordering::Relaxed);
+        let get_index = |offset| (failed_index + offset) % self.nodes.len();
+        let usable_index =
+            (1..self.nodes.len()).map(get_index).find(|index| !self.is_avoided(*index));
+        let (next_index, order) = (usable_index.unwrap_or(get_index(1)), Ordering::Relaxed);
         let _ = self.preferred_index.compare_exchange(failed_index, next_index, order, order);
     }
 
     /// A hint selects among the configured endpoints. It never adds one.
     fn follow_leader_hint(&self, url: &HeaderValue) {
-        let Some(index) = self.nodes.iter().position(|node| node.address.url == *url) else {
-            return;
-        };
-        let last_failure = *self.nodes[index].last_failure.lock();
-        if last_failure.is_none_or(|time| time.elapsed() > FAILED_NODE_AVOIDANCE) {
+        let index = self.nodes.iter().position(|node| node.address.url == *url);
+        if let Some(index) = index.filter(|index| !self.is_avoided(*index)) {
             self.preferred_index.store(index, Ordering::Relaxed);
         }
+    }
+
+    fn is_avoided(&self, index: usize) -> bool {
+        let last_failure = *self.nodes[index].last_failure.lock();
+        last_failure.is_some_and(|time| time.elapsed() < FAILED_NODE_AVOIDANCE)
     }
 }
 
@@ -245,12 +284,16 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
+    pub fn without_timeout() -> Self {
+        Self { start: Instant::now(), timeout: Duration::MAX, delay: MIN_RETRY_DELAY }
+    }
+
     /// Sleeps before the next attempt. Returns `false` at once if the timeout has passed.
     pub async fn wait(&mut self) -> bool {
         if self.start.elapsed() >= self.timeout {
             return false;
         }
-        tokio::time::sleep(self.delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        sleep(self.delay.mul_f64(rand::random_range(0.5..1.0))).await;
         self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
         true
     }

@@ -1,14 +1,15 @@
 //! One endpoint: its connections, and one attempt on them.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::Method;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::address::Address;
+use super::health::Verdict;
 use super::pipeline::PipelineSlot;
 use super::pool::{Pool, ResponseBody, read_body};
 use super::{Request, Response};
@@ -18,9 +19,11 @@ use crate::{BATCH_PATH, LEADER_HEADER};
 pub(super) struct Node {
     pub address: Address,
     pub last_failure: Mutex<Option<Instant>>,
+    pub verdict: tokio::sync::Mutex<Option<Verdict>>,
     pool: Pool,
     pipeline: PipelineSlot,
-    response_count: AtomicU64,
+    last_response_time: Mutex<Instant>,
+    last_reset_time: Mutex<Instant>,
 }
 
 impl Node {
@@ -30,24 +33,42 @@ impl Node {
             last_failure: Mutex::new(None),
             pool: Pool::new(),
             pipeline: PipelineSlot::default(),
-            response_count: AtomicU64::new(0),
+            verdict: Default::default(),
+            last_response_time: Mutex::new(Instant::now()),
+            last_reset_time: Mutex::new(Instant::now()),
         }
     }
 
-    /// Runs `exchange` for at most `timeout`, which includes connecting.
-    pub async fn limit_exchange<T>(
-        &self,
-        timeout: Duration,
-        exchange: impl Future<Output = io::Result<T>>,
-    ) -> io::Result<T> {
-        let response_count = self.response_count.load(Ordering::Relaxed);
-        let Ok(result) = tokio::time::timeout(timeout, exchange).await else {
-            self.reconnect_if_silent(response_count);
-            let message = format!("no response within {timeout:?}");
-            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
-        };
-        self.response_count.fetch_add(1, Ordering::Relaxed);
-        result
+    pub fn record_response(&self) {
+        *self.last_response_time.lock() = Instant::now();
+    }
+
+    pub fn measure_silence(&self) -> Duration {
+        self.last_response_time.lock().elapsed()
+    }
+
+    /// Makes the next request reconnect if nothing has arrived since `start_time`. TCP can take
+    /// minutes to report that a peer has gone.
+    pub fn reconnect_if_silent(&self, start_time: Instant) {
+        let mut last_reset_time = self.last_reset_time.lock();
+        if (*self.last_response_time.lock()).max(*last_reset_time) <= start_time {
+            *last_reset_time = Instant::now();
+            self.pool.discard_connections();
+            self.pipeline.discard_connection();
+        }
+    }
+
+    /// Succeeds if the node answers on a new connection, which no upload delays.
+    pub async fn send_probe(&self) -> io::Result<()> {
+        let request = Request::get("/v1/node", &()).map_err(io::Error::other)?;
+        let response = Pool::new()
+            .send_request(&self.address, request.build_http_request(&self.address))
+            .await?;
+        response
+            .status()
+            .is_success()
+            .then_some(())
+            .ok_or_else(|| io::ErrorKind::InvalidData.into())
     }
 
     /// Submits the encoded batch `body`, through the pipeline where that is allowed and possible.
@@ -62,17 +83,16 @@ impl Node {
         {
             return pipeline.send_request(body).await;
         }
-        Box::pin(async { self.fetch_response(&Request::post(BATCH_PATH, body)).await }).await
-    }
-
-    /// Returns once the whole response has arrived.
-    pub async fn fetch_response(&self, request: &Request) -> io::Result<Response<Bytes>> {
-        let Response { leader_url, body } = self.open_response(request).await?;
-        let body = match body {
-            Ok(body) => Ok(read_body(body).await?),
-            Err(failure) => Err(failure),
-        };
-        Ok(Response { leader_url, body })
+        Box::pin(async {
+            let Response { leader_url, body } =
+                self.open_response(&Request::post(BATCH_PATH, body)).await?;
+            let body = match body {
+                Ok(body) => Ok(read_body(body, Duration::MAX).await?),
+                Err(failure) => Err(failure),
+            };
+            Ok(Response { leader_url, body })
+        })
+        .await
     }
 
     /// Returns once the headers of a successful response, or all of another one, have arrived.
@@ -81,20 +101,10 @@ impl Node {
         let (head, body) = self.pool.send_request(&self.address, http_request).await?.into_parts();
         let body = match head.status.is_success() {
             true => Ok(body),
-            false => Err((head.status, read_body(body).await?)),
+            false => Err((head.status, read_body(body, Duration::MAX).await?)),
         };
         // Any node serves reads, so only a write moves the client to the leader.
         let leader_url = head.headers.get(LEADER_HEADER).filter(|_| request.method == Method::POST);
         Ok(Response { leader_url: leader_url.cloned(), body })
-    }
-
-    /// Makes the next request reconnect, unless a response has arrived since `response_count` was
-    /// read. TCP can take minutes to report that a peer has gone.
-    fn reconnect_if_silent(&self, response_count: u64) {
-        let (next_count, order) = (response_count + 1, Ordering::Relaxed);
-        if self.response_count.compare_exchange(response_count, next_count, order, order).is_ok() {
-            self.pool.discard_connections();
-            self.pipeline.discard_connection();
-        }
     }
 }

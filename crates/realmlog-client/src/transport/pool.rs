@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::RecvStream;
@@ -13,6 +14,7 @@ use http::{Request, Response};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::MAX_RESPONSE_BYTES;
 use super::address::{Address, HTTP1_ALPN, HTTP2_ALPN};
@@ -142,11 +144,11 @@ pub(crate) async fn read_chunk(body: &mut ResponseBody) -> io::Result<Option<Byt
     }
 }
 
-/// Reads a whole response body.
-pub(super) async fn read_body(mut body: ResponseBody) -> io::Result<Bytes> {
+/// Reads a whole response body, however long it takes, unless it pauses for `idle_timeout`.
+pub(super) async fn read_body(mut body: ResponseBody, idle_timeout: Duration) -> io::Result<Bytes> {
     let mut chunks = Vec::new();
     let mut byte_count = 0;
-    while let Some(chunk) = read_chunk(&mut body).await? {
+    while let Some(chunk) = timeout(idle_timeout, read_chunk(&mut body)).await?? {
         byte_count += chunk.len();
         if byte_count > MAX_RESPONSE_BYTES {
             return Err(io::Error::other(format!(

@@ -2,23 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{
     Action, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject, require,
 };
-use tokio::time::Instant;
 
-use super::forwarding::{Class, Message, Outbound, Route, retry_later};
+use super::forwarding::{Class, Message, Outbound, Route};
 use super::{Cycle, Lookup};
 use crate::errors::convert_check_error;
 use crate::keys::MAX_SIGNATURE_LEAVES;
 use crate::node::Node;
 use crate::scheduling::{Job, Sender, apply_send_window, reject_jobs};
-
-/// How long an event waits for its realm to reach this organization's mirror.
-const UNKNOWN_REALM_TIMEOUT: Duration = Duration::from_millis(1500);
 
 type Routed<Stage> = (Route, Job<Stage>);
 
@@ -82,12 +77,12 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
 /// Returns the jobs that can leave now, grouped by route, so that a station's events share
 /// signatures. The events of one request for one realm have one route, and keep their order.
 fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<VerifiedEvent>> {
-    let (mut jobs_by_route, mut waiting_jobs) = (BTreeMap::<Route, Vec<_>>::new(), Vec::new());
+    let mut jobs_by_route = BTreeMap::<Route, Vec<_>>::new();
     let mut routed_jobs = Vec::with_capacity(jobs.len());
     let mut add_job = |organization, class, job| {
         jobs_by_route.entry(Route { organization, class }).or_default().push(job)
     };
-    let (mut stations, now) = (foldhash::HashMap::default(), Instant::now());
+    let mut stations = foldhash::HashMap::default();
     for job in jobs {
         let (event, organization) =
             (job.item.get_event(), job.item.get_bundle().get_organization());
@@ -105,8 +100,7 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
         let class = if job.slot.is_urgent() { Class::Urgent } else { Class::Content };
         match stations.entry(realm).or_insert_with(|| find_station(node, &job.item)) {
             Ok(Some(organization)) => add_job(*organization, class, job),
-            Ok(None) if job.slot.get_age(now) < UNKNOWN_REALM_TIMEOUT => waiting_jobs.push(job),
-            // The mirror may have been lost or be behind, and an earlier copy may have committed.
+            // Not a refusal: the realm may be on its way, and another leader may have had it.
             Ok(None) => job.slot.send_outcome(Outcome::Unknown(reject!(
                 UnknownRealm,
                 "this organization has received no commit of realm {realm}"
@@ -114,9 +108,6 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
             Err(rejection) => job.slot.send_rejection(rejection.clone()),
         }
     }
-    retry_later(node, node.organization, waiting_jobs, || {
-        reject!(ReplicaBehind, "the realm has not reached this node")
-    });
     for (route, mut jobs) in jobs_by_route {
         if route.class == Class::Content && route.organization != node.organization {
             jobs = apply_send_window(node, route.organization, jobs);
@@ -146,6 +137,9 @@ pub(super) fn find_station(
     }
     if let Some(peers) = node.peers.get().filter(|_| station != Some(node.organization)) {
         peers.check_realm(&realm)?;
+    }
+    if station.is_none() {
+        node.check_absence(&realm)?;
     }
     Ok(station)
 }

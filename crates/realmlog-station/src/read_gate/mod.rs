@@ -138,6 +138,11 @@ impl Node {
         Ok(ledger.map(|ledger| ReadableState { ledger, floor: Some(commit_count) }))
     }
 
+    /// Fails with `replica_behind` if this node may have had `realm` and lost it.
+    pub(crate) fn check_absence(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.check_readable(realm).map(drop)
+    }
+
     /// Returns a commit count that no state served by this node exceeds.
     fn find_required_count(
         &self,

@@ -14,12 +14,12 @@ class Backoff:
     """Exponential backoff with jitter, for at most `timeout` seconds."""
 
     def __init__(self, timeout: float) -> None:
-        self._deadline = time.monotonic() + timeout
+        self.deadline = time.monotonic() + timeout
         self._delay = MIN_DELAY_SECONDS
 
     async def wait(self) -> bool:
         """Sleep before the next attempt. Return `False` at once if the timeout has passed."""
-        if time.monotonic() >= self._deadline:
+        if time.monotonic() >= self.deadline:
             return False
         await asyncio.sleep(self._delay * random.uniform(0.5, 1))
         self._delay = min(self._delay * 2, MAX_DELAY_SECONDS)

@@ -1,6 +1,7 @@
 """One signer's entry point: finding circles, creating realms and delegating."""
 
 import secrets
+import time
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -85,7 +86,7 @@ class Client:
         }
         draft = Draft(ZERO_HASH, action, create_descriptor(name))
         submission = sign_draft(credential, ZERO_HASH, ZERO_BASIS, draft)
-        (outcome,) = await submit_events(self.connection, [submission])
+        (outcome,) = await submit_events(self.connection, station, [submission], time.monotonic())
         session, _ = self._get_realm(submission.event_id)
         await session.accept_outcome(submission, outcome, station)
         return self.get_circle(submission.event_id)

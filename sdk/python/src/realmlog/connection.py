@@ -5,9 +5,11 @@ import io
 import json
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,9 +24,12 @@ from .errors import (
     TransportError,
     convert_parse_errors,
 )
+from .flow import StationFlow
+from .health import NodeHealth
 from .proofs import Station, verify_station_identity
 from .protocol import Fields
 from .sockets import SocketPool
+from .upload import UploadRate
 
 FAILED_NODE_AVOIDANCE_SECONDS = 10
 MAX_RESPONSE_BYTES = 256 * 1024 * 1024
@@ -62,10 +67,12 @@ def parse_problem(document: bytes, status: int = 0) -> ApiError:
         raise ConnectionError(f"expected a problem document, got {document[:80]!r}") from error
 
 
-async def read_body(response: aiohttp.ClientResponse) -> bytes:
+async def read_body(response: aiohttp.ClientResponse, idle_timeout: float) -> bytes:
+    """Read a whole body, however long it takes, unless it pauses for `idle_timeout` seconds."""
     body = bytearray()
-    async for chunk in response.content.iter_any():
-        body += chunk
+    while not response.content.at_eof():
+        async with asyncio.timeout(idle_timeout):
+            body += await response.content.readany()
         if len(body) > MAX_RESPONSE_BYTES:
             raise InvalidResponseError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
     return bytes(body)
@@ -75,7 +82,8 @@ class Connection:
     """The nodes of one organization. Any number of clients on one event loop can share it.
 
     After its first use, it fails with `closed` in a forked process or another event loop.
-    One attempt may take `request_timeout` seconds, and attempts start for `retry_timeout` seconds.
+    A node may stay silent for `request_timeout` seconds, beside the time that an upload takes.
+    Attempts start for `retry_timeout` seconds.
     `ca_certificate` is a PEM file of the certificates to trust instead of the system's.
     """
 
@@ -94,6 +102,9 @@ class Connection:
         self.retry_timeout = retry_timeout
         self.preferred_index = 0
         self._avoided_until = dict.fromkeys(self.endpoints, 0.0)
+        self.flows: defaultdict[str, StationFlow] = defaultdict(StationFlow)
+        self._health = {url: self._create_health(url) for url in self.endpoints}
+        self._upload_rate = UploadRate()
         self._stations: dict[str, Station] = {}
         try:
             tls = ssl.create_default_context(cafile=ca_certificate) if ca_certificate else None
@@ -110,10 +121,21 @@ class Connection:
     def start_backoff(self) -> Backoff:
         return Backoff(self.retry_timeout)
 
+    def get_stall_timeout(self) -> float:
+        """A write fails unsent after it has waited this long with no answer from its station."""
+        return self.retry_timeout + self.request_timeout
+
     def prefer_next_node(self, failed_index: int) -> None:
-        """Prefer the node after `failed_index`, unless another request has already moved on."""
+        """Prefer the next node that has not failed lately, or else simply the next, unless another
+        request has already moved on from `failed_index`.
+        """
         if self.preferred_index == failed_index:
-            self.preferred_index = (failed_index + 1) % len(self.endpoints)
+            count, now = len(self.endpoints), time.monotonic()
+            indexes = [(failed_index + offset) % count for offset in range(1, count)]
+            usable = (
+                index for index in indexes if now >= self._avoided_until[self.endpoints[index]]
+            )
+            self.preferred_index = next(usable, (failed_index + 1) % count)
 
     @contextmanager
     def use_node(self) -> Iterator[str]:
@@ -135,11 +157,8 @@ class Connection:
     async def send_once(self, request: Request) -> bytes:
         """Make one attempt and return the response body."""
         with self.use_node() as url:
-            async with (
-                asyncio.timeout(self.request_timeout),
-                await self.open_response(url, request) as response,
-            ):
-                return await read_body(response)
+            async with await self.open_response(url, request) as response:
+                return await read_body(response, self.request_timeout)
 
     async def fetch_json(self, request: Request) -> Any:
         """Repeat an idempotent request until it succeeds, fails permanently or times out."""
@@ -163,23 +182,52 @@ class Connection:
         return self._stations[certificate_id]
 
     async def open_response(self, url: str, request: Request) -> aiohttp.ClientResponse:
-        """Return once a successful response's headers arrive. The caller sets the timeout."""
-        is_binary = isinstance(request.body, bytes)
-        response = await self.sockets.get_session().request(
-            "GET" if request.body is None else "POST",
-            url + request.path,
-            params={name: value for name, value in request.query.items() if value is not None},
-            headers={"authorization": request.authorization} if request.authorization else {},
-            data=io.BytesIO(request.body) if is_binary else None,
-            json=None if is_binary else request.body,
-            allow_redirects=False,
-        )
+        """Return once a successful response's headers arrive, unless the node is hung or slow."""
+        headers = {"authorization": request.authorization} if request.authorization else {}
+        body = request.body
+        if body is not None and not isinstance(body, bytes):
+            body, headers["content-type"] = json.dumps(body).encode(), "application/json"
+        byte_count, start_time = len(body or b""), time.monotonic()
+        upload_seconds = self._upload_rate.estimate_seconds(byte_count)
+        try:
+            async with asyncio.timeout(upload_seconds + self.request_timeout) as timeout:
+                with self._health[url].watch_request(timeout, upload_seconds):
+                    response = await self.sockets.get_session().request(
+                        "GET" if body is None else "POST",
+                        url + request.path,
+                        params={
+                            name: value
+                            for name, value in request.query.items()
+                            if value is not None
+                        },
+                        headers=headers,
+                        data=body and io.BytesIO(body),
+                        allow_redirects=False,
+                    )
+        finally:
+            self._upload_rate.record_request(byte_count, time.monotonic() - start_time)
         if response.status != 200:
             async with response:
-                raise parse_problem(await read_body(response), response.status)
-        if request.body is not None:
+                raise parse_problem(
+                    await read_body(response, self.request_timeout), response.status
+                )
+        if body is not None:
             self._follow_leader_hint(response.headers.get("realmlog-leader", ""))
         return response
+
+    def _create_health(self, url: str) -> NodeHealth:
+        others = [other for other in self.endpoints if other != url]
+        return NodeHealth(
+            partial(self._send_probe, url), [partial(self._send_probe, other) for other in others]
+        )
+
+    async def _send_probe(self, url: str) -> bool:
+        try:
+            session = self.sockets.get_session()
+            async with session.get(f"{url}/v1/node", allow_redirects=False) as response:
+                return response.status == 200
+        except (aiohttp.ClientError, OSError, RealmlogError):
+            return False
 
     def _follow_leader_hint(self, url: str) -> None:
         """A hint selects among the configured endpoints. It never adds one."""

@@ -1,6 +1,8 @@
 """Signs events, and submits the same bytes until their outcome is known."""
 
 import secrets
+import time
+from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -15,6 +17,7 @@ from .errors import (
     TransportError,
     convert_parse_errors,
 )
+from .flow import Feedback, SendWindow, count_batch, measure_cost
 from .protocol import EVENT, OPTIONAL_BODY, OUTCOMES, Domain, Fields, compute_body_digest
 
 FIRST_RETRYABLE_CODE = 200
@@ -48,6 +51,7 @@ class Submission:
     event_id: str
     action: Fields
     encoded: bytes
+    cost: int
     was_unknown: bool = False
 
     def can_still_commit(self, latest: Failure) -> bool:
@@ -78,7 +82,12 @@ def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) 
         }
     )
     event_id, signature = sign_object(credential.key, Domain.EVENT, encoded)
-    return Submission(event_id, draft.action, encoded + signature + OPTIONAL_BODY.encode(body))
+    return Submission(
+        event_id,
+        draft.action,
+        encoded + signature + OPTIONAL_BODY.encode(body),
+        measure_cost(draft.content),
+    )
 
 
 def parse_outcome(outcome: dict[Any, Fields]) -> Fields | Failure:
@@ -87,6 +96,9 @@ def parse_outcome(outcome: dict[Any, Fields]) -> Fields | Failure:
         return payload
     number = payload["code"]
     code = ERROR_CODES.get(number, f"code_{number}")
+    if (status, code) == ("unknown", "unknown_realm"):
+        # The node has sent this copy nowhere, and the realm may be about to reach it.
+        return Failure("refused", RealmlogError(code, payload["message"], retryable=True))
     return Failure(
         status, RealmlogError(code, payload["message"], retryable=number >= FIRST_RETRYABLE_CODE)
     )
@@ -111,26 +123,68 @@ async def submit_once(
 
 
 async def submit_events(
-    connection: Connection, submissions: list[Submission]
+    connection: Connection, station: str, submissions: list[Submission], queue_time: float
 ) -> list[Fields | Failure]:
     """Return each event's unverified receipt, or its latest failure within `retry_timeout`."""
     connection.sockets.check_usable()
+    attempts = Attempts(connection, connection.flows[station].window, queue_time)
     outcomes: dict[int, Fields | Failure] = {}
-    pending = dict(enumerate(submissions))
-    backoff = connection.start_backoff()
-    while True:
-        node_index = connection.preferred_index
-        latest = await submit_once(connection, list(pending.values()))
-        for index, outcome in zip(list(pending), latest, strict=True):
-            outcomes[index] = outcome
-            if isinstance(outcome, Failure) and outcome.status == "unknown":
-                pending[index].was_unknown = True
-            if not needs_retry(outcome):
-                del pending[index]
-        if len(pending) == len(latest):
-            connection.prefer_next_node(node_index)
-        if not pending or not await backoff.wait():
-            return list(outcomes.values())
+    pending = list(range(len(submissions)))
+    try:
+        while pending:
+            costs = (submissions[index].cost for index in pending)
+            indexes = pending[: count_batch(costs, attempts.window.get_batch_bytes())]
+            latest = await attempts.submit_chunk([submissions[index] for index in indexes])
+            outcomes.update(zip(indexes, latest, strict=True))
+            pending[: len(indexes)] = [index for index in indexes if needs_retry(outcomes[index])]
+    except RealmlogError as error:
+        outcomes = {index: Failure("refused", error) for index in pending} | outcomes
+    return [outcomes[index] for index in range(len(submissions))]
+
+
+class Attempts:
+    """Sends the requests of one batch, each when the station's window allows it."""
+
+    def __init__(self, connection: Connection, window: SendWindow, queue_time: float) -> None:
+        self.window = window
+        self._connection, self._queue_time = connection, queue_time
+        self._backoff = connection.start_backoff()
+        self._failure: RealmlogError | None = None
+        self._success_count = 0
+
+    async def submit_chunk(self, chunk: list[Submission]) -> list[Fields | Failure]:
+        """Raise the reason if it is too late to send `chunk`."""
+        window, byte_count = self.window, sum(item.cost for item in chunk)
+        with ExitStack() as stack:
+            if self._failure:
+                await self._backoff.wait()
+                if await window.wait_for_retry(self._success_count, self._backoff.deadline):
+                    stack.callback(window.end_probe)
+                elif time.monotonic() >= self._backoff.deadline:
+                    raise self._failure
+            await window.reserve_space(byte_count)
+            stack.callback(window.release_space, byte_count)
+            if not self._failure:
+                window.check_progress(self._queue_time, self._connection.get_stall_timeout())
+                self._backoff = self._connection.start_backoff()
+            return await self._send_request(chunk, byte_count)
+
+    async def _send_request(
+        self, chunk: list[Submission], byte_count: int
+    ) -> list[Fields | Failure]:
+        node_index, start_time = self._connection.preferred_index, time.monotonic()
+        outcomes = await submit_once(self._connection, chunk)
+        for submission, outcome in zip(chunk, outcomes, strict=True):
+            submission.was_unknown |= isinstance(outcome, Failure) and outcome.status == "unknown"
+        failures = [outcome for outcome in outcomes if isinstance(outcome, Failure)]
+        errors = [failure.error for failure in failures if needs_retry(failure)]
+        if len(errors) == len(chunk):
+            self._connection.prefer_next_node(node_index)
+        feedback: Feedback = "success" if self._failure or len(failures) < len(chunk) else "refusal"
+        latency = time.monotonic() - start_time
+        self.window.record_feedback(byte_count, latency, "failure" if errors else feedback)
+        self._failure, self._success_count = next(iter(errors), None), self.window.success_count
+        return outcomes
 
 
 def needs_retry(outcome: Fields | Failure) -> bool:

@@ -1,10 +1,14 @@
 """Collects one realm's concurrent writes into batches, and replaces events that cannot commit."""
 
 import asyncio
+import time
 from collections import deque
 from dataclasses import dataclass
+from itertools import islice
 
+from .backlog import Backlog
 from .errors import RealmlogError
+from .flow import SendWindow, count_batch, measure_cost
 from .protocol import MAX_BODY_BYTES, Fields
 from .session import RealmSession
 from .signer import GRANT_ERROR_CODES
@@ -12,24 +16,25 @@ from .submission import Draft, Failure, Submission, sign_draft, submit_events
 from .types import Committed
 
 MAX_BATCH_EVENTS = 256
-# Batches stay below nginx's default client_max_body_size of 1 MiB.
-MAX_BATCH_BYTES = 1_000_000
-EVENT_OVERHEAD_BYTES = 512
 MAX_CONCURRENT_BATCHES = 8
-MAX_QUEUED_WRITES = 100_000
+CONTENT_ACTION_PREFIXES = ("message.", "record.")
 
 
 @dataclass(slots=True)
 class Write:
-    """A draft and the future that its caller awaits."""
+    """A draft, the future that its caller awaits, and its admission to a backlog."""
 
     draft: Draft
     future: asyncio.Future[Committed]
+    backlog: Backlog
+    position: int
+    queue_time: float
 
     def set_result(self, result: Committed | Exception) -> None:
         if self.future.done():
             return
         if isinstance(result, Committed):
+            self.backlog.record_commit(self.position, self.queue_time)
             self.future.set_result(result)
         else:
             self.future.set_exception(result)
@@ -50,11 +55,11 @@ class Writer:
             raise RealmlogError(
                 "body_too_large", f"body of {length} bytes exceeds {MAX_BODY_BYTES}"
             )
-        if len(self._queue) >= MAX_QUEUED_WRITES:
-            raise RealmlogError(
-                "overloaded", f"{MAX_QUEUED_WRITES} writes are queued", retryable=True
-            )
-        write = Write(draft, asyncio.get_running_loop().create_future())
+        backlog = self._session.connection.flows[self._session.station].backlog
+        is_content = str(draft.action.get("type")).startswith(CONTENT_ACTION_PREFIXES)
+        position = backlog.admit_write(length, is_content=is_content)
+        future = asyncio.get_running_loop().create_future()
+        write = Write(draft, future, backlog, position, time.monotonic())
         self._queue.append(write)
         if len(self._workers) < MAX_CONCURRENT_BATCHES:
             self._workers.add(asyncio.create_task(self._drain_queue()))
@@ -68,21 +73,26 @@ class Writer:
                 except Exception as error:
                     for write in batch:
                         write.set_result(error)
+                finally:
+                    for write in batch:
+                        write.backlog.release_write(len(write.draft.content or b""))
         finally:
             self._workers.discard(asyncio.current_task())
 
     def _take_batch(self) -> list[Write]:
-        batch: list[Write] = []
-        byte_count = 0
-        while self._queue and len(batch) < MAX_BATCH_EVENTS:
-            byte_count += len(self._queue[0].draft.content or b"") + EVENT_OVERHEAD_BYTES
-            if batch and byte_count > MAX_BATCH_BYTES:
-                break
-            batch.append(self._queue.popleft())
-        return batch
+        costs = (
+            measure_cost(write.draft.content) for write in islice(self._queue, MAX_BATCH_EVENTS)
+        )
+        count = count_batch(costs, self._get_window().get_batch_bytes())
+        return [self._queue.popleft() for _ in range(min(count, len(self._queue)))]
+
+    def _get_window(self) -> SendWindow:
+        return self._session.connection.flows[self._session.station].window
 
     async def _commit_batch(self, batch: list[Write]) -> None:
-        backoff = self._session.connection.start_backoff()
+        connection = self._session.connection
+        self._get_window().check_progress(batch[-1].queue_time, connection.get_stall_timeout())
+        backoff = connection.start_backoff()
         can_replace = True
         while batch := await self._sign_and_submit(batch, can_replace):
             can_replace = await backoff.wait()
@@ -106,7 +116,9 @@ class Writer:
                 write.set_result(RealmlogError("invalid_request", message))
         if not signed:
             return []
-        outcomes = await submit_events(session.connection, [item for _, item in signed])
+        outcomes = await submit_events(
+            session.connection, station, [item for _, item in signed], batch[-1].queue_time
+        )
         codes = {outcome.error.code for outcome in outcomes if isinstance(outcome, Failure)}
         grant_error_code = max(codes & GRANT_ERROR_CODES, default="")
         was_renewed = await session.signer.wait_for_renewal(credential, grant_error_code)

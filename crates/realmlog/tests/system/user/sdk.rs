@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use realmlog_client::{BodyStatus, Client, Draft, EventQuery, get_current_time};
+use realmlog_client::{
+    BodyStatus, Client, Connection, ConnectionOptions, Draft, EventQuery, get_current_time,
+};
 use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::{
-    Action, ErrorCode, ExpectedVersion, MessageReference, Permission, RecordBody, Role, Scope,
-    encode,
+    Action, Basis, ErrorCode, ExpectedVersion, MessageReference, Outcome, Permission, RealmId,
+    RecordBody, Role, Scope, encode,
 };
 
 use super::{HOUR, Project, get_error_code, get_text};
+use crate::support::TIMEOUT;
 
 #[tokio::test]
 async fn batches_keep_their_order_across_requests_and_pages() {
@@ -162,5 +165,23 @@ async fn renewal_outlasts_the_first_grant_with_no_failed_write() {
     assert_eq!(
         get_error_code(agent.post_message(*realm, *tasks, "text").await),
         ErrorCode::GrantExpired
+    );
+}
+
+#[tokio::test]
+async fn submission_to_an_unknown_realm_is_refused_without_the_retry_timeout() {
+    let project = Project::start(1).await;
+    let (realm, basis) = (RealmId(project.tasks.0), Basis::ZERO);
+    let credential = project.alice.credential();
+    let post = credential.sign_event(realm, project.tasks, basis, Action::MessagePost, "".into());
+    let options = ConnectionOptions {
+        retry_timeout: HOUR,
+        ..ConnectionOptions::new(project.list_endpoints(&project.alice))
+    };
+    let (connection, submissions) = (Connection::new(options).unwrap(), [post]);
+    let outcomes = tokio::time::timeout(TIMEOUT, connection.submit(&submissions)).await.unwrap();
+    assert!(
+        matches!(&outcomes[..], [Outcome::Refused(reason)] if reason.code == ErrorCode::UnknownRealm),
+        "{outcomes:?}"
     );
 }

@@ -1,0 +1,129 @@
+//! Sends the attempts of one request, each when the station's [`SendWindow`] allows it.
+
+use std::borrow::Borrow;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Submission};
+use tokio::sync::OwnedMutexGuard;
+
+use super::StationFlow;
+use super::flow::{Feedback, Reservation, measure_cost};
+use crate::transport::Backoff;
+use crate::{ClientError, Connection};
+
+/// The retry state of one request, for a caller that decides by itself what to send again and
+/// when to give up. [`Connection::submit`] is built on the same steps.
+pub struct Attempts<'a> {
+    connection: &'a Connection,
+    flow: Arc<StationFlow>,
+    /// The station's success count when the last attempt failed.
+    failed_at: Option<u64>,
+    backoff: Option<Backoff>,
+    probe: Option<OwnedMutexGuard<()>>,
+}
+
+impl Connection {
+    /// Starts a request whose realms have `station`. It shares a retry budget with the connection's
+    /// other requests to that station.
+    pub fn start_attempts(&self, station: Option<OrganizationId>) -> Attempts<'_> {
+        Attempts {
+            connection: self,
+            flow: self.get_flow(station),
+            failed_at: None,
+            backoff: None,
+            probe: None,
+        }
+    }
+}
+
+impl Attempts<'_> {
+    /// Sends one request and returns one outcome per submission. Verifies no receipt.
+    ///
+    /// The first attempt leaves at once, as if from a client of its own. Later ones wait for their
+    /// turn, with no timeout.
+    pub async fn submit(&mut self, submissions: &[Submission]) -> Vec<Outcome> {
+        let flow = self.flow.clone();
+        let reservation = match self.has_failed() {
+            false => flow.window.bypass_limit(),
+            // Boxed to keep the caller's task small: most requests never wait.
+            true => {
+                Box::pin(async {
+                    self.wait_for_retry().await;
+                    flow.window.reserve_space(submissions.iter().map(measure_cost).sum()).await
+                })
+                .await
+            }
+        };
+        self.send_request(reservation, submissions).await
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failed_at.is_some()
+    }
+
+    pub(super) async fn wait_for_retry(&mut self) {
+        self.backoff.get_or_insert_with(Backoff::without_timeout).wait().await;
+        self.probe = self.flow.window.wait_for_retry(self.failed_at.unwrap_or_default()).await;
+    }
+
+    pub(super) async fn send_request(
+        &mut self,
+        reservation: Reservation<'_>,
+        submissions: &[impl Borrow<Submission> + BorshSerialize],
+    ) -> Vec<Outcome> {
+        let outcomes = match self.connection.send_batch(submissions).await {
+            Ok(outcomes) => outcomes.into_iter().map(mark_unsent).collect(),
+            Err(error) => vec![convert_error(&error); submissions.len()],
+        };
+        let has_failed = outcomes.iter().any(needs_retry);
+        let has_receipt = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_)));
+        reservation.finish_request(match outcomes.iter().any(is_transient) {
+            true => Feedback::Failure,
+            false if has_receipt || (self.has_failed() && !has_failed) => Feedback::Success,
+            false => Feedback::Refusal,
+        });
+        self.failed_at = has_failed.then(|| self.flow.window.get_success_count());
+        self.backoff.take_if(|_| !has_failed);
+        self.probe = None;
+        outcomes
+    }
+}
+
+/// Returns whether the same bytes may get another outcome. A realm may be about to reach the node.
+pub fn needs_retry(outcome: &Outcome) -> bool {
+    is_transient(outcome) || is_unknown_realm(outcome)
+}
+
+pub(super) fn is_transient(outcome: &Outcome) -> bool {
+    match outcome {
+        Outcome::Unknown(_) => true,
+        Outcome::Refused(reason) => reason.code.is_retryable(),
+        Outcome::Committed(_) | Outcome::Expired(_) => false,
+    }
+}
+
+pub(super) fn is_unknown_realm(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Refused(reason) if reason.code == ErrorCode::UnknownRealm)
+}
+
+/// A node that lacks the realm has sent this copy nowhere. Only earlier copies are in doubt.
+fn mark_unsent(outcome: Outcome) -> Outcome {
+    match outcome {
+        Outcome::Unknown(reason) if reason.code == ErrorCode::UnknownRealm => {
+            Outcome::Refused(reason)
+        }
+        outcome => outcome,
+    }
+}
+
+fn convert_error(error: &ClientError) -> Outcome {
+    let was_not_processed = match error {
+        ClientError::Api(problem) => problem.status < 500,
+        ClientError::Transport { cause, .. } => cause.kind() == ErrorKind::ConnectionRefused,
+        _ => false,
+    };
+    let create_outcome = if was_not_processed { Outcome::Refused } else { Outcome::Unknown };
+    create_outcome(error.to_rejection())
+}
