@@ -3,10 +3,9 @@
 import { getJson } from "./api.js";
 import { clearDetail, createPreview, showContent } from "./content.js";
 import { createElement, createText, updateChildren } from "./dom.js";
-import { formatContent, formatName, formatRemainingLife } from "./format.js";
+import { formatAuthor, formatContent, formatName, formatRemainingLife } from "./format.js";
 
 const PAGE_ROWS = 100;
-const NO_AGENT = /^0+$/;
 
 export class RecordList {
   /** The `after` value of each page up to the one that is shown. */
@@ -59,7 +58,7 @@ export class RecordList {
     updateChildren("chain", []);
   }
 
-  #createRow({ key, hashed_key, version, hold, value, body_status }) {
+  #createRow({ key, hashed_key, version, hold, holder, value, body_status }) {
     const onclick = () => {
       this.#selectedKey = hashed_key;
       this.render();
@@ -70,14 +69,14 @@ export class RecordList {
       { title: hashed_key, ariaCurrent, onclick },
       createText("name", key === null ? "[unknown key]" : formatName(key)),
       createText("muted", `version ${version}`),
-      createText("action", hold ? this.#describeHold(hold) : ""),
+      createText("action", hold ? describeHold(holder, hold.until) : ""),
       createPreview(formatContent(value, body_status)),
     );
     return createElement("li", {}, button);
   }
+}
 
-  #describeHold({ holder: { identity, agent }, until }) {
-    const name = this.selection.getMemberName(identity) + (NO_AGENT.test(agent) ? "" : `/${formatName(null, agent)}`);
-    return until <= Date.now() ? `hold of ${name} has ended` : `held by ${name}, ${formatRemainingLife(until)}`;
-  }
+function describeHold(holder, until) {
+  const name = formatAuthor(holder);
+  return until <= Date.now() ? `hold of ${name} has ended` : `held by ${name}, ${formatRemainingLife(until)}`;
 }

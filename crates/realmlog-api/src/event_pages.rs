@@ -1,7 +1,7 @@
 //! Builds a page of events: by a scan if it has no filter, and otherwise from the search index.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashSet;
 use realmlog_client::{BodyStatus, EventOrder, EventPage, EventQuery, EventView, Head};
@@ -10,11 +10,9 @@ use realmlog_protocol::{Action, CircleId, Cursor, EventId, MessageReference, rej
 
 use crate::error::Result;
 use crate::extract::{MAX_PAGE_BYTES, resolve_limit};
+use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::RealmSource;
 use crate::scan::{ScanRequest, check_cursor, find_cursor_before, find_start};
-
-/// A search that is still indexing returns what it has found after this long, and frees its thread.
-const SEARCH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A validated query.
 #[derive(Clone, Copy)]
@@ -59,7 +57,7 @@ impl RealmSource<'_> {
             is_descending: query.order == EventOrder::Newest,
             max_entries: max_events,
             max_bytes: MAX_PAGE_BYTES,
-            deadline: Instant::now() + SEARCH_TIMEOUT,
+            deadline: Instant::now() + INDEXING_TIMEOUT,
         };
         let Selection { events, remaining, is_waiting_for_body } = match query.message {
             Some(post) => {

@@ -1,6 +1,7 @@
 //! Runs reads that can take long on threads that serve no connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use realmlog_protocol::{RealmId, reject};
 use tokio::sync::Semaphore;
@@ -10,6 +11,8 @@ use crate::error::Result;
 use crate::reader::{Reader, RealmSource};
 
 const MAX_READER_THREADS: usize = 4;
+/// A read that is still indexing returns what it has found after this long, and frees its thread.
+pub(crate) const INDEXING_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Reader {
     /// Runs `read` on another thread, after [`Reader::read_realm`] has judged what it may read.

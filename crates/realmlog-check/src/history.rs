@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use realmlog_protocol::{
     Action, AgentId, Basis, CircleId, Cursor, ErrorCode, EventId, GrantId, Hash, Hold, Identity,
-    OrganizationId, RealmId, RecordKey, Scope, Timestamp,
+    OrganizationId, Permission, RealmId, RecordKey, Scope, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -216,7 +216,8 @@ pub struct ReceiptSummary {
     pub station: Option<OrganizationId>,
 }
 
-/// A page of events, a listing of records, or all that one subscription delivered.
+/// A page of events, a listing of records, or all that one subscription delivered. A page of the
+/// newest events is recorded as the page in log order that covers the same range.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub node: NodeIndex,
@@ -232,6 +233,19 @@ pub struct Read {
     pub events: Vec<ReadEvent>,
     /// For a listing, the circle and all its records.
     pub records: Option<(CircleId, Vec<ReadRecord>)>,
+    #[serde(default)]
+    pub filter: ReadFilter,
+    /// For a page, the events after `after` and through `through` that it claims to have left out.
+    pub skipped_count: Option<u64>,
+}
+
+/// The conditions that a page put on its events.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReadFilter {
+    pub circle: Option<CircleId>,
+    pub author: Option<Identity>,
+    pub action: Option<Permission>,
+    pub since: Option<Timestamp>,
 }
 
 /// An event as a reader received it.

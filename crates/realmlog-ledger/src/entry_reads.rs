@@ -182,6 +182,47 @@ impl Ledger {
         })
     }
 
+    /// Reads the entries at the ascending `positions` with their bodies, through the one that reaches
+    /// `max_bytes`. Entries of one commit share their reads. Fails if the log lacks one of them.
+    pub fn read_entries(
+        &self,
+        realm: &RealmId,
+        positions: &[Cursor],
+        max_bytes: usize,
+    ) -> Result<Vec<StoredEntry>> {
+        let entries = self.read_log(realm, u64::MAX, |reader| {
+            let (mut entries, mut byte_count) = (Vec::new(), 0);
+            for group in positions.chunk_by(|left, right| left.commit_number == right.commit_number)
+            {
+                let number = group[0].commit_number;
+                if number > reader.view.head.number {
+                    return Ok(None);
+                }
+                let mut chunk = reader.read_first_chunk(number, number)?;
+                let mut decoded = Vec::new().into_iter();
+                for &position in group {
+                    let mut entry = decoded.find(|entry: &LocatedEntry| entry.position == position);
+                    if entry.is_none() {
+                        chunk = reader.advance_chunk(chunk, position)?;
+                        decoded =
+                            Vec::from_iter(reader.decode_chunk(&chunk)?.into_located_entries())
+                                .into_iter();
+                        entry = decoded.find(|entry| entry.position == position);
+                    }
+                    let Some(entry) = entry else { return Ok(None) };
+                    byte_count +=
+                        entry.stored.entry.event.body.map_or(0, |body| body.length as usize);
+                    entries.push(reader.attach_body(entry)?);
+                    if byte_count >= max_bytes {
+                        return Ok(Some(entries));
+                    }
+                }
+            }
+            Ok(Some(entries))
+        })?;
+        entries.ok_or(LedgerError::UnknownRealm(*realm))
+    }
+
     /// Calls `read` with a reader that is likely to start at commit `first_number`. Returns `None`
     /// for an unknown realm.
     pub(crate) fn read_log<T>(

@@ -66,4 +66,4 @@ pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
-pub use search::{EntryFilter, SearchIndex, SearchPage, SearchRange};
+pub use search::{EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache};

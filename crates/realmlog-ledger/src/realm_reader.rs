@@ -106,7 +106,16 @@ impl<'a> RealmReader<'a> {
 
     /// Reads the chunk that would hold `position`, or else the last chunk of its commit.
     pub fn seek_chunk(&mut self, position: Cursor, last_number: u64) -> Result<ChunkRecord> {
-        let mut chunk = self.read_first_chunk(position.commit_number, last_number)?;
+        let chunk = self.read_first_chunk(position.commit_number, last_number)?;
+        self.advance_chunk(chunk, position)
+    }
+
+    /// Like [`Self::seek_chunk`], from a `chunk` of the same commit that is not after `position`.
+    pub fn advance_chunk(
+        &mut self,
+        mut chunk: ChunkRecord,
+        position: Cursor,
+    ) -> Result<ChunkRecord> {
         while chunk.header.get_cursor(MAX_CHUNK_ENTRIES) <= position
             && let Some(next) = self.read_next_chunk(&chunk)?
         {

@@ -202,6 +202,12 @@ async def list_keys(_: Client, circle: Circle) -> Any:
 
 
 @register_operation
+async def list_record_page(_: Client, circle: Circle, **options: Any) -> Any:
+    page = await circle.list_record_page(**options)
+    return {"keys": [record.key for record in page.records], "next": page.next}
+
+
+@register_operation
 async def claim_record(_: Client, circle: Circle, record: Fields, seconds: float) -> Any:
     return describe_record(await circle.claim_record(parse_record(record), hold=seconds))
 

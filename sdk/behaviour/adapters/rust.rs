@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use realmlog_client::{
     Client, ClientError, Committed, Content, Context, Credential, EventOrder, EventQuery,
-    RecordView, Result,
+    RecordListQuery, RecordView, Result,
 };
 use realmlog_protocol::{CircleId, CircleScope, ExpectedVersion, RealmId, Role, Scope, Selection};
 use serde::Deserialize;
@@ -236,7 +236,14 @@ async fn call_circle(
         }
         "list_keys" => {
             let records = client.list_records(realm, circle, "").await?.records;
-            json!(std::collections::BTreeSet::from_iter(records.into_iter().map(|view| view.key)))
+            json!(Vec::from_iter(records.into_iter().map(|view| view.key)))
+        }
+        "list_record_page" => {
+            let (prefix, after) = (arguments.parse("prefix")?, arguments.parse("after")?);
+            let query = RecordListQuery { prefix, after, ..RecordListQuery::default() };
+            let page =
+                client.collect_records(realm, circle, &query, arguments.parse("limit")?).await?;
+            json!({ "keys": Vec::from_iter(page.records.iter().map(|view| &view.key)), "next": page.next })
         }
         "claim_record" | "extend_hold" => {
             let RecordReference { key, value, version } = arguments.parse("record")?;

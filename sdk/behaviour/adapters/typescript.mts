@@ -141,6 +141,11 @@ const OPERATIONS: Record<string, Operation> = {
 
   list_keys: async ({ circle }) => (await circle.listRecords()).map((record) => record.key),
 
+  list_record_page: async ({ circle, prefix, limit, after }) => {
+    const { records, next } = await circle.listRecordPage(prefix, { limit, after });
+    return { keys: records.map((record) => record.key), next };
+  },
+
   claim_record: async ({ circle, record, seconds }) =>
     describeRecord(await circle.claimRecord(record, { holdMs: seconds * 1000 })),
 

@@ -5,7 +5,7 @@ import { claimPendingRecords, type RecordFilter } from "./claims.js";
 import { RealmlogError } from "./errors.js";
 import { generateHex } from "./keys.js";
 import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
-import { fetchEvents, type ListEventsOptions } from "./pages.js";
+import { DEFAULT_PAGE_ITEMS, fetchEvents, type ListEventsOptions } from "./pages.js";
 import {
   type Action,
   CIRCLE_DESCRIPTOR,
@@ -32,6 +32,7 @@ import {
   parseEvent,
   type RealmEvent,
   type RealmRecord,
+  type RecordPage,
 } from "./types.js";
 import type { Writer } from "./writer.js";
 
@@ -157,16 +158,19 @@ export class Circle {
 
   /** Returns the records whose key starts with `prefix`, sorted by key, without proofs. */
   async listRecords(prefix = ""): Promise<RealmRecord[]> {
-    const { records } = await fetchRecords(this.#session, this.id, prefix);
+    return (await this.listRecordPage(prefix, { limit: Infinity })).records;
+  }
+
+  /** Like `listRecords`, for the first `limit` records after another page's `next`. */
+  async listRecordPage(
+    prefix = "",
+    { limit = DEFAULT_PAGE_ITEMS, after }: { limit?: number; after?: string | null } = {},
+  ): Promise<RecordPage> {
+    const { records, next } = await fetchRecords(this.#session, this.id, prefix, limit, after);
     for (const { key, version } of records.values()) {
       this.#session.seenVersions.observeRead(this.id + key, version);
     }
-    // The order of UTF-8 bytes, as in the other clients. Strings compare by UTF-16 units.
-    const items = [...records.values()].map((record) => ({
-      record,
-      bytes: Buffer.from(record.key),
-    }));
-    return items.sort((left, right) => left.bytes.compare(right.bytes)).map((item) => item.record);
+    return { records: [...records.values()], next };
   }
 
   /** Yields the records whose key starts with `prefix`, then every change, with no gap. */

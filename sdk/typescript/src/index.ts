@@ -26,5 +26,6 @@ export type {
   Head,
   RealmEvent,
   RealmRecord,
+  RecordPage,
   StaleReason,
 } from "./types.js";

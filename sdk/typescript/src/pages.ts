@@ -5,8 +5,8 @@ import type { Action, Identity } from "./protocol.js";
 import type { RealmSession } from "./session.js";
 import { type EventPage, type EventView, parseEvent, type RealmEvent } from "./types.js";
 
-const DEFAULT_PAGE_ITEMS = 1000;
-const MAX_PAGE_ITEMS = 10_000;
+export const DEFAULT_PAGE_ITEMS = 1000;
+export const MAX_PAGE_ITEMS = 10_000;
 
 export interface ListEventsOptions {
   /** The maximum number of events. The default is 1,000. */

@@ -4,6 +4,7 @@ import { decode, encode } from "./borsh.js";
 import type { Query } from "./connection.js";
 import { convertParseErrors, InvalidResponseError } from "./errors.js";
 import { computeMinCommit, decodeVersion, encodeCommit } from "./generation.js";
+import { MAX_PAGE_ITEMS } from "./pages.js";
 import { verifyStateValue } from "./proofs.js";
 import {
   type BodyDigest,
@@ -45,7 +46,7 @@ interface RecordResponse {
   former_station: string | null;
 }
 
-interface RecordPage {
+interface RecordPageView {
   records: RecordView[];
   next: string | null;
 }
@@ -92,21 +93,31 @@ export async function fetchRecord(
   return record && parseRecord(key, record);
 }
 
-/** Returns the records by hashed key, and the cursor at the end of the first page's commit. */
-export async function fetchRecords(session: RealmSession, circle: string, prefix: string) {
+/**
+ * Joins pages until there are `limit` records or no more. Returns the records by hashed key in key
+ * order, the cursor at the end of the commit of the first record's page, and the next token.
+ */
+export async function fetchRecords(
+  session: RealmSession,
+  circle: string,
+  prefix: string,
+  limit = Infinity,
+  after?: string | null,
+) {
   const records = new Map<string, RealmRecord>();
   const path = `/circles/${circle}/records`;
-  const query: Query = { prefix };
+  const query: Query = { prefix, after };
   let cursor: string | undefined;
-  do {
-    const page = await session.fetchJson<RecordPage>(path, query);
-    cursor ??= `${computeMinCommit(page.head)}.${MAX_ENTRIES_PER_COMMIT - 1}`;
-    for (const view of page.records) {
+  for (;;) {
+    query.limit = Math.min(limit - records.size, MAX_PAGE_ITEMS);
+    const { head, records: views, next } = await session.fetchJson<RecordPageView>(path, query);
+    if (records.size === 0) cursor = `${computeMinCommit(head)}.${MAX_ENTRIES_PER_COMMIT - 1}`;
+    for (const view of views) {
       if (view.key !== null) records.set(view.hashed_key, parseRecord(view.key, view));
     }
-    query.after = page.next;
-  } while (query.after);
-  return { records, cursor };
+    if (next === null || records.size >= limit) return { records, cursor, next };
+    query.after = next;
+  }
 }
 
 export async function* followRecords(

@@ -101,6 +101,12 @@ export interface RealmRecord {
   is_deleted: boolean;
 }
 
+/** Records in key order. `next` is the `after` of the next page, or null on the last. */
+export interface RecordPage {
+  records: RealmRecord[];
+  next: string | null;
+}
+
 export function createRecord(
   key: string,
   value: Buffer | null,

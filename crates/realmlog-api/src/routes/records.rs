@@ -1,21 +1,19 @@
 //! Records and their state proofs.
 
-use std::ops::Bound;
-
 use axum::Json;
 use realmlog_client::{
     BodyStatus, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
 };
-use realmlog_core::{Circle, RealmState, VerifiedBundle};
-use realmlog_protocol::{CircleId, RealmId, Record, RecordKey, StateKey, reject, require};
+use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_protocol::{CircleId, Cursor, RealmId, Record, StateKey, reject, require};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::body_wait::BodyWait;
-use crate::error::Result;
-use crate::extract::{MAX_PAGE_BYTES, Path, Query, State, resolve_limit};
+use crate::error::{ApiError, Result};
+use crate::extract::{Path, Query, State, resolve_limit};
 use crate::reader::{Reader, RealmSource};
-use crate::views::build_head;
+use crate::views::{RecordPageRequest, build_head};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(get_record)).routes(routes!(list_records))
@@ -93,11 +91,21 @@ fn read_record(
         "this node has no certificate for commit {}",
         head.commit_number
     );
-    let record = record.map(|record| source.build_record_view(key, record)).transpose()?;
+    let build_view = |record: Record| {
+        let entry =
+            source.ledger.read_entry(&source.realm, Cursor::from_record_version(record.version))?;
+        source.build_record_view(
+            key,
+            record,
+            &entry.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?,
+        )
+    };
+    let record = record.map(build_view).transpose()?;
     Ok(Some(RecordResponse { head, record, proof, former_station }))
 }
 
-/// Returns a page of a circle's records. A record whose key is unknown matches every prefix.
+/// Returns a page of a circle's records in key order. A record whose key is unknown comes last,
+/// under every prefix.
 #[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/records",
     params(("realm" = String, Path), ("circle" = String, Path), RecordListQuery),
     responses((status = OK, body = RecordPage)))]
@@ -107,48 +115,24 @@ async fn list_records(
     Path((realm, circle)): Path<(RealmId, CircleId)>,
     Query(query): Query<RecordListQuery>,
 ) -> Result<Json<RecordPage>> {
-    let (limit, prefix) = (resolve_limit(query.limit)?, query.prefix.unwrap_or_default());
-    let select = |state: &RealmState| {
-        state.check_read(&reader.bundle, &circle)?;
-        let selection =
-            state.get_circle(&circle).map(|circle| select_records(circle, query.after, limit));
-        Ok((build_head(state)?, selection.unwrap_or_default()))
+    let request = RecordPageRequest {
+        bundle: reader.bundle.clone(),
+        circle,
+        prefix: query.prefix.unwrap_or_default(),
+        after: query.after,
+        max_records: resolve_limit(query.limit)?,
     };
-    let read = |source: &RealmSource<'_>| source.read_state(select);
+    let check_access = |source: &RealmSource<'_>| {
+        source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle)?))
+    };
     let wait = BodyWait::start();
     loop {
-        let (head, (selected, next)) =
-            reader.read_realm(&state, realm, query.min_commit, read).await?;
-        let build_views = move |source: &RealmSource<'_>| -> Result<Vec<_>> {
-            selected
-                .into_iter()
-                .map(|(key, record)| source.build_record_view(key, record))
-                .collect()
-        };
-        let mut records = reader.read_in_pool(&state, realm, build_views).await?;
-        if !records.iter().any(is_in_transit) {
-            records.retain(|view| view.key.as_ref().is_none_or(|key| key.starts_with(&prefix)));
-            return Ok(state.encode_response(&realm, RecordPage { head, records, next }));
+        reader.read_realm(&state, realm, query.min_commit, check_access).await?;
+        let request = request.clone();
+        let read = move |source: &RealmSource<'_>| source.read_record_page(&request);
+        match reader.read_in_pool(&state, realm, read).await? {
+            Some(page) => return Ok(state.encode_response(&realm, page)),
+            None => wait.wait_or_fail(&realm).await?,
         }
-        wait.wait_or_fail(&realm).await?;
     }
-}
-
-/// Returns the records of one page, and its last key if more records follow.
-fn select_records(
-    circle: &Circle,
-    after: Option<RecordKey>,
-    limit: usize,
-) -> (Vec<(RecordKey, Record)>, Option<RecordKey>) {
-    let (mut selected, mut byte_count, mut last_key) = (Vec::new(), 0, None);
-    let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-    for (key, record) in circle.records.range((start, Bound::Unbounded)) {
-        if selected.len() == limit || byte_count >= MAX_PAGE_BYTES {
-            return (selected, last_key);
-        }
-        selected.push((*key, record.clone()));
-        byte_count += record.body.length as usize;
-        last_key = Some(*key);
-    }
-    (selected, None)
 }

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use realmlog_client::{BodyStatus, Content, MAX_NAME_BYTES, RecordView};
 use realmlog_ledger::{BodyStatus as StoredBody, StoredEntry};
 use realmlog_protocol::{
-    Action, Body, CircleDescriptor, CircleId, Cursor, EventId, Record, RecordBody, RecordKey,
-    decode,
+    Action, Body, CircleDescriptor, CircleId, EventId, Record, RecordBody, RecordKey, decode,
 };
 
 use super::MAX_CACHE_ENTRIES;
@@ -59,19 +58,23 @@ impl RealmSource<'_> {
         Ok(Ok(descriptor))
     }
 
-    pub fn build_record_view(&self, hashed_key: RecordKey, record: Record) -> Result<RecordView> {
-        let entry =
-            self.ledger.read_entry(&self.realm, Cursor::from_record_version(record.version))?;
-        let body = match &entry {
-            Some(entry) => self.decode_body(entry)?,
-            None => DecodedBody::from_status(BodyStatus::Unavailable),
-        };
-        let salt = get_body(entry.as_ref()).map_or([0; 16], |body| body.salt);
+    /// `entry` is the put that wrote the record's version.
+    pub fn build_record_view(
+        &self,
+        hashed_key: RecordKey,
+        record: Record,
+        entry: &StoredEntry,
+    ) -> Result<RecordView> {
+        let body = self.decode_body(entry)?;
+        let salt = get_body(Some(entry)).map_or([0; 16], |body| body.salt);
+        let holder =
+            record.hold.as_ref().map(|_| self.api.get_author(&entry.entry.event.evidence_id));
         Ok(RecordView {
             key: body.key,
             hashed_key,
             version: record.version,
             hold: record.hold.map(|hold| *hold),
+            holder: holder.transpose()?,
             body_status: body.status,
             value: body.content,
             body_digest: record.body,

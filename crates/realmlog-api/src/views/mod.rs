@@ -3,6 +3,7 @@
 
 mod bodies;
 mod names;
+mod record_pages;
 mod tokens;
 
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use realmlog_protocol::{
 };
 
 use self::names::NameCache;
+use self::record_pages::RecordIndexes;
+pub(crate) use self::record_pages::RecordPageRequest;
 use crate::error::{ApiError, Result};
 use crate::reader::RealmSource;
 
@@ -27,6 +30,7 @@ const MAX_CACHE_ENTRIES: usize = 16_384;
 pub(crate) struct ViewCache {
     names: Mutex<Option<NameCache>>,
     descriptors: Mutex<HashMap<(RealmId, CircleId), Arc<CircleDescriptor>>>,
+    record_indexes: RecordIndexes,
 }
 
 pub(crate) fn build_head(state: &RealmState) -> Result<Head> {

@@ -5,7 +5,7 @@ use realmlog_protocol::{Permission, Role};
 
 use super::log_model::{LogEntry, LogModel, Logs, RolePeriod};
 use super::{HistoryIndex, Report, check_rule};
-use crate::history::{Read, Record};
+use crate::history::{Read, ReadFilter, Record};
 
 pub fn check_disclosures(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
     for record in history.records {
@@ -54,17 +54,25 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
             && log.list_periods(circle, grant.person, Role::Reader).any(is_in_force)
     };
     let reflected_commit = history.served_commits.get_reflected_commit(read);
-    if let Some((circle, _)) = read.records {
+    if let Some(circle) = read.records.as_ref().map(|(circle, _)| *circle).or(read.filter.circle) {
         check_rule!(
             report,
             "P6 read_by_outsider",
             is_readable(circle, &|period| covers_commit(period, reflected_commit)),
-            "{name} listed the records of circle {circle} to grant {} ({:?})",
+            "{name} listed the records or events of circle {circle} to grant {} ({:?})",
             grant.id,
             read.interval
         );
     }
     for entry in read.events.iter().filter_map(|event| log.find_entry(event.id)) {
+        check_rule!(
+            report,
+            "P2 unselected_event",
+            is_selected(history, &read.filter, entry),
+            "{name} served {} of realm {realm} for {:?}",
+            entry.read.cursor,
+            read.filter
+        );
         check_rule!(
             report,
             "P6 read_by_outsider",
@@ -81,7 +89,18 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
         );
     }
     let received: HashSet<_> = read.events.iter().map(|event| event.id).collect();
-    for entry in log.list_range(read.after, read.through) {
+    let range = log.list_range(read.after, read.through);
+    // Any other count would depend on which hidden events match the filter.
+    let skipped_count = range.iter().filter(|entry| !received.contains(&entry.sent.id)).count();
+    check_rule!(
+        report,
+        "P6 revealing_count",
+        read.skipped_count.is_none_or(|count| count == skipped_count as u64),
+        "{name} counted {:?} skipped events in realm {realm} for {:?}, expected {skipped_count}",
+        read.skipped_count,
+        read.filter
+    );
+    for entry in range.iter().filter(|entry| is_selected(history, &read.filter, entry)) {
         check_rule!(
             report,
             "P2 omitted_event",
@@ -93,6 +112,13 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
             read.interval
         );
     }
+}
+
+fn is_selected(history: &HistoryIndex, filter: &ReadFilter, entry: &LogEntry) -> bool {
+    filter.circle.is_none_or(|circle| circle == entry.circle)
+        && filter.author.is_none_or(|author| author == history.grants[&entry.sent.grant].person)
+        && filter.action.is_none_or(|action| action == entry.sent.action.get_permission())
+        && filter.since.is_none_or(|since| entry.read.timestamp >= since)
 }
 
 /// A page is judged at its head. A subscription is judged at an unreported head, which is at or

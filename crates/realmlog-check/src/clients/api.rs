@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use realmlog_client::{
-    BodyStatus, Client, ClientError, Connection, ConnectionOptions, Content, Credential, EventPage,
-    EventQuery, EventView, GrantRequest, RecordView, SubscriptionItem,
+    BodyStatus, Client, ClientError, Connection, ConnectionOptions, Content, Credential,
+    EventOrder, EventPage, EventQuery, EventView, GrantRequest, RecordView, SubscriptionItem,
 };
 use realmlog_protocol::{
     Action, Basis, Body, CircleId, Cursor, Event, GrantId, GrantKind, Outcome, RealmId, Receipt,
@@ -17,8 +17,8 @@ use realmlog_testkit::{LocalFederation, Node, Organization};
 use tokio::time::{Instant, timeout_at};
 
 use crate::history::{
-    Answer, IssuedGrant, NodeIndex, Read, ReadBody, ReadEvent, ReadRecord, ReceiptSummary, Record,
-    Recorder, Request, SentEvent,
+    Answer, IssuedGrant, NodeIndex, Read, ReadBody, ReadEvent, ReadFilter, ReadRecord,
+    ReceiptSummary, Record, Recorder, Request, SentEvent,
 };
 
 /// An event before it is signed.
@@ -259,11 +259,22 @@ impl RecordedApi {
         let read = self.start_read(node, reader, realm, query);
         let page = self.create_client(node, reader).list_events(realm, &query).await;
         let page = page.inspect_err(|error| self.record_refusal(&read, error))?;
-        let events = page.events.iter().map(summarize_event).collect();
+        let mut events = Vec::from_iter(page.events.iter().map(summarize_event));
+        let (mut after, mut through) = (query.after, Some(page.cursor));
+        if query.order == EventOrder::Newest {
+            let find_previous = |cursor: Cursor| {
+                cursor.to_record_version().checked_sub(1).map(Cursor::from_record_version)
+            };
+            events.reverse();
+            after = find_previous(page.cursor);
+            through = query.before.map_or(Some(page.head.get_cursor()), find_previous);
+        }
         self.finish_read(Read {
             head: Some(page.head.get_basis()),
-            through: Some(page.cursor),
+            after,
+            through,
             events,
+            skipped_count: Some(page.skipped_count),
             ..read
         });
         Ok(page)
@@ -329,6 +340,13 @@ impl RecordedApi {
             through: None,
             events: Vec::new(),
             records: None,
+            filter: ReadFilter {
+                circle: query.circle,
+                author: query.author,
+                action: query.action,
+                since: query.since,
+            },
+            skipped_count: None,
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use realmlog_client::EventQuery;
-use realmlog_protocol::{Cursor, RealmId};
+use realmlog_client::{EventOrder, EventQuery, get_current_time};
+use realmlog_protocol::{Cursor, Permission, RealmId};
 
 use super::{Realm, Workload};
 use crate::history::NodeIndex;
@@ -15,7 +15,9 @@ const NODES_PER_SUBSCRIPTION: usize = 3;
 
 impl Workload {
     pub(super) async fn read_random_page(&self, rng: &mut StdRng) {
-        let (realm, reader) = (self.choose_realm(rng).id, self.choose_signer(rng));
+        let (Realm { id: realm, circles, .. }, reader) =
+            (self.choose_realm(rng), self.choose_signer(rng));
+        let realm = *realm;
         let query = EventQuery {
             after: rng.random_bool(0.9).then(|| self.choose_cursor(realm, rng)),
             limit: Some(rng.random_range(1..40)),
@@ -28,6 +30,23 @@ impl Workload {
         };
         // A failed read discloses nothing and promises nothing.
         let _ = self.api.read_page(node, &reader, realm, query).await;
+        let actions = [Permission::MessagePost, Permission::RecordPut, Permission::MemberAdd];
+        let mut search = EventQuery {
+            circle: rng.random_bool(0.3).then(|| circles[rng.random_range(0..circles.len())]),
+            author: rng.random_bool(0.3).then(|| self.choose_signer(rng).identity()),
+            action: rng.random_bool(0.3).then(|| actions[rng.random_range(0..actions.len())]),
+            since: rng.random_bool(0.2).then(|| get_current_time() - rng.random_range(0..10_000)),
+            ..query
+        };
+        if rng.random_bool(0.5) {
+            search = EventQuery {
+                order: EventOrder::Newest,
+                after: None,
+                before: query.after,
+                ..search
+            };
+        }
+        let _ = self.api.read_page(node, &reader, realm, search).await;
     }
 
     /// Frequent reads that always have the authority, so that a step back of a node is seen.

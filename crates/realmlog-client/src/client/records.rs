@@ -9,8 +9,8 @@ use realmlog_protocol::{
 };
 
 use crate::{
-    Client, ClientError, Committed, Draft, EventQuery, RecordListQuery, RecordPage, RecordQuery,
-    RecordResponse, RecordView, Result, Subscription, get_current_time,
+    Client, ClientError, Committed, Draft, EventQuery, MAX_PAGE_ITEMS, RecordListQuery, RecordPage,
+    RecordQuery, RecordResponse, RecordView, Result, Subscription, get_current_time,
 };
 
 /// The conditions of a record write. An [`ExpectedVersion`] converts to one.
@@ -199,17 +199,44 @@ impl Client {
         Ok(record)
     }
 
-    /// Reads all records whose key starts with `prefix`. The result's `head` is that of the first
-    /// page; later pages can reflect later commits.
+    /// Reads all records whose key starts with `prefix`, like [`Self::collect_records`].
     pub async fn list_records(
         &self,
         realm: RealmId,
         circle: CircleId,
         prefix: &str,
     ) -> Result<RecordPage> {
-        let mut result = self.read_record_page(realm, circle, prefix, None).await?;
-        while result.next.is_some() {
-            let page = self.read_record_page(realm, circle, prefix, result.next).await?;
+        let query = RecordListQuery { prefix: Some(prefix.to_owned()), ..Default::default() };
+        self.collect_records(realm, circle, &query, usize::MAX).await
+    }
+
+    /// Joins pages, in key order, until there are `limit` records or no more match. It ignores
+    /// `query.limit`. The result's `head` is that of its first record's page; later pages can
+    /// reflect later commits.
+    pub async fn collect_records(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        query: &RecordListQuery,
+        limit: usize,
+    ) -> Result<RecordPage> {
+        let path = format!("/v1/realms/{realm}/circles/{circle}/records");
+        let read_page = async |after, limit: usize| {
+            let query = RecordListQuery {
+                prefix: query.prefix.clone(),
+                after,
+                limit: Some(limit.min(MAX_PAGE_ITEMS)),
+                min_commit: query.min_commit.max(self.get_min_commit(realm)),
+            };
+            let page = self.get_json(&path, &query).await;
+            page.inspect(|RecordPage { head, .. }| _ = self.observe_head(realm, head))
+        };
+        let mut result = read_page(query.after, limit).await?;
+        while result.next.is_some() && result.records.len() < limit {
+            let page = read_page(result.next, limit - result.records.len()).await?;
+            if result.records.is_empty() {
+                result.head = page.head;
+            }
             result.records.extend(page.records);
             result.next = page.next;
         }
@@ -230,24 +257,6 @@ impl Client {
             ..EventQuery::default()
         };
         Ok((records, self.subscribe(realm, query)))
-    }
-
-    async fn read_record_page(
-        &self,
-        realm: RealmId,
-        circle: CircleId,
-        prefix: &str,
-        after: Option<RecordKey>,
-    ) -> Result<RecordPage> {
-        let query = RecordListQuery {
-            prefix: Some(prefix.to_owned()),
-            after,
-            limit: None,
-            min_commit: self.get_min_commit(realm),
-        };
-        let page =
-            self.get_json(&format!("/v1/realms/{realm}/circles/{circle}/records"), &query).await;
-        page.inspect(|RecordPage { head, .. }| _ = self.observe_head(realm, head))
     }
 }
 

@@ -1,11 +1,11 @@
 //! Records.
 
-use realmlog_protocol::{BodyDigest, Hold, OrganizationId, RecordKey, StateProof};
+use realmlog_protocol::{BodyDigest, EventId, Hold, OrganizationId, RecordKey, StateProof};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::encoding::optional_proof;
-use super::{BodyStatus, Content, Head};
+use super::{Author, BodyStatus, Content, Head};
 
 /// The current version of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,6 +19,8 @@ pub struct RecordView {
     /// `holder` and `until`. A hold has ended once commit time reaches `until`.
     #[schema(value_type = Option<Object>)]
     pub hold: Option<Hold>,
+    /// The holder of `hold`, with the names that this organization knows.
+    pub holder: Option<Author>,
     pub body_status: BodyStatus,
     pub value: Option<Content>,
     /// The `hash` and `length` of the body, as the state holds them.
@@ -67,19 +69,20 @@ pub struct RecordListQuery {
     pub prefix: Option<String>,
     /// The `next` value of the previous page.
     #[param(value_type = Option<String>)]
-    pub after: Option<RecordKey>,
-    /// The maximum number of records to examine.
+    pub after: Option<EventId>,
+    /// The maximum number of records.
     pub limit: Option<usize>,
     /// The read reflects at least this commit, or fails with `replica_behind`.
     pub min_commit: Option<u64>,
 }
 
-/// Records of one circle in order of hashed key.
+/// Records of one circle in the order of their keys' UTF-8 bytes. A page with more to come can be
+/// short, or empty.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RecordPage {
     pub head: Head,
     pub records: Vec<RecordView>,
     /// The `after` value for the next page, or null on the last page.
     #[schema(value_type = Option<String>)]
-    pub next: Option<RecordKey>,
+    pub next: Option<EventId>,
 }

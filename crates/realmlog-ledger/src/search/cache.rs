@@ -6,7 +6,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-pub(super) struct SizedCache<K, V> {
+/// A thread-safe cache of shared values whose sizes the caller reports.
+pub struct SizedCache<K, V> {
     max_bytes: usize,
     state: Mutex<CacheState<K, V>>,
 }
@@ -24,17 +25,30 @@ struct Slot<V> {
 }
 
 impl<K: Copy + Eq + Hash, V> SizedCache<K, V> {
+    /// Creates an empty cache.
     pub fn new(max_bytes: usize) -> Self {
         let state = CacheState { slots: HashMap::default(), byte_count: 0, use_count: 0 };
         Self { max_bytes, state: Mutex::new(state) }
     }
 
+    /// Returns the value of `key`, and marks it as used.
     pub fn get(&self, key: &K) -> Option<Arc<V>> {
         let CacheState { slots, use_count, .. } = &mut *self.state.lock();
         let slot = slots.get_mut(key)?;
         *use_count += 1;
         slot.last_use = *use_count;
         Some(slot.value.clone())
+    }
+
+    /// Like [`Self::get`], and inserts `value` if there is none. It counts toward the bound
+    /// only once [`Self::insert`] has reported its size.
+    pub fn get_or_insert(&self, key: K, value: V) -> Arc<V> {
+        let CacheState { slots, use_count, .. } = &mut *self.state.lock();
+        *use_count += 1;
+        let create_slot = || Slot { value: Arc::new(value), byte_count: 0, last_use: 0 };
+        let slot = slots.entry(key).or_insert_with(create_slot);
+        slot.last_use = *use_count;
+        slot.value.clone()
     }
 
     /// Inserts or replaces a value that owns `heap_bytes`. It evicts only other values.

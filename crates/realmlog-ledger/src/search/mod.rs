@@ -1,4 +1,4 @@
-//! Finding entries and records without reading the whole log.
+//! Finding entries without reading the whole log.
 //!
 //! The indexes are derived from the log when a read needs them, and are held only in memory, so
 //! applying a commit does no work for them. Every function here may block for a long time.
@@ -9,9 +9,12 @@ mod entries;
 mod message;
 mod ordinals;
 
+use realmlog_protocol::RealmId;
+
 use self::block::Block;
-use self::cache::SizedCache;
+pub use self::cache::SizedCache;
 pub use self::entries::{EntryFilter, SearchPage, SearchRange};
+use crate::ledger::Ledger;
 use crate::realm_reader::RealmReader;
 
 /// The memory for the blocks of all realms. It holds about 8 million entries.
@@ -19,9 +22,16 @@ const MAX_BLOCK_BYTES: usize = 128 << 20;
 
 /// Identifies one stored copy of a realm. Its log only grows, so an index of it stays valid.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct LogId {
+pub struct LogId {
     ledger_epoch: u64,
     start_location: u64,
+}
+
+impl Ledger {
+    /// Returns `None` if the ledger has no commit of `realm`.
+    pub fn get_log_id(&self, realm: &RealmId) -> Option<LogId> {
+        self.read_log(realm, u64::MAX, |reader| Ok(Some(reader.get_log_id()))).ok()?
+    }
 }
 
 impl RealmReader<'_> {

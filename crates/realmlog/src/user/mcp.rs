@@ -153,7 +153,6 @@ impl AgentTools {
             let (realm, circle) = self.client.resolve_circle(&path).await?;
             let mut page = self.client.list_records(realm, circle, &input.prefix.unwrap_or_default()).await?;
             let record_count = page.records.len();
-            page.records.sort_by(|left, right| left.key.cmp(&right.key));
             page.records.truncate(resolve_limit(input.limit));
             self.access_records(realm, circle).observe_records(&page.records);
             Ok(json!({ "records": page.records, "record_count": record_count, "cursor": page.head.get_cursor().to_string() }))

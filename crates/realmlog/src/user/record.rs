@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use realmlog_client::Committed;
-use realmlog_protocol::ExpectedVersion;
+use realmlog_client::{Committed, RecordListQuery};
+use realmlog_protocol::{EventId, ExpectedVersion};
 use serde_json::Value;
 
 use super::Session;
@@ -22,13 +22,19 @@ const PREVIEW_LENGTH: usize = 60;
 pub enum Command {
     /// Print a record's value after verifying its state proof
     Get(RecordReference),
-    /// List a circle's records
+    /// List a circle's records in key order
     List {
         #[command(flatten)]
         circle: CirclePath,
         /// Only keys that start with this text
         #[arg(long, default_value = "", hide_default_value = true)]
         prefix: String,
+        /// The maximum number of records [default: all]
+        #[arg(long, value_name = "N")]
+        limit: Option<usize>,
+        /// Continue the listing that printed this token
+        #[arg(long, value_name = "TOKEN")]
+        after: Option<EventId>,
     },
     /// Write a record, which releases your hold unless you pass --hold
     Put {
@@ -112,7 +118,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let access = RecordAccess { client: &client, seen_versions: &seen_versions, realm, circle };
     let committed = match command {
         Command::Get(record) => return print_value(&access, &record.key, session).await,
-        Command::List { prefix, .. } => return list_records(&access, &prefix, session).await,
+        Command::List { prefix, limit, after, .. } => {
+            let query = RecordListQuery { prefix: Some(prefix), after, limit, min_commit: None };
+            return list_records(&access, &query, session).await;
+        }
         Command::Put { record, value, condition, hold } => {
             let value = value.read_content().await?.into();
             access.write_record(&record.key, Some(value), condition.with_hold(hold)).await?
@@ -148,10 +157,14 @@ async fn print_value(access: &RecordAccess<'_>, key: &str, session: &Session) ->
     Ok(io::stdout().flush()?)
 }
 
-async fn list_records(access: &RecordAccess<'_>, prefix: &str, session: &Session) -> Result<()> {
-    let mut page = access.client.list_records(access.realm, access.circle, prefix).await?;
+async fn list_records(
+    access: &RecordAccess<'_>,
+    query: &RecordListQuery,
+    session: &Session,
+) -> Result<()> {
+    let limit = query.limit.unwrap_or(usize::MAX);
+    let page = access.client.collect_records(access.realm, access.circle, query, limit).await?;
     access.observe_records(&page.records);
-    page.records.sort_by(|left, right| left.key.cmp(&right.key));
     let rows = page.records.iter().map(|view| {
         let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
         let value = format_content(&view.value, view.body_status);
@@ -163,5 +176,7 @@ async fn list_records(access: &RecordAccess<'_>, prefix: &str, session: &Session
             format!("{value:.PREVIEW_LENGTH$}{ellipsis}"),
         ]
     });
-    session.output.print(&page, format_table(["KEY", "VERSION", "HOLD ENDS", "VALUE"], rows))
+    let table = format_table(["KEY", "VERSION", "HOLD ENDS", "VALUE"], rows);
+    let hint = page.next.map(|token| format!("\nFor more records, pass --after {token}"));
+    session.output.print(&page, table + &hint.unwrap_or_default())
 }

@@ -16,6 +16,7 @@ from .types import (
     Head,
     Identity,
     Record,
+    RecordPage,
     Role,
     StaleReason,
 )
@@ -36,6 +37,7 @@ __all__ = [
     "InvalidResponseError",
     "RealmlogError",
     "Record",
+    "RecordPage",
     "Role",
     "StaleReason",
     "UnknownOutcomeError",

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import sys
 from collections.abc import AsyncGenerator, Callable
 from typing import Literal
 
@@ -25,6 +26,7 @@ from .types import (
     Head,
     Identity,
     Record,
+    RecordPage,
     Role,
     encode_content,
     parse_event,
@@ -162,10 +164,16 @@ class Circle:
 
     async def list_records(self, prefix: str = "") -> list[Record]:
         """Return the records whose key starts with `prefix`, sorted by key, without proofs."""
-        records, _ = await fetch_records(self._session, self.id, prefix)
+        return (await self.list_record_page(prefix, limit=sys.maxsize)).records
+
+    async def list_record_page(
+        self, prefix: str = "", *, limit: int = 1000, after: str | None = None
+    ) -> RecordPage:
+        """Like `list_records`, for the first `limit` records after another page's `next`."""
+        records, _, token = await fetch_records(self._session, self.id, prefix, limit, after)
         for record in records.values():
             self._session.seen_versions.observe_read((self.id, record.key), record.version)
-        return sorted(records.values(), key=lambda record: record.key)
+        return RecordPage(list(records.values()), token)
 
     def watch_records(
         self, prefix: str = "", *, on_stale: StaleHandler | None = None

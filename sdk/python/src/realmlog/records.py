@@ -1,11 +1,13 @@
 """Record reads: proven lookups, listings and list-then-watch."""
 
 import base64
+import sys
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from .errors import InvalidResponseError, convert_parse_errors
 from .generation import Generation, compute_min_commit
+from .pages import MAX_PAGE_ITEMS
 from .proofs import verify_state_value
 from .protocol import (
     MAX_ENTRIES_PER_COMMIT,
@@ -58,26 +60,36 @@ async def fetch_record(
 
 
 async def fetch_records(
-    session: RealmSession, circle: str, prefix: str
-) -> tuple[dict[str, Record], str]:
-    """Return the records by hashed key, and the cursor at the end of the first page's commit."""
+    session: RealmSession,
+    circle: str,
+    prefix: str,
+    limit: int = sys.maxsize,
+    after: str | None = None,
+) -> tuple[dict[str, Record], str, str | None]:
+    """Join pages until there are `limit` records or no more.
+
+    Return the records by hashed key in key order, the cursor at the end of the commit of the first
+    record's page, and the token that continues the listing.
+    """
     records: dict[str, Record] = {}
-    cursor = after = None
     while True:
-        page = await session.fetch_json(f"/circles/{circle}/records", prefix=prefix, after=after)
-        cursor = cursor or f"{compute_min_commit(page['head'])}.{MAX_ENTRIES_PER_COMMIT - 1}"
+        page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
+        path = f"/circles/{circle}/records"
+        page = await session.fetch_json(path, prefix=prefix, after=after, limit=page_limit)
+        if not records:
+            cursor = f"{compute_min_commit(page['head'])}.{MAX_ENTRIES_PER_COMMIT - 1}"
         for view in page["records"]:
             if view["key"] is not None:
                 records[view["hashed_key"]] = parse_record(view["key"], view)
         after = page["next"]
-        if after is None:
-            return records, cursor
+        if after is None or len(records) >= limit:
+            return records, cursor, after
 
 
 async def follow_records(
     session: RealmSession, circle: str, prefix: str, on_stale: StaleHandler | None
 ) -> AsyncGenerator[Record, None]:
-    listed, cursor = await fetch_records(session, circle, prefix)
+    listed, cursor, _ = await fetch_records(session, circle, prefix)
     # Later pages can already reflect events after `cursor`, and a deletion need not name its key.
     known = {hashed_key: (record.key, record.version) for hashed_key, record in listed.items()}
     while listed:

@@ -145,6 +145,14 @@ class Record:
         return self.value or b""
 
 
+@dataclass(slots=True)
+class RecordPage:
+    """Records in key order. `next` is the `after` of the next page, or `None` on the last."""
+
+    records: list[Record]
+    next: str | None
+
+
 def encode_content(content: Content) -> bytes:
     return (
         encode_text("the content", content)

@@ -200,6 +200,8 @@ impl HistoryBuilder {
             through: Some(self.log[POST].cursor),
             events: [0, 1, POST].map(|number| self.log[number]).to_vec(),
             records: None,
+            filter: Default::default(),
+            skipped_count: None,
         };
         alter(&mut read, &self.log);
         self.records.push(Record::Read(read));

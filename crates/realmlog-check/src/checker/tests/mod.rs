@@ -273,6 +273,29 @@ fn disclosure_outside_a_circle_violates_p6() {
 }
 
 #[test]
+fn filtered_page_must_match_its_filter_and_reveal_no_other_circle() {
+    let filter = ReadFilter { action: Some(Permission::MessagePost), ..ReadFilter::default() };
+    for (expected, first_index, skipped_count) in [
+        (&[][..], 2, 3),
+        (&["P2 omitted_event"], 3, 4),
+        (&["P2 unselected_event"], 1, 2),
+        (&["P6 revealing_count"], 2, 2),
+    ] {
+        assert_violations(expected, |history| {
+            history.add_read(|read, _| {
+                read.events.drain(..first_index);
+                (read.filter, read.skipped_count) = (filter, Some(skipped_count));
+            })
+        });
+    }
+    assert_violations(&["P6 read_by_outsider"], |history| {
+        history.add_read(|read, _| {
+            (read.filter.circle, read.events) = (Some(CHILD_CIRCLE), Vec::new())
+        })
+    });
+}
+
+#[test]
 fn duplicates_and_untrue_outcomes_violate_p7() {
     let refusal = || Answer::Refused(ErrorCode::NotRealmMember, String::new());
     assert_violations(&["P7 different_receipt", "P7 duplicate_event"], |history| {

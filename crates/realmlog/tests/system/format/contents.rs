@@ -51,7 +51,10 @@ pub async fn describe_answers(reader: &Client, realm: RealmId) -> Value {
         let position = (event.cursor.commit_number, event.cursor.entry_index);
         json!([position, event.event_id, event.timestamp, event.body_status, event.content])
     });
-    let records = reader.list_records(realm, realm.get_root_circle(), "").await.unwrap().records;
+    let mut records =
+        reader.list_records(realm, realm.get_root_circle(), "").await.unwrap().records;
+    // The order in which the archives list them.
+    records.sort_by_key(|view| view.hashed_key);
     let records = records.iter().map(|record| {
         json!([record.key, record.value, record.version, record.hold.map(|hold| hold.until)])
     });

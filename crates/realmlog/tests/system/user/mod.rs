@@ -14,6 +14,7 @@ mod mirror_policy;
 mod names;
 mod pages;
 mod pipelining;
+mod record_pages;
 mod sdk;
 mod staleness;
 mod subscriptions;

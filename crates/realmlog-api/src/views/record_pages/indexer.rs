@@ -1,0 +1,165 @@
+//! Fills a [`KeyIndex`] from a circle's current records, and then follows the log.
+//!
+//! The work is done in steps by the requests that need it, so an index that nobody reads costs nothing.
+
+use std::ops::Bound;
+use std::time::Instant;
+
+use realmlog_client::BodyStatus;
+use realmlog_ledger::{EntryAccess, EntryRequest, StoredEntry};
+use realmlog_protocol::{Action, CircleId, Cursor, Event, RecordKey};
+
+use super::key_index::{KeyIndex, SortKey};
+use crate::error::{ApiError, Result};
+use crate::extract::MAX_PAGE_BYTES;
+use crate::reader::RealmSource;
+
+/// The keys of one circle, about 2 million. A larger circle is indexed one range at a time.
+pub(super) const MAX_KEY_BYTES: usize = 128 << 20;
+/// Records that one step lists under the realm's lock, or entries that it reads.
+const STEP_ITEMS: usize = 4_096;
+
+pub(super) struct Indexer {
+    circle: CircleId,
+    pub keys: KeyIndex,
+    /// Where the listing of the state continues, until it has ended.
+    next_record: Option<Bound<RecordKey>>,
+    /// The listed records whose keys are not read yet. They are read in log order, from the end.
+    unread_versions: Vec<u64>,
+    /// The first entry that the index may not reflect.
+    next_entry: Cursor,
+    /// The realm's event count when the index last reached the head.
+    current_event_count: Option<u64>,
+}
+
+pub(super) enum IndexStatus {
+    /// The index has the keys of all records as of this commit.
+    Current(u64),
+    Incomplete,
+    WaitingForBody,
+}
+
+impl Indexer {
+    /// Creates an index of the keys from `start`.
+    pub fn new(source: &RealmSource<'_>, circle: CircleId, start: &str) -> Result<Self> {
+        let head = source.ledger.get_head(&source.realm);
+        let head = head.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?;
+        Ok(Self {
+            circle,
+            keys: KeyIndex::new(start, MAX_KEY_BYTES),
+            next_record: Some(Bound::Unbounded),
+            unread_versions: Vec::new(),
+            next_entry: Cursor { commit_number: head.number + 1, entry_index: 0 },
+            current_event_count: None,
+        })
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.keys.count_bytes() + self.unread_versions.capacity() * size_of::<u64>()
+    }
+
+    /// Starts again if that is cheaper than following the log, or if most keys are of deleted records.
+    pub fn restart_if_outdated(&mut self, source: &RealmSource<'_>) -> Result<()> {
+        let Some(indexed_count) = self.current_event_count else { return Ok(()) };
+        let (event_count, record_count) = source.read_state(|state| {
+            let record_count =
+                state.get_circle(&self.circle).map_or(0, |circle| circle.records.len());
+            Ok((state.get_head().map_or(0, |head| head.event_count), record_count))
+        })?;
+        if event_count.saturating_sub(indexed_count) > record_count as u64
+            || self.keys.count_keys() > 2 * record_count + STEP_ITEMS
+        {
+            *self = Self::new(source, self.circle, self.keys.get_start())?;
+        }
+        Ok(())
+    }
+
+    /// Makes at least one step, and stops at the head or after `deadline`.
+    pub fn advance_index(
+        &mut self,
+        source: &RealmSource<'_>,
+        deadline: Instant,
+    ) -> Result<IndexStatus> {
+        loop {
+            let status = match self.next_record {
+                Some(start) => self.list_versions(source, start)?,
+                None if !self.unread_versions.is_empty() => self.read_listed_keys(source)?,
+                None => self.follow_log(source)?,
+            };
+            if !matches!(status, IndexStatus::Incomplete) || Instant::now() >= deadline {
+                return Ok(status);
+            }
+        }
+    }
+
+    fn list_versions(
+        &mut self,
+        source: &RealmSource<'_>,
+        start: Bound<RecordKey>,
+    ) -> Result<IndexStatus> {
+        self.next_record = source.read_state(|state| {
+            let circle = state.get_circle(&self.circle).into_iter();
+            let mut records =
+                circle.flat_map(|circle| circle.records.range((start, Bound::Unbounded)));
+            self.unread_versions
+                .extend(records.by_ref().take(STEP_ITEMS).map(|(_, record)| record.version));
+            Ok(records.next().map(|(key, _)| Bound::Included(*key)))
+        })?;
+        if self.next_record.is_none() {
+            self.unread_versions.sort_unstable_by(|left, right| right.cmp(left));
+        }
+        Ok(IndexStatus::Incomplete)
+    }
+
+    fn read_listed_keys(&mut self, source: &RealmSource<'_>) -> Result<IndexStatus> {
+        let versions = self.unread_versions.iter().rev().take(STEP_ITEMS);
+        let positions =
+            Vec::from_iter(versions.map(|version| Cursor::from_record_version(*version)));
+        for entry in source.ledger.read_entries(&source.realm, &positions, MAX_PAGE_BYTES)? {
+            let Some(key) = source.decode_sort_key(&entry)? else {
+                return Ok(IndexStatus::WaitingForBody);
+            };
+            self.keys.insert_key(key);
+            self.unread_versions.pop();
+        }
+        if self.unread_versions.is_empty() {
+            self.unread_versions = Vec::new();
+        }
+        Ok(IndexStatus::Incomplete)
+    }
+
+    fn follow_log(&mut self, source: &RealmSource<'_>) -> Result<IndexStatus> {
+        let request = EntryRequest {
+            start: self.next_entry,
+            max_entries: STEP_ITEMS,
+            max_bytes: MAX_PAGE_BYTES,
+        };
+        let select_access = |event: &Event| match event.action {
+            Action::RecordPut { .. } if event.circle == self.circle => EntryAccess::WithBody,
+            _ => EntryAccess::Skip,
+        };
+        let page = source.ledger.read_entry_page(&source.realm, &request, select_access)?;
+        for entry in &page.entries {
+            self.next_entry = entry.position;
+            let Some(key) = source.decode_sort_key(entry)? else {
+                return Ok(IndexStatus::WaitingForBody);
+            };
+            self.keys.insert_key(key);
+        }
+        self.next_entry = page.next;
+        if page.next.commit_number <= page.head.number {
+            return Ok(IndexStatus::Incomplete);
+        }
+        self.current_event_count = Some(page.head.event_count);
+        Ok(IndexStatus::Current(page.head.number))
+    }
+}
+
+impl RealmSource<'_> {
+    /// Returns `None` unless `entry` is a `record.put` whose body is not in transit.
+    pub(super) fn decode_sort_key(&self, entry: &StoredEntry) -> Result<Option<SortKey>> {
+        let Action::RecordPut { key, .. } = entry.entry.event.action else { return Ok(None) };
+        let body = self.decode_body(entry)?;
+        Ok((body.status != BodyStatus::Unavailable).then(|| SortKey::new(body.key.as_deref(), key)))
+    }
+}

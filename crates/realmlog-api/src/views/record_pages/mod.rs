@@ -1,0 +1,228 @@
+//! Builds a page of a circle's records in key order.
+
+mod indexer;
+mod key_index;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use realmlog_client::{BodyStatus, Head, RecordPage};
+use realmlog_core::VerifiedBundle;
+use realmlog_ledger::{LogId, SizedCache, StoredEntry};
+use realmlog_protocol::{
+    Action, CircleId, CircleSecret, Cursor, EventId, Record, RecordKey, reject, require,
+};
+
+use self::indexer::{IndexStatus, Indexer, MAX_KEY_BYTES};
+use self::key_index::{KeyIndex, NextKey, SortKey, select_first_text};
+use crate::error::{ApiError, Result};
+use crate::extract::MAX_PAGE_BYTES;
+use crate::read_pool::INDEXING_TIMEOUT;
+use crate::reader::RealmSource;
+use crate::views::build_head;
+
+/// Keys that one attempt looks up under the realm's lock, which delays the realm's commits.
+const MAX_LOOKUPS: usize = 1_024;
+
+/// The key indexes of the recently listed circles.
+pub(super) struct RecordIndexes(SizedCache<(LogId, CircleId), Mutex<Indexer>>);
+
+impl Default for RecordIndexes {
+    fn default() -> Self {
+        Self(SizedCache::new(2 * MAX_KEY_BYTES))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct RecordPageRequest {
+    pub bundle: Arc<VerifiedBundle>,
+    pub circle: CircleId,
+    pub prefix: String,
+    /// The put of the previous page's last record. The realm's genesis stands for the start.
+    pub after: Option<EventId>,
+    pub max_records: usize,
+}
+
+/// The records of a page as of `head`.
+struct Selection {
+    head: Head,
+    records: Vec<(SortKey, RecordKey, Record)>,
+    has_more: bool,
+}
+
+enum Attempt {
+    Selected(Selection),
+    Incomplete,
+    WaitingForBody,
+}
+
+impl RealmSource<'_> {
+    /// Returns `None` if a body that the page needs is in transit. While the circle is being
+    /// indexed, the page is empty and its `next` repeats the request's position.
+    pub fn read_record_page(&self, request: &RecordPageRequest) -> Result<Option<RecordPage>> {
+        let (deadline, circle) = (Instant::now() + INDEXING_TIMEOUT, request.circle);
+        let secret = match self.get_descriptor(circle)? {
+            Err(BodyStatus::Unavailable) => return Ok(None),
+            descriptor => descriptor.ok().map(|descriptor| descriptor.secret),
+        };
+        let after = self.resolve_token(request)?;
+        let log_id = self.ledger.get_log_id(&self.realm);
+        let cache_key = (log_id.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?, circle);
+        let cache = &self.api.views.record_indexes.0;
+        let initial = Indexer::new(self, circle, "")?;
+        let indexer = cache.get_or_insert(cache_key, Mutex::new(initial));
+        while Instant::now() < deadline
+            && let Some(mut guard) = indexer.try_lock_until(deadline)
+        {
+            let attempt =
+                self.attempt_selection(&mut guard, request, secret, after.as_ref(), deadline);
+            cache.insert(cache_key, indexer.clone(), guard.count_bytes());
+            drop(guard);
+            match attempt? {
+                Attempt::Selected(selection) => {
+                    match self.build_record_page(selection, &indexer)? {
+                        None => {}
+                        page if self.ledger.get_log_id(&self.realm) == log_id => return Ok(page),
+                        _ => return Err(ApiError::from_lost_realm(&self.realm)),
+                    }
+                }
+                Attempt::Incomplete => {}
+                Attempt::WaitingForBody => return Ok(None),
+            }
+        }
+        let head = self.read_state(|state| {
+            state.check_read(&request.bundle, &circle)?;
+            build_head(state)
+        })?;
+        let next = request.after.unwrap_or(EventId(self.realm.0));
+        Ok(Some(RecordPage { head, records: Vec::new(), next: Some(next) }))
+    }
+
+    /// A token names a put and not its key, which can be too long for a URL.
+    fn resolve_token(&self, request: &RecordPageRequest) -> Result<Option<SortKey>> {
+        let Some(id) = request.after.filter(|id| id.0 != self.realm.0) else { return Ok(None) };
+        let entry = self.ledger.read_event(&self.realm, &id)?;
+        let entry = entry.filter(|entry| entry.entry.event.circle == request.circle);
+        let is_put =
+            |entry: &StoredEntry| matches!(entry.entry.event.action, Action::RecordPut { .. });
+        let entry = entry.filter(is_put).ok_or_else(|| {
+            reject!(
+                InvalidCursor,
+                "`after` is {id}, expected the `next` value of a page of this circle"
+            )
+        })?;
+        let key = self.decode_sort_key(&entry)?;
+        Ok(Some(key.ok_or_else(|| {
+            reject!(ReplicaBehind, "this node is still fetching the body of event {id}")
+        })?))
+    }
+
+    fn attempt_selection(
+        &self,
+        indexer: &mut Indexer,
+        request: &RecordPageRequest,
+        secret: Option<CircleSecret>,
+        after: Option<&SortKey>,
+        deadline: Instant,
+    ) -> Result<Attempt> {
+        indexer.restart_if_outdated(self)?;
+        let commit_number = match indexer.advance_index(self, deadline)? {
+            IndexStatus::Current(commit_number) => commit_number,
+            IndexStatus::Incomplete => return Ok(Attempt::Incomplete),
+            IndexStatus::WaitingForBody => return Ok(Attempt::WaitingForBody),
+        };
+        if indexer.keys.find_next_key(&request.prefix, after) == NextKey::Uncovered {
+            *indexer =
+                Indexer::new(self, request.circle, select_first_text(&request.prefix, after))?;
+            return Ok(Attempt::Incomplete);
+        }
+        self.read_state(|state| {
+            state.check_read(&request.bundle, &request.circle)?;
+            let head = build_head(state)?;
+            let circle =
+                state.get_circle(&request.circle).filter(|_| head.commit_number == commit_number);
+            let Some(circle) = circle else { return Ok(Attempt::Incomplete) };
+            let find_record = |key: &SortKey| {
+                let hashed_key = match key {
+                    SortKey::Text(text) => secret?.hash_record_key(text),
+                    SortKey::Unknown(hashed_key) => *hashed_key,
+                };
+                Some((hashed_key, circle.records.get(&hashed_key)?.clone()))
+            };
+            Ok(select_records(&mut indexer.keys, request, after, head, find_record))
+        })
+    }
+
+    /// Returns `None` after correcting the index, if a record has gained or lost its key.
+    fn build_record_page(
+        &self,
+        Selection { head, records, has_more }: Selection,
+        indexer: &Mutex<Indexer>,
+    ) -> Result<Option<RecordPage>> {
+        let get_position = |record: &Record| Cursor::from_record_version(record.version);
+        let mut positions = Vec::from_iter(records.iter().map(|(.., record)| get_position(record)));
+        positions.sort_unstable();
+        let entries = self.ledger.read_entries(&self.realm, &positions, usize::MAX)?;
+        let (mut views, mut last_put, mut is_valid) = (Vec::new(), None, true);
+        for (indexed_key, hashed_key, record) in records {
+            let entry =
+                &entries[positions.partition_point(|position| *position < get_position(&record))];
+            let view = self.build_record_view(hashed_key, record, entry)?;
+            require!(
+                view.body_status != BodyStatus::Unavailable,
+                ReplicaBehind,
+                "this node is still fetching the body of event {}",
+                entry.event_id
+            );
+            let key = SortKey::new(view.key.as_deref(), hashed_key);
+            if key != indexed_key {
+                let keys = &mut indexer.lock().keys;
+                keys.remove_key(&indexed_key);
+                keys.insert_key(key);
+                is_valid = false;
+            }
+            last_put = Some(entry.event_id);
+            views.push(view);
+        }
+        Ok(is_valid.then(|| RecordPage {
+            head,
+            records: views,
+            next: last_put.filter(|_| has_more),
+        }))
+    }
+}
+
+/// Looks up the keys after `after`, and removes those of deleted records from the index.
+fn select_records(
+    keys: &mut KeyIndex,
+    request: &RecordPageRequest,
+    after: Option<&SortKey>,
+    head: Head,
+    find_record: impl Fn(&SortKey) -> Option<(RecordKey, Record)>,
+) -> Attempt {
+    let (mut records, mut byte_count) = (Vec::<(SortKey, _, _)>::new(), 0);
+    for _ in 0..MAX_LOOKUPS {
+        let key = match keys
+            .find_next_key(&request.prefix, records.last().map(|(key, ..)| key).or(after))
+        {
+            NextKey::Key(key) => key,
+            NextKey::Uncovered => break,
+            NextKey::End => return Attempt::Selected(Selection { head, records, has_more: false }),
+        };
+        match find_record(&key) {
+            None => keys.remove_key(&key),
+            Some(_) if records.len() == request.max_records || byte_count >= MAX_PAGE_BYTES => {
+                break;
+            }
+            Some((hashed_key, record)) => {
+                byte_count += record.body.length as usize;
+                records.push((key, hashed_key, record));
+            }
+        }
+    }
+    match records.is_empty() {
+        true => Attempt::Incomplete,
+        false => Attempt::Selected(Selection { head, records, has_more: true }),
+    }
+}
