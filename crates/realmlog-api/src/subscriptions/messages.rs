@@ -26,6 +26,8 @@ pub(super) struct Chunk {
     pub next: Cursor,
     /// Whether the body of the event at `next` is in transit.
     pub is_waiting_for_body: bool,
+    /// Whether a message may show a redaction, which can be in a later commit than the message.
+    pub has_redacted_body: bool,
 }
 
 pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Serialize) -> Bytes {
@@ -45,6 +47,10 @@ fn render_event(mut event: EventView, generation: Generation) -> Bytes {
     render_message("event", Some(event.cursor), &event)
 }
 
+fn is_redacted(event: &EventView) -> bool {
+    event.body_status == BodyStatus::Redacted
+}
+
 fn create_request(start: Cursor, end_commit: u64) -> ScanRequest {
     ScanRequest { start, end_commit, max_events: MAX_CHUNK_EVENTS, max_bytes: MAX_CHUNK_BYTES }
 }
@@ -58,9 +64,16 @@ pub(super) fn render_chunk(
 ) -> Result<Chunk> {
     let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
+    let has_redacted_body = scan.events.iter().any(is_redacted);
     let generation = source.api.station.get_generation(&source.realm);
     let messages = scan.events.into_iter().map(|event| render_event(event, generation)).collect();
-    Ok(Chunk { messages, skipped_count: scan.skipped_count, next: scan.next, is_waiting_for_body })
+    Ok(Chunk {
+        messages,
+        skipped_count: scan.skipped_count,
+        next: scan.next,
+        is_waiting_for_body,
+        has_redacted_body,
+    })
 }
 
 /// The rendered events of all circles in the range `start..end` of one realm.
@@ -71,6 +84,8 @@ pub(super) struct RecentMessages {
     /// An event whose body this node lacked has no rendering.
     messages: VecDeque<(Cursor, CircleId, Option<Bytes>)>,
     byte_count: usize,
+    /// The last event that was already redacted when it was rendered.
+    last_redacted: Option<Cursor>,
 }
 
 fn count_retained_bytes(rendering: &Option<Bytes>) -> usize {
@@ -97,8 +112,13 @@ impl RecentMessages {
             self.extend_range(source, end_commit)?;
         }
         let end = self.end.min(Cursor { commit_number: end_commit, entry_index: 0 });
-        let mut chunk =
-            Chunk { messages: Vec::new(), skipped_count: 0, next: end, is_waiting_for_body: false };
+        let mut chunk = Chunk {
+            messages: Vec::new(),
+            skipped_count: 0,
+            next: end,
+            is_waiting_for_body: false,
+            has_redacted_body: self.last_redacted >= Some(start),
+        };
         let mut byte_count = 0;
         let first_index = self.messages.partition_point(|(cursor, ..)| *cursor < start);
         for (cursor, circle, bytes) in self.messages.range(first_index..) {
@@ -130,6 +150,9 @@ impl RecentMessages {
         let generation = source.api.station.get_generation(&source.realm);
         for event in scan.events {
             let (cursor, circle) = (event.cursor, event.circle);
+            if is_redacted(&event) {
+                self.last_redacted = Some(cursor);
+            }
             let bytes = (event.body_status != BodyStatus::Unavailable)
                 .then(|| render_event(event, generation));
             self.byte_count += count_retained_bytes(&bytes);

@@ -44,6 +44,8 @@ struct Subscriber {
     authority_change: Option<u64>,
     /// Set while the body of the event at `position` is in transit.
     body_wait: Option<BodyWait>,
+    /// Whether the last chunk may reveal a commit after the release.
+    has_read_redacted_body: bool,
     skipped_count: u64,
     reported_heartbeat: Option<u64>,
 }
@@ -86,6 +88,7 @@ pub(crate) async fn open_subscription(
         readable_circles: HashSet::default(),
         authority_change: None,
         body_wait: None,
+        has_read_redacted_body: false,
         skipped_count: 0,
         reported_heartbeat: None,
     });
@@ -124,7 +127,12 @@ impl Subscriber {
                 messages.push(self.render_progress());
             }
             match messages.len() {
-                0 => messages = self.wait_for_chunk().await?,
+                0 => {
+                    messages = self.wait_for_chunk().await?;
+                    if std::mem::take(&mut self.has_read_redacted_body) {
+                        self.record_served().await?;
+                    }
+                }
                 1 => return Ok(messages.swap_remove(0)),
                 _ => return Ok(messages.concat().into()),
             }
@@ -157,7 +165,9 @@ impl Subscriber {
         if !self.has_backlog() {
             return Ok(Vec::new());
         }
-        let Chunk { messages, skipped_count, next, is_waiting_for_body } = self.read_chunk()?;
+        let Chunk { messages, skipped_count, next, is_waiting_for_body, has_redacted_body } =
+            self.read_chunk()?;
+        self.has_read_redacted_body = has_redacted_body;
         let earlier_wait = self.body_wait.filter(|_| next == self.position);
         self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
         (self.position, self.skipped_count) = (next, self.skipped_count + skipped_count);

@@ -10,9 +10,12 @@ use realmlog_testkit::{Node, partition_nodes, retry_until_ok};
 use crate::partners::*;
 use crate::support::*;
 
+/// The commit number of a head, or the code of a refusal.
+type Answer = Result<u64, ErrorCode>;
+
 impl Partners {
     /// Returns the head that `node` serves to `person`, once it has a majority.
-    async fn read_head(&self, person: &Client, node: &Node) -> Result<u64, ErrorCode> {
+    async fn read_head(&self, person: &Client, node: &Node) -> Answer {
         let read = || async {
             let result = create_reader(person, node).get_head(self.realm).await;
             let result = result.map(|head| head.commit_number).map_err(|error| error.code());
@@ -24,12 +27,7 @@ impl Partners {
         retry_until_ok(TIMEOUT, read).await.unwrap()
     }
 
-    async fn wait_for_answer(
-        &self,
-        person: &Client,
-        node: &Node,
-        expected: Result<u64, ErrorCode>,
-    ) {
+    async fn wait_for_answer(&self, person: &Client, node: &Node, expected: Answer) {
         let read = || async {
             let actual = self.read_head(person, node).await;
             ensure!(actual == expected, "{node} answers {actual:?}; expected {expected:?}");
@@ -39,12 +37,7 @@ impl Partners {
     }
 
     /// Waits for an answer other than `replica_behind`, which must be `expected`.
-    async fn assert_next_answer(
-        &self,
-        person: &Client,
-        node: &Node,
-        expected: Result<u64, ErrorCode>,
-    ) {
+    async fn assert_next_answer(&self, person: &Client, node: &Node, expected: Answer) {
         let read = || async {
             let actual = self.read_head(person, node).await;
             ensure!(actual != Err(ErrorCode::ReplicaBehind), "{node} is behind");
