@@ -38,11 +38,12 @@ export function showUnknownStation() {
   }
 }
 
-function describeStaleness({ peers, realms }, { id, head, stop_reason } = {}) {
+function describeStaleness({ peers, realms }, { id, head, stop_reason, stall_reason } = {}) {
   if (stop_reason) return stop_reason.message;
   if (peers.some((peer) => peer.organization === head?.station && !peer.is_connected)) {
     return `the realm's station ${findName(directory, head.station)} is unreachable`;
   }
+  if (stall_reason) return stall_reason;
   return realms.some(({ realm }) => realm === id) ? "the node is fetching commits" : null;
 }
 

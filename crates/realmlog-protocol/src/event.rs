@@ -65,6 +65,15 @@ impl Event {
         }
     }
 
+    /// Like [`Self::get_body_circle`], and hashes the event only if it is not content.
+    pub fn find_body_circle(&self) -> CircleId {
+        self.get_body_circle(if self.action.is_content() {
+            EventId::ZERO
+        } else {
+            self.compute_id()
+        })
+    }
+
     /// Returns the evidence that this event names: its bundle and a transfer's certificate.
     pub fn list_evidence_ids(&self) -> impl Iterator<Item = EvidenceId> + use<> {
         let acceptance_certificate = match &self.action {

@@ -6,7 +6,7 @@ mod repair;
 pub(crate) use early::EarlyBodies;
 use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
 use realmlog_ledger::{BodyStatus, StoredEntry};
-use realmlog_protocol::{Body, CircleId, Cursor, Event, EventId, OrganizationId, RealmId};
+use realmlog_protocol::{Body, CircleId, Cursor, OrganizationId, RealmId};
 pub(crate) use repair::BodyRepairs;
 
 use crate::context::Context;
@@ -21,15 +21,6 @@ pub(crate) fn is_entitled_to_circle(
 ) -> bool {
     state.has_organization_in_circle(organization, circle)
         || state.get_settings().is_some_and(|settings| settings.station == *organization)
-}
-
-/// Returns the circle of an event's body, and hashes the event only if that is necessary.
-pub(crate) fn find_body_circle(event: &Event) -> CircleId {
-    event.get_body_circle(if event.action.is_content() {
-        EventId::ZERO
-    } else {
-        event.compute_id()
-    })
 }
 
 /// Returns the entries of `commit` with their positions.

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use realmlog_ledger::{HistoryPage, HistoryRequest};
 use realmlog_protocol::{CertifiedRun, OrganizationId, RealmId};
 
-use crate::bodies::{find_body_circle, is_entitled_to_circle};
+use crate::bodies::is_entitled_to_circle;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest, Response, RunWithBodies, encode_page};
@@ -108,7 +108,7 @@ impl Context {
     ) -> Option<()> {
         let run = &page.certified.run;
         let entries = run.commits.iter().flat_map(|commit| &commit.entries);
-        let circles: Vec<_> = entries.map(|entry| find_body_circle(&entry.event)).collect();
+        let circles: Vec<_> = entries.map(|entry| entry.event.find_body_circle()).collect();
         let mut entitlements: HashMap<_, _> =
             circles.iter().map(|circle| (*circle, false)).collect();
         self.ledgers.select_ledger(&run.realm)?.read_membership(&run.realm, |state| {

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use realmlog_protocol::{CircleId, Cursor, Event, EventId, EvidenceId, Identity, Permission};
+use realmlog_protocol::{CircleId, Cursor, EvidenceId, Identity, Permission};
 use realmlog_store::StoreError;
 
 use super::SearchIndex;
@@ -80,7 +80,7 @@ impl Block {
                     chunk_location: entry.chunk_location,
                     chunk_offset: (entry.position.entry_index as usize % MAX_CHUNK_ENTRIES) as u8,
                     action: event.action.get_permission(),
-                    circle_index: circles.insert_value(find_body_circle(event)),
+                    circle_index: circles.insert_value(event.find_body_circle()),
                     signer_index: signers.insert_value(event.evidence_id),
                 });
                 Ok(ControlFlow::Continue(()))
@@ -98,15 +98,6 @@ impl Block {
             + size_of_val(self.circles.as_slice())
             + self.signers.len() * (size_of::<EvidenceId>() + size_of::<Identity>())
     }
-}
-
-/// Hashes the event only if it can create a circle.
-fn find_body_circle(event: &Event) -> CircleId {
-    event.get_body_circle(if event.action.is_content() {
-        EventId::ZERO
-    } else {
-        event.compute_id()
-    })
 }
 
 /// Distinct values in order of insertion.

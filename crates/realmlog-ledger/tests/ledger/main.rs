@@ -9,3 +9,4 @@ mod groups;
 mod missing_bodies;
 mod reads;
 mod revocations;
+mod search;

@@ -151,7 +151,11 @@ async fn console_marks_revoked_grants_and_lists_only_denials() {
     cli.run_json(&format!("invite {identity} shared/tasks")).await;
     project.add_context(&cli, "agent", &agents[0].2);
     cli.assert_failure("post -c agent shared/tasks late", "revoked").await;
-    assert!(!browser.wait_for_text("#denials", "grant_revoked").await.contains("already_member"));
+    browser.wait_for_text("#denials", "grant_revoked").await;
+    assert_eq!(
+        browser.evaluate_expression("document.querySelectorAll('#denials tr').length").await,
+        1
+    );
 }
 
 #[tokio::test]
