@@ -120,6 +120,11 @@ impl<'a> Templates<'a> {
         Ok(Self { operations: &all_operations[..operation_count], bytes })
     }
 
+    /// Returns the number of operations that have not been removed.
+    pub fn count_operations(&self) -> usize {
+        self.operations.len()
+    }
+
     /// Removes the next operation, and returns it with its plain bytes and its new value.
     #[inline]
     fn pop_operation(&mut self) -> Option<(Operation, &'a [u8], Option<&'a Value>)> {
@@ -210,6 +215,26 @@ impl TemplateDecoder {
             } else if operation.get_kind() == Operation::END {
                 return;
             }
+        }
+    }
+
+    /// Appends `templates`, which come next, to `output` in a form that any decoder can write: each
+    /// slot carries its value where they first use it.
+    pub fn write_independent_templates(
+        &self,
+        mut templates: Templates,
+        output: &mut TemplateBuffer,
+    ) {
+        let mut is_defined = vec![false; SLOT_COUNT];
+        while let Some((operation, plain, mut value)) = templates.pop_operation() {
+            let (slot_index, mut kind) =
+                (usize::from(operation.get_argument()), operation.get_kind());
+            if operation.is_value_with(0) && !std::mem::replace(&mut is_defined[slot_index], true) {
+                value = value.or(Some(&self.values[slot_index]));
+                kind |= Operation::IS_NEW;
+            }
+            output.push_operation(plain, kind, operation.get_argument());
+            output.bytes.extend(value.into_iter().flatten());
         }
     }
 

@@ -50,7 +50,7 @@ pub(super) struct Backlog {
 #[derive(Clone, Copy, Default)]
 pub(super) struct FrameCounts {
     copies: u64,
-    pushes: u64,
+    pub pushes: u64,
 }
 
 pub(super) struct IntakeBatch {
@@ -167,9 +167,13 @@ impl IntakeQueue {
         let _ = self.processed.subscribe().wait_for(|counts| counts.copies >= expected_count).await;
     }
 
+    pub fn count_received_pushes(&self) -> u64 {
+        self.state.lock().received.pushes
+    }
+
     /// Returns once every frame that a peer has pushed so far is processed.
     pub async fn wait_for_received_pushes(&self) {
-        let expected_count = self.state.lock().received.pushes;
+        let expected_count = self.count_received_pushes();
         let _ = self.processed.subscribe().wait_for(|counts| counts.pushes >= expected_count).await;
     }
 

@@ -60,6 +60,7 @@ impl Context {
                 let _runtime = runtime.enter();
                 intake.context.process_copies(&mut intake.copy_decoders, copies);
                 intake.process_pushes(pushes);
+                intake.context.complete_relay_withdrawals(counts.pushes);
                 intake
             };
             intake = thread.run_job(is_large, process).await;

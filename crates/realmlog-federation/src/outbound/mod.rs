@@ -4,6 +4,7 @@ mod comparison;
 mod fan_out;
 mod publisher;
 mod relay;
+mod relay_duties;
 mod relay_plan;
 mod sibling_readers;
 mod siblings;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_ledger::AppliedBatch;
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::RealmId;
 use realmlog_transport::Link;
 pub(crate) use siblings::SiblingOutbox;
 use tokio::sync::Notify;
@@ -37,9 +38,8 @@ struct OutboundState {
     published_cursor: ChangeCursor,
     /// Governed realms that are wide enough for relays and have recent commits.
     wide_realms: HashMap<RealmId, relay::WideRealm>,
-    /// Per station and realm, the targets to which this node relays.
-    assignments: HashMap<OrganizationId, HashMap<RealmId, Vec<OrganizationId>>>,
-    /// Whether streams have buffered runs for those assignments.
+    duties: relay_duties::RelayDuties,
+    /// Whether streams have buffered runs for those duties.
     has_relayed_runs: bool,
     comparison_round: u64,
 }

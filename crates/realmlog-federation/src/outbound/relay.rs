@@ -4,19 +4,25 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use futures::future::OptionFuture;
 use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{OrganizationId, RealmId, encode};
 use realmlog_transport::Link;
+use tokio::time::sleep_until;
 
 use super::OutboundState;
 use super::fan_out::{OutgoingRun, Streams, count_events, is_too_large_to_push};
-use super::relay_plan::{Assignments, RelayPlan};
+use super::relay_duties::IntakePosition;
+use super::relay_plan::{Action, Input, RelayPlan};
 use crate::context::Context;
 use crate::topology::Audience;
-use crate::wire::{HeadsKind, Message};
+use crate::wire::{HeadsKind, Message, REQUEST_CHANNEL, Request};
 
 /// How often the station measures wide realms, revises plans and announces relayed heads.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the station probes the relays of a busy realm.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A relayed realm is served directly after this many intervals below a quarter of the rate that
 /// starts relaying.
 const MAX_QUIET_INTERVALS: u32 = 4;
@@ -24,11 +30,12 @@ const MAX_QUIET_INTERVALS: u32 = 4;
 const MAX_IDLE_INTERVALS: u32 = 10;
 /// Members that report their relay are served directly up to this rate, about 0.7 Gbit/s.
 const MAX_DIRECT_DELIVERIES_PER_SECOND: f64 = 125_000.0;
-const MAX_ASSIGNMENTS_PER_STATION: usize = 1_024;
 
 pub(super) struct WideRealm {
     head: RealmHead,
     announced_number: u64,
+    /// The head at the last check of the relays.
+    checked_number: u64,
     interval_event_count: u64,
     /// The highest recent rate, which decays by a tenth per interval.
     events_per_second: f64,
@@ -36,9 +43,6 @@ pub(super) struct WideRealm {
     quiet_interval_count: u32,
     idle_interval_count: u32,
     plan: RelayPlan,
-    /// What the relays have been told.
-    assignments: Assignments,
-    relays_by_target: HashMap<OrganizationId, OrganizationId>,
 }
 
 impl WideRealm {
@@ -46,54 +50,74 @@ impl WideRealm {
         Self {
             head,
             announced_number,
+            checked_number: announced_number,
             interval_event_count: 0,
             events_per_second: 0.0,
             quiet_interval_count: 0,
             idle_interval_count: 0,
-            plan: RelayPlan::default(),
-            assignments: Assignments::default(),
-            relays_by_target: HashMap::default(),
+            plan: RelayPlan::new(head.realm),
         }
     }
 
     /// Returns the relay of `receiver`, or `None` if it is served directly.
     pub fn find_relay(&self, receiver: &OrganizationId) -> Option<&OrganizationId> {
-        self.relays_by_target.get(receiver)
-    }
-
-    /// Replaces `member`, whose session has ended, if it is a relay.
-    pub fn remove_member(&mut self, streams: &mut Streams, member: &OrganizationId) {
-        if self.assignments.contains_key(member) {
-            self.plan.retain_members(|other| other != member);
-            self.send_assignments(streams);
-        }
-    }
-
-    /// Tells the relays what has changed in the plan.
-    fn send_assignments(&mut self, streams: &mut Streams) {
-        let (realm, assignments) = (self.head.realm, self.plan.list_assignments());
-        if assignments == self.assignments {
-            return;
-        }
-        let dismissed = self.assignments.keys().filter(|relay| !assignments.contains_key(relay));
-        let changed = assignments
-            .iter()
-            .filter(|(relay, targets)| self.assignments.get(relay) != Some(targets));
-        let changed = changed.map(|(relay, targets)| (relay, targets.clone()));
-        for (relay, targets) in dismissed.map(|relay| (relay, Vec::new())).chain(changed) {
-            if let Some(stream) = streams.get_mut(&Link::Organization(*relay)) {
-                stream.send_message(&Message::AssignRelay { realm, targets });
-            }
-        }
-        let pairs = assignments
-            .iter()
-            .flat_map(|(relay, targets)| targets.iter().map(|target| (*target, *relay)));
-        self.relays_by_target = pairs.collect();
-        self.assignments = assignments;
+        self.plan.find_relay(receiver)
     }
 }
 
 impl Context {
+    /// Passes `input` to the plan of `realm`, and carries out its actions.
+    fn send_plan_input(
+        self: &Arc<Self>,
+        streams: &mut Streams,
+        realm: &mut WideRealm,
+        input: Input,
+    ) {
+        for action in realm.plan.handle(input, Instant::now()) {
+            match action {
+                Action::Assign { relay, targets } => {
+                    if let Some(stream) = streams.get_mut(&Link::Organization(relay)) {
+                        stream.send_message(&Message::AssignRelay {
+                            realm: realm.head.realm,
+                            targets,
+                        });
+                    }
+                }
+                Action::Probe(member) => self.start_probe(realm.head.realm, member),
+            }
+        }
+    }
+
+    /// An empty request has the priority of runs, so its answer shows that they have arrived.
+    fn start_probe(self: &Arc<Self>, realm: RealmId, member: OrganizationId) {
+        let request = encode(&Request::Evidence(Vec::new()));
+        let session = self.transport.get_session(Link::Organization(member));
+        let call = session.map(|session| session.call(REQUEST_CHANNEL, &request, PROBE_TIMEOUT));
+        let context = self.clone();
+        self.spawn_task(async move {
+            OptionFuture::from(call).await;
+            let OutboundState { streams, wide_realms, .. } = &mut *context.outbound.state.lock();
+            if let Some(realm) = wide_realms.get_mut(&realm) {
+                context.send_plan_input(streams, realm, Input::ProbeEnded(member));
+            }
+        });
+    }
+
+    /// Replaces `member`, whose session has ended, wherever it is a relay, and stops relaying for it.
+    pub(super) fn end_relaying_with(
+        self: &Arc<Self>,
+        state: &mut OutboundState,
+        member: OrganizationId,
+    ) {
+        if state.duties.has_station(&member) {
+            state.duties.withdraw_station(&member, self.get_received_position());
+            self.intake_queue.request_batch();
+        }
+        for realm in state.wide_realms.values_mut() {
+            self.send_plan_input(&mut state.streams, realm, Input::Disconnected(member));
+        }
+    }
+
     /// Counts published events of a wide realm, and starts the planning task with the first realm.
     pub(super) fn track_wide_realm(
         self: &Arc<Self>,
@@ -132,7 +156,7 @@ impl Context {
             .filter(|realm| realm.announced_number != realm.head.number)
         {
             realm.announced_number = realm.head.number;
-            for target in realm.relays_by_target.keys() {
+            for target in realm.plan.list_targets() {
                 heads_by_target
                     .entry(*target)
                     .or_default()
@@ -146,13 +170,13 @@ impl Context {
         }
     }
 
-    /// Replaces the relay of `target`, which has stalled.
-    pub fn bypass_relay(&self, target: OrganizationId, realm: &RealmId) {
+    /// Handles the report of `target` that its relay has stalled.
+    pub fn bypass_relay(self: &Arc<Self>, target: OrganizationId, realm: &RealmId) {
         let state = &mut *self.outbound.state.lock();
         if let Some(realm) = state.wide_realms.get_mut(realm) {
             let max_fan_out = MAX_DIRECT_DELIVERIES_PER_SECOND / realm.events_per_second.max(1.0);
-            realm.plan.handle_report(target, max_fan_out as usize, Instant::now());
-            realm.send_assignments(&mut state.streams);
+            let report = Input::Report { target, max_fan_out: max_fan_out as usize };
+            self.send_plan_input(&mut state.streams, realm, report);
         }
     }
 
@@ -165,30 +189,40 @@ impl Context {
         mut targets: Vec<OrganizationId>,
     ) {
         targets.retain(|target| self.transport.directory().get_organization(target).is_some());
-        targets.sort_unstable();
-        targets.dedup();
-        targets.shrink_to_fit();
         let mut state = self.outbound.state.lock();
-        let assignments = state.assignments.entry(sender).or_default();
-        if targets.is_empty() {
-            assignments.remove(&realm);
-        } else if assignments.len() < MAX_ASSIGNMENTS_PER_STATION {
-            assignments.insert(realm, targets);
+        state.duties.assign_targets(sender, realm, targets, self.get_received_position());
+        self.intake_queue.set_relayed_station(Link::Organization(sender), true);
+        self.intake_queue.request_batch();
+    }
+
+    fn get_received_position(&self) -> IntakePosition {
+        IntakePosition {
+            push_count: self.intake_queue.count_received_pushes(),
+            time: Instant::now(),
         }
-        self.intake_queue.set_relayed_station(Link::Organization(sender), !assignments.is_empty());
+    }
+
+    /// Stops relaying to withdrawn targets, now that the intake has processed `push_count` frames.
+    pub fn complete_relay_withdrawals(&self, push_count: u64) {
+        let processed = IntakePosition { push_count, time: Instant::now() };
+        let is_pending =
+            |station, realm: &RealmId| self.has_unmet_claim(realm, Link::Organization(station));
+        let mut state = self.outbound.state.lock();
+        for station in state.duties.complete_withdrawals(processed, is_pending) {
+            self.intake_queue.set_relayed_station(Link::Organization(station), false);
+        }
     }
 
     /// Buffers applied runs of the realms that this node relays.
     pub fn forward_relayed_runs(self: &Arc<Self>, batch: &AppliedBatch) {
-        let OutboundState { streams, assignments, has_relayed_runs, .. } =
+        let OutboundState { streams, duties, has_relayed_runs, .. } =
             &mut *self.outbound.state.lock();
-        if assignments.is_empty() {
+        if duties.is_empty() {
             return;
         }
         for applied in &batch.runs {
             let (commits, realm) = (&applied.commits, &applied.head.realm);
-            let targets =
-                assignments.get(&applied.head.station).and_then(|realms| realms.get(realm));
+            let targets = duties.list_targets(&applied.head.station, realm);
             let Some((targets, certificate)) = targets.zip(applied.certificate.as_ref()) else {
                 continue;
             };
@@ -202,7 +236,7 @@ impl Context {
             });
             self.ledgers.mirror.read_state(realm, |state| {
                 let run = OutgoingRun { commits, certificate, state };
-                for target in targets.iter().filter(|target| run.is_visible_to(target)) {
+                for target in targets.filter(|target| run.is_visible_to(target)) {
                     match (&announcement, streams.get_mut(&Link::Organization(*target))) {
                         (Some(announcement), Some(stream)) => stream.send_message(announcement),
                         _ => self.buffer_run(streams, &run, target),
@@ -221,9 +255,29 @@ impl Context {
         }
     }
 
+    /// Checks the relays until `deadline`. Realms without relays cause no wake-up before then.
+    async fn check_relays_until(self: &Arc<Self>, deadline: Instant) {
+        loop {
+            let has_relays = {
+                let state = &mut *self.outbound.state.lock();
+                for realm in state.wide_realms.values_mut() {
+                    let has_sent_runs = realm.checked_number != realm.head.number;
+                    realm.checked_number = realm.head.number;
+                    self.send_plan_input(&mut state.streams, realm, Input::Check { has_sent_runs });
+                }
+                state.wide_realms.values().any(|realm| !realm.plan.is_empty())
+            };
+            let check_time = Instant::now() + CHECK_INTERVAL;
+            if !has_relays || check_time >= deadline {
+                return sleep_until(deadline.into()).await;
+            }
+            sleep_until(check_time.into()).await;
+        }
+    }
+
     async fn run_relay_planning(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(PLANNING_INTERVAL).await;
+            self.check_relays_until(Instant::now() + PLANNING_INTERVAL).await;
             let state = &mut *self.outbound.state.lock();
             self.announce_relayed_heads(state);
             state.wide_realms.retain(|_, realm| {
@@ -240,7 +294,7 @@ impl Context {
         }
     }
 
-    fn revise_plan(&self, streams: &mut Streams, realm: &mut WideRealm) {
+    fn revise_plan(self: &Arc<Self>, streams: &mut Streams, realm: &mut WideRealm) {
         let audience = self.topology.get_audience(&realm.head.realm);
         let mut members =
             audience.map(|audience| audience.organizations.clone()).unwrap_or_default();
@@ -259,8 +313,7 @@ impl Context {
         {
             members.clear();
         }
-        realm.plan.set_members(&realm.head.realm, &members, Instant::now());
-        realm.send_assignments(streams);
+        self.send_plan_input(streams, realm, Input::Members(&members));
     }
 
     /// Returns the deliveries of the current interval as a multiple of those that start relaying.

@@ -99,15 +99,11 @@ impl Context {
         state.streams.insert(session.link(), stream);
     }
 
-    pub fn close_outbound_stream(&self, link: Link) {
+    pub fn close_outbound_stream(self: &Arc<Self>, link: Link) {
         let state = &mut *self.outbound.state.lock();
         state.streams.remove(&link);
         if let Link::Organization(peer) = link {
-            state.assignments.remove(&peer);
-            self.intake_queue.set_relayed_station(link, false);
-            for realm in state.wide_realms.values_mut() {
-                realm.remove_member(&mut state.streams, &peer);
-            }
+            self.end_relaying_with(state, peer);
         }
     }
 

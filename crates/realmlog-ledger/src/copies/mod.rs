@@ -5,6 +5,7 @@
 //! without decoding an entry or running a rule. It collects the state writes, and applies them and
 //! checks the digest when the state is next used or saved. See `journal/sibling-copies.md`.
 
+mod early_runs;
 mod frame;
 mod receiver;
 mod sender;

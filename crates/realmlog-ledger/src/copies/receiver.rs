@@ -1,8 +1,9 @@
 //! The receiving end of the copy stream.
 
-use realmlog_protocol::{CommitHeader, EvidenceId};
+use realmlog_protocol::{CommitHeader, EvidenceId, RealmId};
 use realmlog_store::{TemplateDecoder, Templates};
 
+use super::early_runs::EarlyRuns;
 use super::frame::{CopiedRun, CopyFrame, StreamPosition};
 use crate::applied::{AppliedRun, CommitNotice};
 use crate::batch::LedgerBatch;
@@ -25,6 +26,7 @@ pub struct CopyDecoder {
     /// The epoch of the ledger to which `templates` has written.
     ledger_epoch: u64,
     templates: TemplateDecoder,
+    early_runs: EarlyRuns,
 }
 
 impl LedgerBatch<'_> {
@@ -33,7 +35,8 @@ impl LedgerBatch<'_> {
     ///
     /// A run is applied only if `is_accepted` holds for it, and `has_evidence` finds all that it
     /// names in this ledger. Both may use the ledger. Returns the last header of each run that was
-    /// not applied, which the caller fetches or compares by another route.
+    /// not applied, which the caller fetches or compares by another route. Such a run is also kept,
+    /// and applied before a later run of its realm if its gap has been filled by then.
     pub fn apply_copies(
         &mut self,
         decoder: &mut CopyDecoder,
@@ -54,6 +57,7 @@ impl LedgerBatch<'_> {
         }
         self.runs.reserve(frame.runs.len());
         self.copied_commits.reserve(frame.runs.len());
+        decoder.early_runs.count_frame();
         let mut unapplied = Vec::new();
         for group in frame.runs.chunks(GROUP_LENGTH) {
             group.iter().for_each(|run| decoder.templates.prefetch_slots(run.templates));
@@ -61,32 +65,79 @@ impl LedgerBatch<'_> {
                 group.iter().flat_map(|run| &run.commits).map(|(commit, _)| commit),
             );
             for run in group {
-                let mut templates = run.templates;
+                let (mut templates, header) = (run.templates, run.get_last_header());
+                let is_accepted = run.is_certified && is_accepted(run);
+                if is_accepted {
+                    self.apply_early_runs(decoder, &header.realm, &mut has_evidence);
+                }
                 let is_unapplied = run.is_certified
-                    && !(is_accepted(run)
+                    && !(is_accepted
                         && decoder.templates.check_evidence(templates, &mut has_evidence)
-                        && self.apply_copied_run(decoder, run, &mut templates));
+                        && self.apply_copied_run(
+                            epoch,
+                            &mut decoder.templates,
+                            run,
+                            &mut templates,
+                        ));
+                if is_unapplied {
+                    unapplied.push(*header);
+                    // The dictionary is ahead of a run that was written in part.
+                    if templates.count_operations() == run.templates.count_operations()
+                        && run.genesis_station.is_none()
+                        && header.number >= self.get_commit_count(&header.realm)
+                    {
+                        decoder.early_runs.insert_run(run, &decoder.templates);
+                    }
+                }
                 decoder.templates.skip_records(&mut templates, usize::MAX);
-                unapplied.extend(is_unapplied.then(|| *run.get_last_header()));
             }
         }
         unapplied
     }
 
+    fn get_commit_count(&self, realm: &RealmId) -> u64 {
+        self.ledger.get_head(realm).map_or(0, |head| head.number + 1)
+    }
+
+    /// Applies the kept runs of `realm` that no longer follow a gap.
+    fn apply_early_runs(
+        &mut self,
+        decoder: &mut CopyDecoder,
+        realm: &RealmId,
+        mut has_evidence: impl FnMut(&EvidenceId) -> bool,
+    ) {
+        let mut dictionary = None;
+        while let Some(early) = decoder
+            .early_runs
+            .pop_run_if(realm, |early| early.first_number <= self.get_commit_count(realm))
+        {
+            let is_new = early.last_number >= self.get_commit_count(realm);
+            let Some(Ok(frame)) = is_new.then(|| CopyFrame::parse(&early.frame)) else { continue };
+            let (dictionary, run) =
+                (dictionary.get_or_insert_with(TemplateDecoder::default), &frame.runs[0]);
+            if dictionary.check_evidence(run.templates, &mut has_evidence) {
+                self.apply_copied_run(decoder.ledger_epoch, dictionary, run, &mut {
+                    run.templates
+                });
+            }
+        }
+    }
+
     /// Returns whether the run's last commit has become the realm's head.
     fn apply_copied_run(
         &mut self,
-        decoder: &mut CopyDecoder,
+        ledger_epoch: u64,
+        decoder: &mut TemplateDecoder,
         run: &CopiedRun,
         templates: &mut Templates,
     ) -> bool {
         let id = &run.get_last_header().realm;
         let result = self.ledger.shared.write(|content| {
-            if content.epoch != decoder.ledger_epoch {
+            if content.epoch != ledger_epoch {
                 return Ok(false);
             }
             content.extend_realm(id, |realm| {
-                self.append_new_commits(content, realm, &mut decoder.templates, run, templates)
+                self.append_new_commits(content, realm, decoder, run, templates)
             })
         });
         let log_error =

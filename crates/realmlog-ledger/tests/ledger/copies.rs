@@ -132,6 +132,30 @@ fn a_missed_frame_stops_the_stream_until_it_restarts() {
 }
 
 #[test]
+fn runs_that_arrive_during_a_pull_are_applied_after_it() {
+    let mut siblings = Siblings::new();
+    siblings.fixture.commit_posts(2, 5);
+    siblings.copy_commits();
+    // This run is too long to be copied. The pull for it ends after the next runs have arrived.
+    siblings.fixture.commit_posts(1, 600);
+    assert!(siblings.take_frame(true).is_empty());
+    let request =
+        HistoryRequest { first_number: 4, last_number: 4, max_bytes: 0, include_bodies: true };
+    let page = siblings.gateway.read_history_page(&siblings.fixture.realm.id, &request);
+    let page = page.unwrap().unwrap();
+    for index in 0..3 {
+        siblings.fixture.commit_posts(2, 20);
+        siblings.put_record(index);
+        assert_eq!(siblings.copy_commits().len(), 1);
+    }
+    siblings.fixture.apply_run(&siblings.follower, page.run, page.bodies);
+
+    siblings.fixture.commit_posts(1, 1);
+    assert_eq!(siblings.copy_commits(), [0; 0]);
+    siblings.assert_equal_ledgers();
+}
+
+#[test]
 fn a_run_is_applied_only_with_its_evidence() {
     let mut siblings = Siblings::new();
     siblings.follower.reset().unwrap();

@@ -14,6 +14,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PUSH_DELAY: Duration = Duration::from_secs(8);
 /// Pushes have stopped if none is applied for this long.
 const PUSH_PROGRESS_INTERVAL: Duration = Duration::from_millis(750);
+/// How long a relay that must fetch much evidence may send nothing. A pull would need the same
+/// evidence, and every target would take it from the station.
+const MAX_EXCUSED_DELAY: Duration = Duration::from_secs(3);
 /// A further head of one source replaces its newest.
 const MAX_HEADS_PER_SOURCE: usize = 4;
 
@@ -105,7 +108,8 @@ impl Announcements {
                 return false;
             }
             let previous_number = announcement.checked_number.replace(observation.next_number);
-            if previous_number == Some(observation.next_number)
+            let is_excused = observation.is_relay_excused && now < received_at + MAX_EXCUSED_DELAY;
+            if (previous_number == Some(observation.next_number) && !is_excused)
                 || now > received_at + MAX_PUSH_DELAY
             {
                 overdue_heads.push((source, head));
