@@ -1,8 +1,8 @@
 //! Divides a range of commits into page requests.
 //!
 //! A request names commits, but a source ends its page at a size, and one commit holds between one
-//! and thousands of events. So the plan learns the size of commits from the pages that arrive, and
-//! divides what a short page has left out among several new requests, which all run in parallel.
+//! and thousands of events. So the plan learns the mean size of commits from the pages that arrive,
+//! and halves what a full page has left out. The halves run in parallel, and are halved in turn.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ pub(super) const MIN_PAGE_LIMIT_BYTES: u64 = 64 << 10;
 const TARGET_PAGE_BYTES: u64 = MAX_PAGE_BYTES as u64 / 2;
 /// Bounds how long one page holds its realm's write lock.
 const MAX_COMMITS_PER_PAGE: u64 = 1_024;
+/// Each page reduces the weight of the earlier ones by this part, so that one burst changes little.
+const DECAY_DIVISOR: u64 = 16;
 /// A request names at most this many times the commits of the sample that sizes it.
 const MAX_EXTRAPOLATION: u64 = 4;
 /// Limits the first page of a pull, which an unsigned claim can cause, to 32 commits and 256 KiB.
@@ -30,35 +32,41 @@ struct Sample {
 #[derive(Clone, Copy, Debug)]
 struct Gap {
     last_number: u64,
-    /// The page before the gap, if that has ended at its size limit.
-    sample: Option<Sample>,
+    /// The most commits in one request.
+    max_count: u64,
 }
 
 pub(super) struct PagePlan {
     realm: RealmId,
     /// The commits that no request or page covers, by their first number. Gaps can overlap.
     gaps: BTreeMap<u64, Gap>,
-    /// The pages received, each with half the weight of the next.
+    /// The pages received, with decreasing weights.
     recent_pages: Sample,
+    /// Whether a large page has arrived. Until then requests reserve little memory.
+    is_long: bool,
 }
 
 impl PagePlan {
     pub fn new(realm: RealmId, first_number: u64, last_number: u64) -> Self {
-        let mut plan = Self { realm, gaps: BTreeMap::new(), recent_pages: INITIAL_SAMPLE };
-        plan.add_gap(first_number, last_number, None);
+        let mut plan =
+            Self { realm, gaps: BTreeMap::new(), recent_pages: INITIAL_SAMPLE, is_long: false };
+        plan.add_gap(first_number, last_number, MAX_COMMITS_PER_PAGE);
         plan
     }
 
     /// Returns the request for the earliest commits that none covers.
     pub fn get_next_request(&self) -> Option<PageRequest> {
         let (&first_number, gap) = self.gaps.first_key_value()?;
-        let Sample { commit_count, byte_count } = gap.sample.unwrap_or(self.recent_pages);
+        let Sample { commit_count, byte_count } = self.recent_pages;
         let bytes_per_commit = byte_count.div_ceil(commit_count).max(1);
-        let max_count = MAX_COMMITS_PER_PAGE.min(MAX_EXTRAPOLATION * commit_count);
+        let max_count = gap.max_count.min(MAX_EXTRAPOLATION * commit_count);
         let count = (TARGET_PAGE_BYTES / bytes_per_commit).clamp(1, max_count);
         let last_number = gap.last_number.min(first_number.saturating_add(count - 1));
-        let expected_bytes = (last_number - first_number + 1) * bytes_per_commit;
-        let max_bytes = (2 * expected_bytes).clamp(MIN_PAGE_LIMIT_BYTES, MAX_PAGE_BYTES.into());
+        let max_bytes = match self.is_long {
+            true => MAX_PAGE_BYTES.into(),
+            false => 2 * (last_number - first_number + 1) * bytes_per_commit,
+        };
+        let max_bytes = max_bytes.clamp(MIN_PAGE_LIMIT_BYTES, MAX_PAGE_BYTES.into());
         Some(PageRequest {
             realm: self.realm,
             first_number,
@@ -73,7 +81,7 @@ impl PagePlan {
             && let Some(gap) = self.gaps.remove(&gap_start)
         {
             if gap.last_number > last_number {
-                self.add_gap(last_number + 1, gap.last_number, gap.sample);
+                self.add_gap(last_number + 1, gap.last_number, gap.max_count);
             }
         }
     }
@@ -81,27 +89,32 @@ impl PagePlan {
     /// Notes that the page of `request` ends at `last_number`, which may be before or after the
     /// requested commit.
     pub fn record_page(&mut self, request: &PageRequest, last_number: u64, byte_count: u64) {
-        let sample = Sample { commit_count: last_number - request.first_number + 1, byte_count };
+        let commit_count = last_number - request.first_number + 1;
+        let decay = |count: u64| count - count.div_ceil(DECAY_DIVISOR);
         self.recent_pages = Sample {
-            commit_count: self.recent_pages.commit_count / 2 + sample.commit_count,
-            byte_count: self.recent_pages.byte_count / 2 + byte_count,
+            commit_count: decay(self.recent_pages.commit_count) + commit_count,
+            byte_count: decay(self.recent_pages.byte_count) + byte_count,
         };
+        self.is_long |= byte_count > INITIAL_SAMPLE.byte_count * MAX_EXTRAPOLATION;
         self.cover_commits(request.first_number, last_number);
         if last_number < request.last_number {
             // A small page has ended for lack of a certificate, and says nothing about the rest.
-            let is_full = 2 * byte_count > request.max_bytes.into();
-            self.add_gap(last_number + 1, request.last_number, is_full.then_some(sample));
+            let max_count = match 2 * byte_count > request.max_bytes.into() {
+                true => (request.last_number - last_number).div_ceil(2).max(commit_count / 2),
+                false => MAX_COMMITS_PER_PAGE,
+            };
+            self.add_gap(last_number + 1, request.last_number, max_count);
         }
     }
 
     /// Notes that the page from `first_number` through `last_number` has been discarded.
     pub fn uncover_commits(&mut self, first_number: u64, last_number: u64) {
-        self.add_gap(first_number, last_number, None);
+        self.add_gap(first_number, last_number, MAX_COMMITS_PER_PAGE);
     }
 
-    fn add_gap(&mut self, first_number: u64, last_number: u64, sample: Option<Sample>) {
+    fn add_gap(&mut self, first_number: u64, last_number: u64, max_count: u64) {
         if first_number <= last_number {
-            let gap = self.gaps.entry(first_number).or_insert(Gap { last_number, sample });
+            let gap = self.gaps.entry(first_number).or_insert(Gap { last_number, max_count });
             gap.last_number = gap.last_number.max(last_number);
         }
     }
@@ -172,6 +185,17 @@ mod tests {
             assert!(u64::from(round_count) <= 2 * min_count + 4, "period {period}: {round_count}");
             assert_eq!(sent_bytes, total_bytes);
         }
+    }
+
+    #[test]
+    fn short_bursts_do_not_make_the_pages_between_them_small() {
+        let get_size = |number: u64| if number % 1_000 < 12 { 150 << 10 } else { 2 << 10 };
+        let sizes = Vec::from_iter((0..100_000).map(get_size));
+
+        let (round_count, _) = simulate_pull(&sizes, 1);
+
+        let min_count = sizes.iter().sum::<u64>().div_ceil(32 * TARGET_PAGE_BYTES);
+        assert!(u64::from(round_count) <= min_count * 3 / 2 + 2, "{round_count} for {min_count}");
     }
 
     #[test]

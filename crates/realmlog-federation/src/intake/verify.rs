@@ -55,6 +55,11 @@ impl Context {
         for (result, _) in results.iter().zip(&known_ranges).filter(|(_, known)| known.is_some()) {
             result.iter().for_each(|run| self.remember_verified_run(run));
         }
+        // Counted here, because a run that then waits for its evidence to be stored returns as known.
+        for run in results.iter().flatten().filter(|_| policy == SignaturePolicy::Verify) {
+            let count: usize = run.commits.iter().map(|commit| commit.get_entries().len()).sum();
+            self.counters.events_verified.add(count.saturating_sub(run.known_entry_count));
+        }
         let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
         let mut outcomes = Vec::with_capacity(results.len());
         for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
@@ -213,9 +218,6 @@ impl Context {
             let entries = run.commits.iter().flat_map(|commit| commit.get_entries());
             bodies.resize(entries.clone().count(), None);
             if policy == SignaturePolicy::Verify {
-                self.counters
-                    .events_verified
-                    .add(bodies.len().saturating_sub(run.known_entry_count));
                 self.early_bodies.fill_bodies(&run.commits, bodies);
                 unchecked.extend(entries.zip(bodies).filter(|(_, body)| body.is_some()));
             }
