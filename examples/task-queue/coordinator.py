@@ -33,6 +33,8 @@ async def create_queue(owner: realmlog.Client, *guests: realmlog.Client) -> real
         await owner.invite_member(guest.credential.identity, [tasks])
         head = await tasks.get_head()
         await guest.get_circle(realm.id).get_head(min_commit=head["commit_number"])
+        # By id: anyone could invite the guest to another realm named "queue".
+        await guest.accept_realm(realm.id)
     return tasks
 
 

@@ -18,6 +18,8 @@ async function createQueue([owner, ...guests]: Client[]): Promise<Circle> {
     await owner.inviteMember(guest.credential.identity, [tasks]);
     const head = await tasks.getHead();
     await guest.getCircle(realm.id).getHead(head.commit_number);
+    // By id: anyone could invite the guest to another realm named "queue".
+    await guest.acceptRealm(realm.id);
   }
   return tasks;
 }

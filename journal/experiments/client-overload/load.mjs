@@ -30,7 +30,9 @@ async function postInLoop() {
 if (rates[0] === 0) await Promise.all(Array.from({ length: 2000 }, postInLoop));
 for (let tick = 0; tick < 100 * rates.length; tick++) {
   const delayMs = tick * 10 - getTime() * 1000;
-  await (delayMs > 0 ? sleep(delayMs) : setImmediate());
+  // Yielding at every late tick would slow the arrivals to the SDK's pace.
+  if (delayMs > 0) await sleep(delayMs);
+  else if (tick % 20 === 0) await setImmediate();
   for (let count = Math.floor(rates[Math.floor(tick / 100)] / 100); count > 0; count--) {
     postMessage(tick / 100);
   }

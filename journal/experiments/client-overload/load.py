@@ -31,7 +31,9 @@ async def main(rates: list[int]) -> None:
         if rates[0] == 0:
             await asyncio.gather(*(post_in_loop() for _ in range(2000)))
         for tick in range(100 * len(rates)):
-            await asyncio.sleep(start + tick / 100 - time.monotonic())
+            # Yielding at every late tick would slow the arrivals to the SDK's pace.
+            if (delay := start + tick / 100 - time.monotonic()) > 0 or tick % 20 == 0:
+                await asyncio.sleep(delay)
             for _ in range(rates[tick // 100] // 100):
                 task = asyncio.create_task(post_message(tick / 100))
                 tasks.add(task)

@@ -8,6 +8,7 @@ mod positions;
 mod reads;
 mod records;
 mod renewal;
+mod shared_reads;
 mod signer;
 mod writes;
 
@@ -22,6 +23,7 @@ use serde::de::DeserializeOwned;
 
 use self::positions::RealmPosition;
 pub use self::records::RecordWrite;
+use self::shared_reads::SharedReads;
 use self::signer::Signer;
 pub use self::writes::{Committed, Draft};
 use crate::transport::Request;
@@ -36,6 +38,8 @@ pub struct Client {
     connection: Connection,
     signer: Arc<Mutex<Signer>>,
     state: Arc<Mutex<ClientState>>,
+    head_reads: Arc<SharedReads<RealmPosition>>,
+    secret_reads: Arc<SharedReads<()>>,
 }
 
 #[derive(Default)]
@@ -56,7 +60,13 @@ impl Client {
     }
 
     fn from_signer(connection: Connection, signer: Signer) -> Self {
-        Self { connection, signer: Arc::new(Mutex::new(signer)), state: Arc::default() }
+        Self {
+            connection,
+            signer: Arc::new(Mutex::new(signer)),
+            state: Arc::default(),
+            head_reads: Arc::default(),
+            secret_reads: Arc::default(),
+        }
     }
 
     /// Returns the connection, which other clients can share.

@@ -39,6 +39,10 @@ impl Client {
         circle: CircleId,
         key: &str,
     ) -> Result<RecordKey> {
+        if !self.state.lock().secrets.contains_key(&circle) {
+            let read = async { self.list_circles(realm).await.map(drop) };
+            Box::pin(self.secret_reads.run_read(realm, read)).await?;
+        }
         let mut backoff = self.connection.transport().start_backoff();
         loop {
             if let Some(secret) = self.state.lock().secrets.get(&circle) {

@@ -103,7 +103,10 @@ impl Client {
     ) -> Result<Vec<Result<Committed>>> {
         let position = match self.get_position(realm) {
             Some(position) if position.observed_at.elapsed() < MAX_BASIS_AGE => position,
-            _ => self.observe_head(realm, &self.get_head(realm).await?),
+            _ => {
+                let read = async { Ok(self.observe_head(realm, &self.get_head(realm).await?)) };
+                Box::pin(self.head_reads.run_read(realm, read)).await?
+            }
         };
         let mut position = self.decode_versions(realm, position, &mut drafts).await?;
         let mut backoff = self.connection.transport().start_backoff();

@@ -99,8 +99,8 @@ async fn create_realm(
     session: &Session,
 ) -> Result<()> {
     let name = &arguments.name;
-    let is_taken =
-        client.find_realms(name).await?.iter().any(|view| view.name.as_ref() == Some(name));
+    let has_name = |view: &RealmView| !view.is_pending && view.name.as_ref() == Some(name);
+    let is_taken = client.find_realms(name).await?.iter().any(has_name);
     require!(!is_taken, InvalidRequest, "you are already in a realm named {name:?}");
     let station = match &arguments.station {
         Some(reference) => client.resolve_organization(reference).await?,

@@ -1,7 +1,7 @@
 //! The Rust SDK behind a proxy that loses or alters responses.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, Uri};
@@ -103,5 +103,24 @@ async fn altered_record_fails_its_proof() {
             .get_record(project.realm, project.tasks, "key")
             .await;
         assert!(matches!(result, Err(ClientError::InvalidResponse(_))), "{pointer}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn concurrent_first_writes_share_their_reads() {
+    let project = Project::start(1).await;
+    let (realm, tasks, read_count) = (project.realm, project.tasks, Arc::new(AtomicUsize::new(0)));
+    for is_record in [false, true] {
+        let counter = read_count.clone();
+        let count_reads = move |path: &str, _: &mut Vec<u8>| {
+            counter.fetch_add(path.starts_with("/v1/realms/").into(), Ordering::Relaxed);
+        };
+        let client = connect_through_proxy(&project, count_reads).await;
+        let write = async |_| match is_record {
+            true => client.put_record(realm, tasks, "key", "", ExpectedVersion::Any).await,
+            false => client.post_message(realm, tasks, "").await,
+        };
+        futures::future::try_join_all((0..50).map(&write)).await.unwrap();
+        assert_eq!(read_count.swap(0, Ordering::Relaxed), 1);
     }
 }
