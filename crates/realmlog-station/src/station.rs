@@ -289,10 +289,14 @@ impl Station {
         self.node.report_peer_ahead(realm, commit_number, key_epoch);
     }
 
-    /// Halts the station, so that the next key epoch starts a recovery from its peers. A station
+    /// Halts the station, so that `new_key_epoch` starts a recovery from its peers. A station
     /// without a leader is first formed again from `voters`, which must all be running.
-    pub async fn declare_data_loss(&self, voters: &[NodeIndex]) -> Result<(), Rejection> {
-        self.node.declare_data_loss(voters).await
+    pub async fn declare_data_loss(
+        &self,
+        voters: &[NodeIndex],
+        new_key_epoch: KeyEpoch,
+    ) -> Result<(), Rejection> {
+        self.node.declare_data_loss(voters, new_key_epoch).await
     }
 
     /// Lets a recovering station sign although some organizations have not reported. Their realms

@@ -11,7 +11,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use realmlog_protocol::{RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject};
+use realmlog_protocol::{
+    KeyEpoch, RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject,
+};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -105,11 +107,14 @@ async fn accept_state(State(node): NodeState, Json(realm): Json<RealmId>) -> Rou
     Ok(Json(commit_number))
 }
 
-async fn declare_data_loss(State(node): NodeState) -> RouteResult<()> {
+async fn declare_data_loss(
+    State(node): NodeState,
+    Json(new_key_epoch): Json<KeyEpoch>,
+) -> RouteResult<()> {
     let record = node.transport.directory().get_own_organization();
     let voters: Vec<_> = record.nodes.iter().map(|address| address.index).collect();
     tracing::warn!("an operator has declared that the station lost data");
-    Ok(Json(node.station.declare_data_loss(&voters).await?))
+    Ok(Json(node.station.declare_data_loss(&voters, new_key_epoch).await?))
 }
 
 async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {

@@ -63,6 +63,13 @@ impl Station {
     }
 }
 
+impl StationState {
+    /// Returns whether the commit of `key_epoch` will start, or has started, a recovery.
+    fn has_declared_loss(&self, key_epoch: KeyEpoch) -> bool {
+        self.is_halted || (self.recovery.is_some() && self.get_key_epoch() >= Some(key_epoch))
+    }
+}
+
 impl Node {
     /// Returns `None` unless the station is recovering.
     pub fn list_unreported_organizations(&self) -> Option<Vec<OrganizationId>> {
@@ -239,8 +246,17 @@ impl Node {
     }
 
     /// Halts the station, after forming its Raft group again from `voters` if it has none.
-    pub async fn declare_data_loss(&self, voters: &[NodeIndex]) -> Result<(), Rejection> {
+    pub async fn declare_data_loss(
+        &self,
+        voters: &[NodeIndex],
+        new_key_epoch: KeyEpoch,
+    ) -> Result<(), Rejection> {
         if self.consensus.get_health().leader.is_some() {
+            self.wait_for_barrier().await?;
+            // The leader may already have the new key, and a second halt would void it.
+            if self.read_state().has_declared_loss(new_key_epoch) {
+                return Ok(());
+            }
             return self.call_leader(LeaderRequest::Halt { max_key_epoch: None }).await;
         }
         let payload =

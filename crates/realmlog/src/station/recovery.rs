@@ -49,7 +49,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         if !status.is_leader {
             nodes.distribute_key(&key).await?;
         }
-        node.post::<()>("/operator/station/data-loss", &()).await?;
+        node.post::<()>("/operator/station/data-loss", &key_epoch).await?;
         nodes.distribute_key(&key).await?;
     }
     nodes.wait_until_key_is_current(&key).await?;

@@ -233,3 +233,22 @@ async fn restored_station_gets_circle_bodies_from_a_member_that_reports_last() {
     partners.run_station_command(0, "recover key.json").await;
     has_all_bodies(node).await.unwrap();
 }
+
+/// A second `station recover` can read the status just before the first one's key commits.
+#[tokio::test]
+async fn late_declaration_of_data_loss_does_not_void_the_key_of_its_recovery() {
+    let partners = Partners::start(1).await;
+    let (node, peer) = (partners.organizations[0].node(0), &partners.organizations[1]);
+    peer.node(0).kill().unwrap();
+    partners.certify_key(0, "key.json").await;
+    let recover = partners.format_station_command(0, "recover key.json --wait 0");
+    partners.cli.assert_failure(&recover, peer.name()).await;
+
+    let key_epoch = node.get_status().await.unwrap().key_epoch;
+    node.operator().post::<()>("/operator/station/data-loss", &key_epoch).await.unwrap();
+
+    peer.start().await.unwrap();
+    partners.run_station_command(0, "recover key.json").await;
+    let realm = partners.realm;
+    partners.persons[0].post_message(realm, realm.get_root_circle(), "after").await.unwrap();
+}
