@@ -16,7 +16,7 @@ def run_rounds(measurements, round_count):
 
 
 def print_progress(label, report):
-    line = f"{label:44}{report['events_per_second']:10,.0f} events/s"
+    line = f"{label:64}{report['events_per_second']:10,.0f} events/s"
     if "commit_p99_ms" in report:
         line += f", p99 {report['commit_p99_ms']:.1f} ms"
     print(line, file=sys.stderr)

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from functools import partial
 
 from .clusters import NODE_COUNT, build_etcd_flags, build_jetstream_flags, start_cluster
 from .programs import format_list, install_server, read_report
@@ -11,7 +12,21 @@ from .rounds import compute_ratio, print_progress, run_rounds
 CORES_PER_PROCESS = 4
 REALM_COUNT = 1000
 FIXED_RATE_FLAGS = ("--rate", 10_000)
-IN_FLIGHT_CANDIDATES = (512, 2048)
+WARMUP_SECONDS = 1
+TUNING_SECONDS = 2
+BATCH_SIZE = 256
+# Every system is tried with each of these numbers of events in flight.
+IN_FLIGHT_SETTINGS = [("--in-flight", count) for count in (512, 2048, 4096, 16384)]
+JETSTREAM_SETTINGS = [
+    ("--method", method, "--batch-size", batch_size, *in_flight)
+    for method, batch_size in [
+        ("async", 1),
+        ("async", BATCH_SIZE),
+        ("atomic", BATCH_SIZE),
+        ("fast", BATCH_SIZE),
+    ]
+    for in_flight in IN_FLIGHT_SETTINGS
+]
 
 
 def assign_cpus():
@@ -28,10 +43,9 @@ def assign_cpus():
 
 
 class Testbed:
-    """Runs each system with the same cores, file system and duration."""
+    """Runs each system with the same cores, file system and warm-up."""
 
-    def __init__(self, duration, realmlog, peers, directory):
-        self.duration = duration
+    def __init__(self, realmlog, peers, directory):
         self.realmlog = realmlog
         self.peers = peers
         self.directory = directory
@@ -45,40 +59,61 @@ class Testbed:
         output = subprocess.check_output([self.servers[peer][0], "--version"], text=True)
         return output.splitlines()[0].split()[-1]
 
-    def measure_peer(self, peer, *flags):
+    def measure_peer(self, peer, duration, *flags):
         with start_cluster(*self.servers[peer], self.node_cpus, self.directory) as ports:
-            command = [self.peers, peer, "--ports", format_list(ports), "--duration", self.duration]
-            return read_report([*command, *flags], self.generator_cpus)
+            command = [self.peers, peer, "--ports", format_list(ports)]
+            command += ["--warmup", WARMUP_SECONDS, "--duration", duration, *flags]
+            return read_report(command, self.generator_cpus)
 
-    def find_best_in_flight(self, peer):
-        """Returns the number of concurrent writes at which `peer` has the highest throughput."""
-        rates = {}
-        for in_flight in IN_FLIGHT_CANDIDATES:
-            report = self.measure_peer(peer, "--in-flight", in_flight)
-            print_progress(f"{peer} with {in_flight} in flight", report)
-            rates[in_flight] = report["events_per_second"]
-        return max(rates, key=rates.get)
-
-    def measure_realmlog(self, mode, realm_count, *flags):
-        command = [self.realmlog, "bench", "station", "--json", "--duration", self.duration]
-        command += ["--mode", mode, "--realms", realm_count, *flags]
+    def measure_realmlog(self, mode, realm_count, duration, *flags):
+        command = [self.realmlog, "bench", "station", "--json", "--mode", mode]
+        command += ["--realms", realm_count, "--batch-size", BATCH_SIZE]
         command += ["--node-cpus", ":".join(map(format_list, self.node_cpus))]
+        command += ["--warmup", WARMUP_SECONDS, "--duration", duration, *flags]
         return read_report(command, self.generator_cpus, TMPDIR=str(self.directory))
 
 
+def format_flags(flags):
+    return " ".join(map(str, flags))
+
+
+def find_best_setting(name, measure, settings):
+    """Returns the element of `settings` with which `measure` has the highest throughput."""
+    rates = {}
+    for flags in settings:
+        label = f"{name} {format_flags(flags)}"
+        try:
+            report = measure(TUNING_SECONDS, *flags)
+        except subprocess.CalledProcessError:
+            # A peer may refuse so many concurrent writes. realmlog fails only with a wrong answer.
+            if name.startswith("realmlog"):
+                raise
+            print(f"{label} failed", file=sys.stderr)
+            continue
+        print_progress(label, report)
+        rates[flags] = report["events_per_second"]
+    if not rates:
+        sys.exit(f"error: {name} failed with every setting")
+    return max(rates, key=rates.get)
+
+
 def run_comparison(arguments, realmlog, peers, directory):
-    testbed = Testbed(arguments.duration, realmlog, peers, directory)
-    in_flight = {peer: testbed.find_best_in_flight(peer) for peer in testbed.servers}
-    measure_realmlog, measure_peer = testbed.measure_realmlog, testbed.measure_peer
-    measurements = {
-        "realmlog": lambda: measure_realmlog("single", REALM_COUNT),
-        "etcd": lambda: measure_peer("etcd", "--in-flight", in_flight["etcd"]),
-        "realmlog_fixed_rate": lambda: measure_realmlog("single", REALM_COUNT, *FIXED_RATE_FLAGS),
-        "etcd_fixed_rate": lambda: measure_peer("etcd", *FIXED_RATE_FLAGS),
-        "realmlog_batch": lambda: measure_realmlog("batch", REALM_COUNT),
-        "jetstream": lambda: measure_peer("jetstream", "--in-flight", in_flight["jetstream"]),
-        "realmlog_hot_realm": lambda: measure_realmlog("batch", 1),
+    testbed = Testbed(realmlog, peers, directory)
+    systems = {
+        "realmlog": partial(testbed.measure_realmlog, "single", REALM_COUNT),
+        "etcd": partial(testbed.measure_peer, "etcd"),
+        "realmlog_batch": partial(testbed.measure_realmlog, "batch", REALM_COUNT),
+        "jetstream": partial(testbed.measure_peer, "jetstream"),
+        "realmlog_hot_realm": partial(testbed.measure_realmlog, "batch", 1),
     }
+    measurements, best_settings = {}, {}
+    for name, measure in systems.items():
+        settings = JETSTREAM_SETTINGS if name == "jetstream" else IN_FLIGHT_SETTINGS
+        best_settings[name] = find_best_setting(name, measure, settings)
+        measurements[name] = partial(measure, arguments.duration, *best_settings[name])
+    for name in ("realmlog", "etcd"):
+        measure = partial(systems[name], arguments.duration, *FIXED_RATE_FLAGS)
+        measurements[f"{name}_fixed_rate"] = measure
     runs = run_rounds(measurements, arguments.rounds)
     ratios = {
         "ratio_to_etcd": ("realmlog", "etcd"),
@@ -89,7 +124,7 @@ def run_comparison(arguments, realmlog, peers, directory):
     return {
         **{name: compute_ratio(runs, *operands) for name, operands in ratios.items()},
         "peer_versions": {peer: testbed.read_version(peer) for peer in testbed.servers},
-        "peer_in_flight": in_flight,
+        "best_settings": {name: format_flags(flags) for name, flags in best_settings.items()},
         "node_cpus": testbed.node_cpus,
         "runs": runs,
     }

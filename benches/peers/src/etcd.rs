@@ -54,9 +54,11 @@ impl Connection {
 }
 
 impl Store for Connection {
-    async fn find_leader(ports: &[u16]) -> Result<u16> {
+    type Settings = ();
+
+    async fn find_leader(ports: &[u16], _: ()) -> Result<u16> {
         for &port in ports {
-            let status = Self::connect(port).await?.get_status().await?;
+            let status = Self::connect(port, ()).await?.get_status().await?;
             if status.leader == status.header.member_id {
                 return Ok(port);
             }
@@ -64,11 +66,15 @@ impl Store for Connection {
         bail!("no etcd node on ports {ports:?} is the leader")
     }
 
-    async fn connect(port: u16) -> Result<Self> {
+    async fn connect(port: u16, _: ()) -> Result<Self> {
         Ok(Self(Channel::from_shared(format!("http://127.0.0.1:{port}"))?.connect().await?))
     }
 
-    async fn write_value(&self, value: Bytes) -> Result<()> {
+    fn get_batch_size(&self) -> usize {
+        1
+    }
+
+    async fn write_batch(&self, value: Bytes) -> Result<()> {
         let key = rand::random::<[u8; 16]>().to_vec();
         self.call_method("/etcdserverpb.KV/Put", PutRequest { key, value }).await
     }

@@ -21,16 +21,21 @@ enum Command {
     /// Write to a running etcd cluster.
     Etcd(write_load::Options),
     /// Write to a running NATS JetStream cluster.
-    Jetstream(write_load::Options),
+    Jetstream {
+        #[command(flatten)]
+        options: write_load::Options,
+        #[command(flatten)]
+        batching: jetstream::Batching,
+    },
 }
 
 fn main() -> anyhow::Result<()> {
     let report = match Command::parse() {
         Command::Ruma { seconds } => matrix::measure_check(seconds)?,
         Command::BiscuitCached { seconds } => biscuit::measure_check(seconds)?,
-        Command::Etcd(options) => write_load::measure_writes::<etcd::Connection>(options)?,
-        Command::Jetstream(options) => {
-            write_load::measure_writes::<jetstream::Connection>(options)?
+        Command::Etcd(options) => write_load::measure_writes::<etcd::Connection>(options, ())?,
+        Command::Jetstream { options, batching } => {
+            write_load::measure_writes::<jetstream::Connection>(options, batching)?
         }
     };
     println!("{report}");

@@ -1,17 +1,18 @@
 //! The checks that a Matrix server runs on a received event, with ruma, in room version 11.
 //!
-//! Keys and room state are in memory. There is no storage or state resolution.
+//! Keys and room state are in memory. There is no storage or state resolution, and each event is parsed once.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use ruma::events::{StateEventType, TimelineEventType};
 use ruma::room_version_rules::RoomVersionRules;
 use ruma::serde::Base64;
 use ruma::signatures::{self, Ed25519KeyPair, PublicKeyMap, Verified};
 use ruma::{
-    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId,
-    RoomId, UserId, state_res,
+    CanonicalJsonObject, CanonicalJsonValue, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    OwnedUserId, RoomId, UserId, state_res,
 };
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -150,7 +151,8 @@ impl Room {
         let verified = signatures::verify_event(&self.public_keys, &object, &RULES)?;
         ensure!(verified == Verified::All, "the content hash does not match");
         let id = format!("${}", signatures::reference_hash(&object, &RULES)?).try_into()?;
-        let pdu = Pdu { id, fields: serde_json::from_str(text)? };
+        let pdu =
+            Pdu::from_object(id, object).context("a field is missing or has the wrong type")?;
         let rules = &RULES.authorization;
         state_res::check_state_independent_auth_rules(rules, &pdu, |id| self.events.get(id))
             .map_err(Error::msg)?;
@@ -173,20 +175,39 @@ fn format_user_id(member: usize) -> String {
 #[derive(Clone)]
 struct Pdu {
     id: OwnedEventId,
-    fields: PduFields,
-}
-
-#[derive(Clone, serde::Deserialize)]
-struct PduFields {
-    #[serde(rename = "type")]
     event_type: TimelineEventType,
     room_id: OwnedRoomId,
     sender: OwnedUserId,
     origin_server_ts: MilliSecondsSinceUnixEpoch,
-    content: Box<RawValue>,
+    content: CanonicalJsonValue,
+    /// Serialized on first use. The rules do not read a message's content.
+    raw_content: OnceCell<Box<RawValue>>,
     state_key: Option<String>,
     prev_events: Vec<OwnedEventId>,
     auth_events: Vec<OwnedEventId>,
+}
+
+impl Pdu {
+    fn from_object(id: OwnedEventId, mut object: CanonicalJsonObject) -> Option<Self> {
+        let content = object.remove("content")?;
+        let get_text = |key: &str| object.get(key)?.as_str();
+        let get_ids = |key: &str| -> Option<Vec<OwnedEventId>> {
+            object.get(key)?.as_array()?.iter().map(|id| id.as_str()?.try_into().ok()).collect()
+        };
+        let timestamp = object.get("origin_server_ts")?.as_integer()?;
+        Some(Self {
+            id,
+            event_type: get_text("type")?.into(),
+            room_id: get_text("room_id")?.try_into().ok()?,
+            sender: get_text("sender")?.try_into().ok()?,
+            origin_server_ts: MilliSecondsSinceUnixEpoch(i64::from(timestamp).try_into().ok()?),
+            content,
+            raw_content: OnceCell::new(),
+            state_key: get_text("state_key").map(str::to_owned),
+            prev_events: get_ids("prev_events")?,
+            auth_events: get_ids("auth_events")?,
+        })
+    }
 }
 
 impl state_res::Event for Pdu {
@@ -197,35 +218,37 @@ impl state_res::Event for Pdu {
     }
 
     fn room_id(&self) -> Option<&RoomId> {
-        Some(&self.fields.room_id)
+        Some(&self.room_id)
     }
 
     fn sender(&self) -> &UserId {
-        &self.fields.sender
+        &self.sender
     }
 
     fn origin_server_ts(&self) -> MilliSecondsSinceUnixEpoch {
-        self.fields.origin_server_ts
+        self.origin_server_ts
     }
 
     fn event_type(&self) -> &TimelineEventType {
-        &self.fields.event_type
+        &self.event_type
     }
 
     fn content(&self) -> &RawValue {
-        &self.fields.content
+        self.raw_content.get_or_init(|| {
+            serde_json::value::to_raw_value(&self.content).expect("canonical JSON is valid JSON")
+        })
     }
 
     fn state_key(&self) -> Option<&str> {
-        self.fields.state_key.as_deref()
+        self.state_key.as_deref()
     }
 
     fn prev_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
-        Box::new(self.fields.prev_events.iter())
+        Box::new(self.prev_events.iter())
     }
 
     fn auth_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
-        Box::new(self.fields.auth_events.iter())
+        Box::new(self.auth_events.iter())
     }
 
     fn redacts(&self) -> Option<&OwnedEventId> {

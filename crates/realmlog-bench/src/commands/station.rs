@@ -31,6 +31,9 @@ pub struct Arguments {
     /// The number of realms; 1 measures one hot realm
     #[arg(long, default_value_t = 1000)]
     realms: usize,
+    /// Seconds of load before the measurement
+    #[arg(long, default_value_t = 1.0)]
+    warmup: f64,
     /// Seconds to measure
     #[arg(long, default_value_t = 5.0)]
     duration: f64,
@@ -97,6 +100,7 @@ fn create_workload(arguments: &Arguments) -> Workload {
     scale.organization_count = 1;
     scale.realm_count = arguments.realms;
     scale.events_per_second = arguments.rate.unwrap_or(100_000.0);
+    scale.warmup_seconds = arguments.warmup;
     scale.measurement_seconds = arguments.duration;
     scale.node_core_limit =
         arguments.node_cpus.iter().map(Vec::len).max().unwrap_or(DEFAULT_NODE_CORES);

@@ -19,8 +19,8 @@ pub struct Arguments {
     /// Minimum number of single-event commits, including about 36,000 that set up the realm.
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
     pub events: u64,
-    /// Events whose signatures are verified together, rounded up to a multiple of 4.
-    #[arg(long, default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..))]
+    /// Events whose signatures are verified together, rounded up to a multiple of 4. The default is the most that live intake takes.
+    #[arg(long, default_value_t = 448, value_parser = clap::value_parser!(u32).range(1..))]
     pub batch_events: u32,
     /// Seed of the generated history.
     #[arg(long, default_value_t = 1)]
