@@ -17,11 +17,11 @@ use tokio::task::JoinSet;
 use crate::clock::{get_time, sleep_until, to_instant};
 use crate::deployment::Deployment;
 use crate::deployment::cores::set_process_affinity;
-use crate::driver::{Backlog, Driver, Generator, TrafficOptions};
+use crate::driver::{Backlog, Driver, Generator, Subscribers, TrafficOptions};
 use crate::hosts::Exchange;
 use crate::mock_faults::MockFaults;
 use crate::model::Micros;
-use crate::model::schedule::ScheduledFault;
+use crate::model::schedule::{Schedule, ScheduledFault};
 use crate::observer::{FeedSession, NodeKey, Observer};
 use crate::report::LoadResult;
 use crate::workload::FaultKind;
@@ -51,6 +51,7 @@ pub struct LoadSession {
     /// The signed events of `backlog_revocation` faults, by fault index.
     backlogs: BTreeMap<usize, Backlog>,
     mock_faults: MockFaults,
+    subscribers: Subscribers,
     /// Set-up events without a receipt that may have committed.
     unresolved_count: u64,
     _feed_tasks: JoinSet<()>,
@@ -94,13 +95,21 @@ impl LoadSession {
             replica_counts,
             backlogs: BTreeMap::new(),
             mock_faults: MockFaults::default(),
+            subscribers: Subscribers::default(),
             unresolved_count: 0,
             _feed_tasks: feed_tasks,
         };
-        session.wait_for_feeds(FEED_CONNECT_TIMEOUT).await?;
+        session.wait_for_feeds(FEED_CONNECT_TIMEOUT, &[]).await?;
         tokio::select! {
             result = session.populate(exchange) => (session.unresolved_count, session.backlogs) = result?,
             error = session.wait_for_stall() => return Err(error),
+        }
+        if deployment.model.workload.scale.subscriptions_per_organization > 0 {
+            report_progress("opening the subscriptions");
+            let subscribers = session.generator.enroll_subscribers().await?;
+            session.wait_for_convergence(exchange, None).await?;
+            session.subscribers =
+                Subscribers::open(&session.generator.driver, &subscribers).await?;
         }
         session.mock_faults = MockFaults::prepare(deployment, &session.generator).await?;
         Ok(session)
@@ -139,14 +148,23 @@ impl LoadSession {
     }
 
     /// Waits for the nodes to catch up, runs the final checks, and accounts for the run that began at `start_time`.
-    pub async fn finish(&self, exchange: &mut Exchange, start_time: Micros) -> Result<LoadResult> {
+    /// `schedule` holds the faults that took place.
+    pub async fn finish(
+        &self,
+        exchange: &mut Exchange,
+        schedule: &Schedule,
+        start_time: Micros,
+    ) -> Result<LoadResult> {
         let (driver, observer) = (&self.generator.driver, &self.generator.driver.observer);
         report_progress("checking the logs");
-        let mut problems = Vec::from_iter(self.wait_for_feeds(FEED_RETURN_TIMEOUT).await.err());
+        let mut problems = Vec::from_iter(
+            self.wait_for_feeds(FEED_RETURN_TIMEOUT, &schedule.list_lost_nodes()).await.err(),
+        );
         // Events in doubt may commit during the first wait, so the heads are shared again with the receipts.
         let _ = self.wait_for_convergence(exchange, None).await;
         problems.extend(self.wait_for_convergence(exchange, Some(start_time)).await.err());
         problems.extend(self.mock_faults.check_results(driver).await.err());
+        problems.extend(self.subscribers.check_streams(observer).await.err());
         self.generator.read_back_bodies().await?;
         let mut tally = self.generator.take_tally();
         tally.unresolved_count += self.unresolved_count;
@@ -157,7 +175,7 @@ impl LoadSession {
         Ok(LoadResult {
             unexplained_entry_count,
             convergence_problems,
-            ..LoadResult::compute(driver, tally, start_time)
+            ..LoadResult::compute(driver, schedule, tally, &self.subscribers.logs, start_time)
         })
     }
 
@@ -290,14 +308,17 @@ impl LoadSession {
         }
     }
 
-    async fn wait_for_feeds(&self, timeout: Duration) -> Result<()> {
+    async fn wait_for_feeds(&self, timeout: Duration, lost_nodes: &[NodeKey]) -> Result<()> {
         retry_until_ok(timeout, || async {
             let connected = self.generator.driver.observer.list_connected_nodes();
             let nodes = self
                 .replica_counts
                 .iter()
                 .flat_map(|(organization, count)| (0..*count).map(|node| (*organization, node)));
-            let missing: Vec<_> = nodes.filter(|node| !connected.contains(node)).collect();
+            // The feed of a lost machine ends only when its probe times out.
+            let missing: Vec<_> = nodes
+                .filter(|node| connected.contains(node) == lost_nodes.contains(node))
+                .collect();
             missing.first().map_or(Ok(()), |(organization, node)| {
                 bail!("{} nodes are unreachable, such as org-{organization}-{node}", missing.len())
             })

@@ -30,6 +30,12 @@ pub struct WorkloadArguments {
     /// Replace the workload's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Replace subscriptions_per_organization: subscribe at a follower of each organization to its N busiest realms
+    #[arg(long, value_name = "N")]
+    subscriptions: Option<usize>,
+    /// Replace largest_node_core_limits: the cores of each node of the largest organizations, such as 8,4,4
+    #[arg(long, value_name = "CORES", value_delimiter = ',')]
+    largest_cores: Option<Vec<usize>>,
 }
 
 /// The arguments that affect how load is sent.
@@ -74,6 +80,9 @@ pub struct PartArguments {
     /// Leave out the joins: the control run of join_commit_p99_ratio
     #[arg(long)]
     control: bool,
+    /// Leave partition and node_loss faults to the operator, and observe when they happen to the real machines
+    #[arg(long)]
+    external_faults: bool,
     /// The result file to write
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -100,15 +109,17 @@ pub struct MergeArguments {
 pub struct PartSummary {
     output: PathBuf,
     pub violation_count: u64,
+    steal_cores: f64,
 }
 
 impl fmt::Display for PartSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "wrote {} with {} violations",
+            "wrote {} with {} violations; {:.2} cores of steal time",
             self.output.display(),
-            self.violation_count
+            self.violation_count,
+            self.steal_cores
         )
     }
 }
@@ -132,8 +143,16 @@ pub async fn run_locally(arguments: RunArguments) -> Result<Report> {
 
 /// Runs one host's part and writes its result file.
 pub async fn run_host_part(arguments: PartArguments) -> Result<PartSummary> {
-    let PartArguments { workload, generator, hosts, host_index, key_seed, control, output } =
-        arguments;
+    let PartArguments {
+        workload,
+        generator,
+        hosts,
+        host_index,
+        key_seed,
+        control,
+        external_faults,
+        output,
+    } = arguments;
     let (model, hosts) = (workload.create_model()?, HostList::load(&hosts)?);
     ensure!(
         host_index < hosts.hosts.len(),
@@ -143,11 +162,13 @@ pub async fn run_host_part(arguments: PartArguments) -> Result<PartSummary> {
     // An unwritable path should fail now, not after the run.
     write_file(&output, b"")?;
     let model = if control { model.remove_joins() } else { model };
-    let result =
-        generator.run_part(Arc::new(model), Some(HostRole { hosts, host_index, key_seed })).await?;
+    let model = if external_faults { model.with_external_faults(&[]) } else { model };
+    let role = HostRole { hosts, host_index, key_seed, has_external_faults: external_faults };
+    let result = generator.run_part(Arc::new(model), Some(role)).await?;
     write_file(&output, &serde_json::to_vec(&result)?)?;
     Ok(PartSummary {
         output,
+        steal_cores: result.steal_cores,
         violation_count: result.load.map_or(0, |load| load.violations.count_all()),
     })
 }
@@ -162,12 +183,12 @@ pub fn merge_results(arguments: MergeArguments) -> Result<Report> {
         |paths: &[PathBuf]| paths.iter().map(read_result).collect::<Result<Vec<_>>>();
     let (parts, control_parts) =
         (read_results(&arguments.results)?, read_results(&arguments.control)?);
-    build_report(
-        &arguments.workload.create_model()?,
-        &parts,
-        &control_parts,
-        arguments.plot.as_deref(),
-    )
+    let mut model = arguments.workload.create_model()?;
+    if let Some(faults) = parts.iter().find_map(|part| part.load.as_ref()?.external_faults.as_ref())
+    {
+        model = model.with_external_faults(faults);
+    }
+    build_report(&model, &parts, &control_parts, arguments.plot.as_deref())
 }
 
 fn build_report(
@@ -194,6 +215,13 @@ impl WorkloadArguments {
     pub fn create_model(&self) -> Result<Model> {
         let mut workload = Workload::load(&self.file, self.size)?;
         workload.common.seed = self.seed.unwrap_or(workload.common.seed);
+        if let Some(count) = self.subscriptions {
+            workload.scale.subscriptions_per_organization = count;
+        }
+        if let Some(limits) = &self.largest_cores {
+            workload.scale.largest_node_core_limits.clone_from(limits);
+        }
+        workload.validate()?;
         workload.scale.events_per_second *= self.rate_multiplier;
         workload
             .scale

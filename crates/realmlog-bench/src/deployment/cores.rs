@@ -17,22 +17,23 @@ pub struct CpuAssignment {
 }
 
 impl CpuAssignment {
-    /// Gives `node_count` nodes at most `server_core_limit` of `cpus` in total. Each gets `node_core_limit`
-    /// CPUs of its own if there are enough; otherwise they share all, and the resource monitor enforces that limit.
+    /// Gives the nodes at most `server_core_limit` of `cpus` in total. Each gets its element of `node_core_limits`
+    /// as CPUs of its own if there are enough; otherwise they share all, and the resource monitor enforces that limit.
     pub fn divide(
         cpus: &[usize],
-        node_count: usize,
+        node_core_limits: &[usize],
         server_core_limit: usize,
-        node_core_limit: usize,
         has_generator: bool,
     ) -> Self {
         let reserved_count = if has_generator { cpus.len() / GENERATOR_CPU_DIVISOR } else { 0 };
-        let (server_cpus, other_cpus) = cpus.split_at(
-            (cpus.len() - reserved_count).min(server_core_limit).min(node_count * node_core_limit),
-        );
-        let node_cpus = match server_cpus.len() == node_count * node_core_limit {
-            true => server_cpus.chunks(node_core_limit).map(<[usize]>::to_vec).collect(),
-            false => vec![server_cpus.to_vec(); node_count],
+        let total_limit = node_core_limits.iter().sum();
+        let (server_cpus, other_cpus) =
+            cpus.split_at((cpus.len() - reserved_count).min(server_core_limit).min(total_limit));
+        let mut unassigned_cpus = server_cpus.iter().copied();
+        let take_cpus = |limit: &usize| unassigned_cpus.by_ref().take(*limit).collect();
+        let node_cpus = match server_cpus.len() == total_limit {
+            true => node_core_limits.iter().map(take_cpus).collect(),
+            false => vec![server_cpus.to_vec(); node_core_limits.len()],
         };
         Self {
             node_cpus,
@@ -94,11 +95,11 @@ mod tests {
     #[test]
     fn nodes_get_their_own_cpus_only_if_there_are_enough() {
         let cpus = parse_cpu_list("0-30,31").unwrap();
-        let shared = CpuAssignment::divide(&cpus, 60, 600, 2, true);
+        let shared = CpuAssignment::divide(&cpus, &[2; 60], 600, true);
         assert_eq!((&shared.node_cpus[59][..], &shared.generator_cpus[..]), cpus.split_at(24));
-        let exclusive = CpuAssignment::divide(&cpus, 3, 24, 2, true);
-        assert_eq!(exclusive.node_cpus, [[0, 1], [2, 3], [4, 5]]);
-        assert_eq!(CpuAssignment::divide(&cpus[..2], 9, 24, 2, true).generator_cpus, [0, 1]);
+        let exclusive = CpuAssignment::divide(&cpus, &[2, 4, 2], 24, true);
+        assert_eq!(exclusive.node_cpus, [&[0, 1][..], &[2, 3, 4, 5], &[6, 7]]);
+        assert_eq!(CpuAssignment::divide(&cpus[..2], &[2; 9], 24, true).generator_cpus, [0, 1]);
         assert!(parse_cpu_list("3-1").is_err());
     }
 }

@@ -57,6 +57,7 @@ impl Deployment {
                 | OrganizationRestart
                 | StationMajorityLoss
                 | PowerLoss
+                | NodeLoss
                 | SlowDisk
                 | ReplaySourceCrash
         ) {
@@ -65,6 +66,7 @@ impl Deployment {
         sleep_until((start_time + fault.interval.start).saturating_sub(SELECTION_LEAD_TIME)).await;
         let mut nodes = match fault.kind {
             ReplaySourceCrash => Vec::from_iter(self.find_replay_source().await),
+            NodeLoss => fault.lost_nodes.iter().map(|node| self.get_node(*node)).collect(),
             _ => self.select_replicas(fault).await,
         };
         nodes.retain(|node| node.spec().is_local);
@@ -155,6 +157,7 @@ async fn apply_node_fault(node: &Node, fault: &ScheduledFault, start_time: Micro
         FaultKind::SlowDisk => {
             node.update_faults(|faults| faults.disk.sync_delay_ms -= SLOW_DISK_FSYNC_DELAY_MS).await
         }
+        FaultKind::NodeLoss => Ok(()),
         _ if node.is_running() => Ok(()),
         _ => node.start(),
     }

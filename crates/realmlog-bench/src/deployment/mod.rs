@@ -1,6 +1,7 @@
 //! A model's node processes on this host: placement, core limits, link conditions and faults.
 
 pub mod cores;
+pub mod cpu_time;
 mod faults;
 mod network;
 mod resources;
@@ -11,16 +12,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use realmlog_testkit::{
-    FederationOptions, ListenAddresses, LocalFederation, NodeSpec, OrganizationSpec,
+    FederationOptions, ListenAddresses, LocalFederation, Node, NodeSpec, OrganizationSpec,
 };
 
 pub use resources::{NodeSnapshot, NodeUsage, ResourceMonitor, measure_directory};
 
 use self::cores::{AVAILABLE_CPUS, CpuAssignment};
 use crate::driver::OrganizationAccess;
-use crate::hosts::{HostList, balance_loads};
+use crate::hosts::{HostList, NodePlacement, balance_loads};
 use crate::model::Model;
 use crate::model::expected::{compute_organization_fractions, estimate_server_loads};
+use crate::observer::NodeKey;
 use crate::workload::FaultKind;
 
 /// The cores of the single node of an organization that `server_join` adds.
@@ -33,6 +35,8 @@ pub struct HostRole {
     pub host_index: usize,
     /// Determines all keys and operator tokens, so that every host provisions the same federation.
     pub key_seed: u64,
+    /// Whether the operator applies the faults that can be external, and the hosts observe them.
+    pub has_external_faults: bool,
 }
 
 /// Where the nodes run.
@@ -53,8 +57,6 @@ pub struct Deployment {
     pub monitor: Arc<ResourceMonitor>,
     pub cpus: CpuAssignment,
     role: Option<HostRole>,
-    /// Another build may not know the newer fault settings.
-    is_own_build: bool,
 }
 
 impl Deployment {
@@ -64,17 +66,15 @@ impl Deployment {
         let mut specs = place_organizations(&model, role.as_ref())?;
         let scale = &model.workload.scale;
         let cpus = cpus.unwrap_or_else(|| {
-            let nodes = specs[..scale.organization_count]
-                .iter()
-                .flat_map(|spec| &spec.nodes)
-                .filter(|node| node.is_local);
+            let nodes = specs[..scale.organization_count].iter().flat_map(|spec| &spec.nodes);
+            let node_core_limits: Vec<_> =
+                nodes.filter(|node| node.is_local).map(|node| node.worker_threads).collect();
             let has_generator =
                 role.as_ref().is_none_or(|role| role.hosts.hosts[role.host_index].runs_generator);
             CpuAssignment::divide(
                 &AVAILABLE_CPUS,
-                nodes.count(),
+                &node_core_limits,
                 scale.server_core_limit,
-                scale.node_core_limit,
                 has_generator,
             )
         });
@@ -86,7 +86,6 @@ impl Deployment {
         {
             node.cpus = cpus.node_cpus.get(index).unwrap_or(&AVAILABLE_CPUS).clone();
         }
-        let is_own_build = binary.is_none();
         let binary = binary
             .map_or_else(std::env::current_exe, Ok)
             .context("cannot locate the realmlog executable")?;
@@ -96,7 +95,6 @@ impl Deployment {
         };
         let federation = LocalFederation::provision(options, specs)?;
         let deployment = Self {
-            is_own_build,
             model,
             monitor: ResourceMonitor::start(federation.list_local_nodes()),
             federation,
@@ -111,10 +109,15 @@ impl Deployment {
         Ok(deployment)
     }
 
-    /// Describes each local node that is not running, with the end of its log.
-    pub fn describe_exited_nodes(&self) -> Vec<String> {
-        let nodes =
-            self.federation.list_local_nodes().into_iter().filter(|node| !node.is_running());
+    fn get_node(&self, (organization, node): NodeKey) -> Arc<Node> {
+        self.federation.organization(organization).node(node).clone()
+    }
+
+    /// Describes each local node that is not running, except `lost_nodes`, with the end of its log.
+    pub fn describe_exited_nodes(&self, lost_nodes: &[NodeKey]) -> Vec<String> {
+        let is_lost = |node| lost_nodes.iter().any(|key| Arc::ptr_eq(&self.get_node(*key), node));
+        let nodes = self.federation.list_local_nodes();
+        let nodes = nodes.iter().filter(|node| !node.is_running() && !is_lost(*node));
         nodes.map(|node| format!("node {node} exited:\n{}", node.read_log_tail())).collect()
     }
 
@@ -122,7 +125,7 @@ impl Deployment {
     pub async fn wait_for_exit(&self) -> anyhow::Error {
         loop {
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-            if let Some(description) = self.describe_exited_nodes().pop() {
+            if let Some(description) = self.describe_exited_nodes(&[]).pop() {
                 return anyhow::Error::msg(description);
             }
         }
@@ -159,12 +162,22 @@ impl Deployment {
     }
 }
 
+/// Returns where each node of each organization runs.
+pub fn place_nodes(model: &Model, hosts: &HostList) -> Result<Vec<Vec<NodePlacement>>> {
+    let (mut loads, organization_count) =
+        (estimate_server_loads(model), model.schedule.final_organization_count);
+    let mut node_counts = vec![model.workload.common.topology.nodes_per_organization; loads.len()];
+    node_counts.resize(organization_count, 1);
+    loads.resize(organization_count, loads[0]);
+    hosts.place_nodes(&node_counts, &loads)
+}
+
 fn place_organizations(model: &Model, role: Option<&HostRole>) -> Result<Vec<OrganizationSpec>> {
     let (scale, replica_count) =
         (&model.workload.scale, model.workload.common.topology.nodes_per_organization);
     let create_spec = |index: usize| {
         let (name, node_count, worker_threads) = match index < scale.organization_count {
-            true => (format!("org-{index}"), replica_count, scale.node_core_limit),
+            true => (format!("org-{index}"), replica_count, scale.get_node_core_limit(index)),
             false => (format!("joiner-{index}"), 1, JOINING_NODE_CORES),
         };
         OrganizationSpec {
@@ -174,10 +187,7 @@ fn place_organizations(model: &Model, role: Option<&HostRole>) -> Result<Vec<Org
     };
     let mut specs: Vec<_> = (0..model.schedule.final_organization_count).map(create_spec).collect();
     let Some(role) = role else { return Ok(specs) };
-    let node_counts: Vec<_> = specs.iter().map(|spec| spec.nodes.len()).collect();
-    let mut loads = estimate_server_loads(model);
-    loads.resize(specs.len(), loads[0]);
-    let placements = role.hosts.place_nodes(&node_counts, &loads)?;
+    let placements = place_nodes(model, &role.hosts)?;
     for (node, placement) in
         specs.iter_mut().flat_map(|spec| &mut spec.nodes).zip(placements.into_iter().flatten())
     {

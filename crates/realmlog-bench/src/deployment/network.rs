@@ -24,7 +24,7 @@ impl Deployment {
                 updates.push(async move {
                     node.update_faults(|faults| {
                         faults.link = conditions;
-                        faults.disk.is_power_loss_disabled = self.is_own_build && !has_power_loss;
+                        faults.disk.is_power_loss_disabled = !has_power_loss;
                     })
                     .await
                 });

@@ -1,5 +1,6 @@
 //! Samples the nodes' CPU time and memory from the operating system, and enforces `node_core_limit`.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -9,7 +10,8 @@ use realmlog_testkit::{Counters, Node};
 use serde::{Deserialize, Serialize};
 
 use super::cores::set_process_affinity;
-use crate::clock::get_time;
+use super::cpu_time::{ThreadSnapshot, ThreadUsage};
+use crate::clock::{get_time, sleep_until};
 use crate::model::Micros;
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
@@ -32,6 +34,8 @@ pub struct NodeUsage {
     pub egress_bytes: u64,
     /// The growth of the data directory.
     pub disk_bytes: u64,
+    /// During the bursts, or the whole measurement if it has none.
+    pub busiest_thread: ThreadUsage,
 }
 
 /// A node's totals at one instant.
@@ -92,12 +96,39 @@ impl ResourceMonitor {
         futures::future::join_all(snapshots.collect::<Vec<_>>()).await
     }
 
+    /// Returns each node's thread with the highest mean use in any of `windows`.
+    pub async fn find_busiest_threads(
+        &self,
+        windows: impl Iterator<Item = Range<Micros>>,
+    ) -> Vec<ThreadUsage> {
+        let read_threads_at = async |time| {
+            sleep_until(time).await;
+            let process_ids = Vec::from_iter(self.nodes.iter().map(|node| node.get_process_id()));
+            let read = || Vec::from_iter(process_ids.into_iter().map(ThreadSnapshot::read));
+            tokio::task::spawn_blocking(read).await.unwrap_or_default()
+        };
+        let measurements = Vec::from_iter(windows.map(|window| async move {
+            (read_threads_at(window.start).await, read_threads_at(window.end).await)
+        }));
+        let mut busiest_threads = vec![ThreadUsage::default(); self.nodes.len()];
+        for (start, end) in futures::future::join_all(measurements).await {
+            for (busiest, (start, end)) in busiest_threads.iter_mut().zip(start.iter().zip(&end)) {
+                match end.find_busiest_thread(start) {
+                    Some(thread) if thread.cores > busiest.cores => *busiest = thread,
+                    _ => {}
+                }
+            }
+        }
+        busiest_threads
+    }
+
     /// Returns what each node used between two snapshots, and the sum of their counters' increases.
     /// A node that restarted meanwhile contributes only the counters of its latest process.
     pub fn compute_usage(
         &self,
         start: &[NodeSnapshot],
         end: &[NodeSnapshot],
+        busiest_threads: &[ThreadUsage],
     ) -> (Vec<NodeUsage>, Counters) {
         let (mut usages, mut totals) = (Vec::new(), Counters::new());
         for (index, (start, end)) in start.iter().zip(end).enumerate() {
@@ -118,6 +149,7 @@ impl ResourceMonitor {
                 end_memory_mib: end.memory_mib,
                 egress_bytes: get_increase("transport_egress_bytes"),
                 disk_bytes: end.disk_bytes.saturating_sub(start.disk_bytes),
+                busiest_thread: busiest_threads[index].clone(),
             });
         }
         (usages, totals)

@@ -8,7 +8,7 @@ use realmlog_protocol::{ErrorCode, EventId, Outcome, Receipt, Rejection};
 
 use super::{FailedEvent, PendingEvent, RevocationSample, Worker};
 use crate::clock::get_time;
-use crate::observer::{EventClass, ReceiptRecord, ViolationKind};
+use crate::observer::{EventClass, ReceiptRecord, ViolationKind, get_id_prefix};
 
 /// An event with a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,9 +194,8 @@ impl EventState {
             commit_number: receipt.header.number as u32,
             entry_index: u16::try_from(receipt.entry_index).unwrap_or(u16::MAX),
             organization: organization as u16,
-            event_id_prefix: u64::from_be_bytes(std::array::from_fn(|index| {
-                event_id.as_bytes()[index]
-            })),
+            event_id_prefix: get_id_prefix(event_id.as_bytes()),
+            circle_id_prefix: get_id_prefix(context.circle.as_bytes()) as u32,
             class: context.class,
             scheduled_time: context.scheduled_time,
             answer_time: NonZeroU64::new(get_time()),

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::HostList;
+use super::{HostList, LinkProbe, LinkReport};
 use crate::clock::get_time;
 use crate::model::Micros;
 
@@ -20,6 +20,8 @@ const MAX_FRAME_BYTES: u64 = 4 << 30;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+/// A server host that takes longer to send its link report counts as lost.
+const LINK_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 const CLOCK_PROBE_COUNT: usize = 16;
 /// Time for every part to receive the start time before it arrives.
 const DISTRIBUTED_START_DELAY: Micros = 2_000_000;
@@ -122,10 +124,33 @@ impl Exchange {
         }
     }
 
-    /// Waits until the hub has ended its part. Returns at once on the hub.
-    pub async fn wait_for_end(&mut self) {
+    /// Returns the report of every server host that still answers. All generator parts must call it.
+    pub async fn gather_link_reports(
+        &mut self,
+        probe: Option<&LinkProbe>,
+    ) -> Result<Vec<LinkReport>> {
+        let mut reports = Vec::from_iter(probe.map(LinkProbe::get_report));
+        if let Self::Hub { servers, .. } = self {
+            let request_report = async |stream: &mut TcpStream| {
+                write_frame(stream, &[]).await?;
+                tokio::time::timeout(LINK_REPORT_TIMEOUT, read_value::<LinkReport>(stream)).await?
+            };
+            reports.extend(
+                join_all(servers.iter_mut().map(request_report)).await.into_iter().flatten(),
+            );
+        }
+        reports.extend(self.share(&reports).await?.into_iter().flatten());
+        Ok(reports)
+    }
+
+    /// Answers requests for the report of `probe` until the hub has ended its part. Returns at once on the hub.
+    pub async fn wait_for_end(&mut self, probe: Option<&LinkProbe>) {
         if let Self::Spoke(stream) = self {
-            while read_frame(stream).await.is_ok() {}
+            while read_frame(stream).await.is_ok() {
+                let report = probe.map(LinkProbe::get_report).unwrap_or_default();
+                // The next read fails too.
+                let _ = write_value(stream, &report).await;
+            }
         }
     }
 }

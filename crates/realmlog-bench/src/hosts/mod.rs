@@ -1,6 +1,7 @@
 //! The host list of a distributed run, and which nodes and organizations each host gets.
 
 mod exchange;
+mod link_probe;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -8,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 
 pub use exchange::Exchange;
+pub use link_probe::{LinkProbe, LinkReport, infer_faults};
 
 /// A node listens for peers and for clients.
 pub const PORTS_PER_NODE: usize = 2;
@@ -82,6 +84,11 @@ impl HostList {
         (0..self.hosts.len()).filter(|index| self.hosts[*index].runs_generator).collect()
     }
 
+    /// Returns the indexes of the hosts that run nodes.
+    pub fn list_servers(&self) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|index| self.hosts[*index].runs_servers).collect()
+    }
+
     /// Places the nodes of organizations with the given `node_counts` and relative `loads`.
     ///
     /// Consecutive server hosts form groups of one host per replica, and an organization stays in one
@@ -91,8 +98,7 @@ impl HostList {
         node_counts: &[usize],
         loads: &[f64],
     ) -> Result<Vec<Vec<NodePlacement>>> {
-        let servers: Vec<usize> =
-            (0..self.hosts.len()).filter(|index| self.hosts[*index].runs_servers).collect();
+        let servers = self.list_servers();
         let group_size = node_counts.iter().copied().max().unwrap_or(1).min(servers.len());
         let groups: Vec<&[usize]> = servers.chunks_exact(group_size).collect();
         let (mut host_node_counts, mut group_rotations) =

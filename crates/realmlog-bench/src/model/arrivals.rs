@@ -131,6 +131,18 @@ pub fn count_history_arrivals(model: &Model, realm: usize) -> Vec<usize> {
     counts
 }
 
+/// Lists the realms by their arrivals during the measurement, the busiest first.
+pub fn rank_realms_by_arrivals(model: &Arc<Model>) -> Vec<usize> {
+    let (measurement, mut counts) =
+        (&model.schedule.measurement, vec![0_u64; model.topology.realms.len()]);
+    ArrivalProcess::new(model.clone()).advance_to(measurement.end, |arrival| {
+        counts[arrival.realm] += u64::from(measurement.contains(&arrival.time))
+    });
+    let mut realms = Vec::from_iter(0..counts.len());
+    realms.sort_by_key(|realm| Reverse(counts[*realm]));
+    realms
+}
+
 struct ClassProcess {
     realms: Range<usize>,
     /// The mean gap of each realm of the class under the current ranks.

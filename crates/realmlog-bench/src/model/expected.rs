@@ -16,6 +16,7 @@ pub struct TrafficProfile {
     pub deliveries_per_second: f64,
     pub mean_body_bytes: f64,
     pub busiest_organization_event_fraction: f64,
+    pub busiest_station_event_fraction: f64,
 }
 
 impl TrafficProfile {
@@ -30,7 +31,12 @@ impl TrafficProfile {
         let body_bytes = kinds.map(|(kind, fraction)| {
             fraction * model.operations.get_body_sizes(kind).compute_mean()
         });
+        let mut station_fractions = vec![0.0; model.topology.organizations.len()];
+        for (realm, fraction) in list_realm_fractions(model) {
+            station_fractions[model.topology.realms[realm].station] += fraction;
+        }
         Self {
+            busiest_station_event_fraction: station_fractions.into_iter().fold(0.0, f64::max),
             mean_fanout,
             deliveries_per_second: mean_fanout * model.workload.scale.events_per_second,
             mean_body_bytes: body_bytes.iter().sum(),
@@ -54,6 +60,11 @@ impl TrafficProfile {
                 "expected.busiest_organization_event_fraction",
                 expected.busiest_organization_event_fraction,
                 self.busiest_organization_event_fraction,
+            ),
+            (
+                "expected.busiest_station_event_fraction",
+                expected.busiest_station_event_fraction,
+                self.busiest_station_event_fraction,
             ),
         ];
         let differs = |expected: Option<f64>, actual: f64| {

@@ -43,6 +43,12 @@ impl Model {
             && self.schedule.list_faults(FaultKind::ServerJoin).next().is_some()
     }
 
+    /// Returns the model in which `observed_faults` replace the faults that can be external.
+    pub fn with_external_faults(mut self, observed_faults: &[schedule::ExternalFault]) -> Self {
+        self.schedule.set_external_faults(observed_faults, &self.workload.scale.limits);
+        self
+    }
+
     /// Returns the model of the control run: no organization joins, and no replay source crashes.
     pub fn remove_joins(mut self) -> Self {
         self.schedule.faults.retain(|fault| fault.kind != FaultKind::ReplaySourceCrash);

@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 
 use super::distribution::{SeededRng, create_rng};
 use super::topology::Topology;
 use super::{Micros, seconds_to_micros};
-use crate::workload::{Burst, Fault, FaultKind, Target, Workload};
+use crate::workload::{Burst, Fault, FaultKind, Limits, Target, Workload};
 
 /// The realm class whose station a `random` target never selects.
 const LARGEST_CLASS: &str = "largest";
 
 /// When everything happens, relative to the start of the warmup.
+#[derive(Clone)]
 pub struct Schedule {
     pub measurement: Range<Micros>,
     pub drain_end: Micros,
@@ -57,6 +59,18 @@ pub struct ScheduledFault {
     pub realm: usize,
     /// The organizations that a `server_join` adds.
     pub joining_organizations: Range<usize>,
+    /// The organization and node indexes of the nodes that a `node_loss` ends for good.
+    pub lost_nodes: Vec<(usize, usize)>,
+}
+
+/// A fault that the operator applied to real machines, as the hosts observed it.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct ExternalFault {
+    pub kind: FaultKind,
+    pub interval: Range<Micros>,
+    pub host_indexes: Vec<usize>,
+    /// The organization and node indexes of the nodes on those hosts.
+    pub nodes: Vec<(usize, usize)>,
 }
 
 impl Schedule {
@@ -77,7 +91,7 @@ impl Schedule {
             bursts: scale.bursts.iter().map(|burst| resolver.resolve_burst(burst)).collect(),
             faults: scale.faults.iter().map(|fault| resolver.resolve_fault(fault)).collect(),
             final_organization_count: scale.organization_count,
-            exclusions: vec![Vec::new(); scale.organization_count],
+            exclusions: Vec::new(),
         };
         for fault in &mut schedule.faults {
             fault.interval.end = fault.interval.end.min(schedule.drain_end);
@@ -87,32 +101,69 @@ impl Schedule {
                 fault.joining_organizations = first_index..schedule.final_organization_count;
             }
         }
-        for fault in schedule.faults.clone().iter().filter(|fault| fault.is_outage()) {
-            let end = match fault.kind {
-                FaultKind::LeaderCrash => {
-                    fault.interval.start + seconds_to_micros(scale.limits.failover_seconds)
-                }
-                _ => fault
-                    .interval
-                    .end
-                    .saturating_add(seconds_to_micros(scale.limits.catch_up_seconds)),
-            };
-            schedule.exclude_organizations(&fault.organizations, fault.interval.start..end);
-        }
+        schedule.compute_exclusions(&scale.limits);
         schedule
     }
 
-    /// Excludes paths through `organizations` during `interval`.
-    fn exclude_organizations(&mut self, organizations: &[usize], interval: Range<Micros>) {
-        organizations
-            .iter()
-            .for_each(|organization| self.exclusions[*organization].push(interval.clone()));
+    /// Replaces the faults of the kinds that can be external with `observed_faults`.
+    pub fn set_external_faults(&mut self, observed_faults: &[ExternalFault], limits: &Limits) {
+        self.faults.retain(|fault| !fault.kind.can_be_external());
+        for ExternalFault { kind, interval, nodes, .. } in observed_faults {
+            let by_organization = nodes.chunk_by(|left, right| left.0 == right.0);
+            self.faults.push(ScheduledFault {
+                kind: *kind,
+                interval: interval.clone(),
+                count: 1,
+                event_count: 0,
+                organizations: by_organization.clone().map(|nodes| nodes[0].0).collect(),
+                node_counts: by_organization.map(<[_]>::len).collect(),
+                realm: 0,
+                joining_organizations: 0..0,
+                lost_nodes: if *kind == FaultKind::NodeLoss { nodes.clone() } else { Vec::new() },
+            });
+        }
+        self.compute_exclusions(limits);
     }
 
-    /// Returns whether something in flight from `start` to `end` passed through `organization` while it was faulted.
-    pub fn is_excluded(&self, organization: usize, start: Micros, end: Micros) -> bool {
-        let overlaps = |interval: &Range<Micros>| start < interval.end && end >= interval.start;
-        self.exclusions.get(organization).is_some_and(|intervals| intervals.iter().any(overlaps))
+    fn compute_exclusions(&mut self, limits: &Limits) {
+        self.exclusions = vec![Vec::new(); self.final_organization_count];
+        for fault in self.faults.iter().filter(|fault| fault.is_outage()) {
+            let end = match fault.kind {
+                FaultKind::LeaderCrash | FaultKind::NodeLoss => {
+                    fault.interval.start.saturating_add(seconds_to_micros(limits.failover_seconds))
+                }
+                _ => fault.interval.end.saturating_add(seconds_to_micros(limits.catch_up_seconds)),
+            };
+            for organization in &fault.organizations {
+                self.exclusions[*organization].push(fault.interval.start..end);
+            }
+        }
+    }
+
+    /// Lists the organization and node indexes of the nodes that are gone at the end.
+    pub fn list_lost_nodes(&self) -> Vec<(usize, usize)> {
+        self.faults.iter().flat_map(|fault| fault.lost_nodes.clone()).collect()
+    }
+
+    /// Returns the start of the first fault that impaired `organization` while something was in flight from `start` to `end`.
+    pub fn find_exclusion(
+        &self,
+        organization: usize,
+        start: Micros,
+        end: Micros,
+    ) -> Option<Micros> {
+        let overlaps = |interval: &&Range<Micros>| start < interval.end && end >= interval.start;
+        let intervals = self.exclusions.get(organization)?.iter().filter(overlaps);
+        intervals.map(|interval| interval.start).min()
+    }
+
+    /// Lists the measured time of each burst after its ramp, or the measurement if there is none.
+    pub fn list_peaks(&self) -> Vec<Range<Micros>> {
+        let peaks = self.bursts.iter().map(|ScheduledBurst { interval, ramp, .. }| {
+            interval.start + ramp..interval.end.min(self.measurement.end)
+        });
+        let peaks = Vec::from_iter(peaks.filter(|peak| !peak.is_empty()));
+        if peaks.is_empty() { vec![self.measurement.clone()] } else { peaks }
     }
 
     /// Lists the faults of `kind`.
@@ -147,6 +198,7 @@ impl ScheduledFault {
                 | OrganizationRestart
                 | StationMajorityLoss
                 | PowerLoss
+                | NodeLoss
                 | SlowDisk
                 | SlowReceiver
                 | Partition
@@ -188,7 +240,7 @@ impl Resolver<'_> {
             | (MassKeyRotation, Target::Class(_)) => {
                 organizations = self.topology.realms[realm].list_organizations().collect();
             }
-            (Partition | SlowReceiver, _) => organizations.truncate(count),
+            (Partition | SlowReceiver | NodeLoss, _) => organizations.truncate(count),
             (_, Target::All) | (MassKeyRotation, Target::Random) => {}
             (PowerLoss | SlowDisk, _) => organizations.truncate(count.div_ceil(replica_count)),
             (LeaderCrash | OrganizationRestart | OneWayPartition, Target::Random) => {
@@ -197,7 +249,7 @@ impl Resolver<'_> {
             _ => organizations.truncate(1),
         }
         let count_nodes = |index: usize| match (fault.kind, &fault.target) {
-            (LeaderCrash | ReplaySourceCrash, _) => 1,
+            (LeaderCrash | ReplaySourceCrash | NodeLoss, _) => 1,
             (StationMajorityLoss, _) | (PowerLoss | SlowDisk, Target::All) => {
                 count.min(replica_count)
             }
@@ -205,9 +257,16 @@ impl Resolver<'_> {
             _ => replica_count,
         };
         let start = self.start + seconds_to_micros(fault.at_seconds);
+        let (duration, lost_nodes) = match fault.kind {
+            NodeLoss => {
+                (0, organizations.iter().map(|index| (*index, index % replica_count)).collect())
+            }
+            _ => (seconds_to_micros(fault.duration_seconds), Vec::new()),
+        };
         ScheduledFault {
             kind: fault.kind,
-            interval: start..start + seconds_to_micros(fault.duration_seconds),
+            interval: start..start + duration,
+            lost_nodes,
             count,
             event_count: fault.event_count,
             node_counts: (0..organizations.len()).map(count_nodes).collect(),
@@ -280,6 +339,12 @@ mod tests {
     use super::*;
     use crate::model::{Model, create_test_model};
 
+    impl Schedule {
+        fn is_excluded(&self, organization: usize, start: Micros, end: Micros) -> bool {
+            self.find_exclusion(organization, start, end).is_some()
+        }
+    }
+
     fn create_model_with_fault(kind: FaultKind, target: Target, count: usize) -> Model {
         let fault =
             Fault { at_seconds: 1.0, duration_seconds: 2.0, kind, target, count, event_count: 0 };
@@ -309,6 +374,30 @@ mod tests {
         let schedule =
             create_model_with_fault(FaultKind::MassKeyRotation, Target::All, 100).schedule;
         assert!(!schedule.is_excluded(0, 0, Micros::MAX));
+    }
+
+    #[test]
+    fn observed_faults_replace_the_scheduled_ones() {
+        let Model { mut schedule, workload, .. } =
+            create_model_with_fault(FaultKind::Partition, Target::OrganizationRank(1), 1);
+        let create_fault = |kind, interval, nodes: &[_]| ExternalFault {
+            kind,
+            interval,
+            host_indexes: Vec::new(),
+            nodes: nodes.to_vec(),
+        };
+        let faults = [
+            create_fault(FaultKind::NodeLoss, 5_000_000..5_000_000, &[(1, 2)]),
+            create_fault(FaultKind::Partition, 8_000_000..9_000_000, &[(2, 0), (2, 1)]),
+        ];
+        schedule.set_external_faults(&faults, &workload.scale.limits);
+        let list_excluded =
+            |time| Vec::from_iter((0..3).filter(|index| schedule.is_excluded(*index, time, time)));
+        assert_eq!(
+            [6_999_999, 15_999_999, 16_000_000].map(list_excluded),
+            [vec![1], vec![2], vec![]]
+        );
+        assert_eq!(schedule.list_lost_nodes(), [(1, 2)]);
     }
 
     #[test]

@@ -140,6 +140,10 @@ fn generate_realm(
     )
     .expect("every organization has a person, so the weights are positive")
     .into_vec();
+    let fixed_station = class.station_organization_rank.map(|rank| rank - 1);
+    if let Some(station) = fixed_station.filter(|station| !selected.contains(station)) {
+        selected[0] = station;
+    }
     selected.sort_unstable();
     let station = match settings.station_placement {
         StationPlacement::Uniform => selected.choose(rng),
@@ -157,7 +161,7 @@ fn generate_realm(
         ParticipantPlan { organization, members }
     };
     let mut realm = RealmPlan {
-        station: *station.expect("organization_range starts at 1"),
+        station: fixed_station.or(station.copied()).expect("organization_range starts at 1"),
         participants: selected.iter().zip(member_counts).map(generate_participant).collect(),
         circle_parents: Vec::new(),
         history_event_count: interpolate(class.history_event_range),
@@ -226,6 +230,18 @@ mod tests {
             (largest.participants.len(), largest.count_members(), largest.circle_parents.len()),
             (20, 2000, 200)
         );
+    }
+
+    #[test]
+    fn class_with_a_station_rank_has_that_organization_as_member_and_station() {
+        let topology = create_test_model(|workload| {
+            workload.scale.realm_classes[1].station_organization_rank = Some(7)
+        })
+        .topology;
+        for realm in &topology.realms[topology.class_ranges[1].clone()] {
+            assert_eq!((realm.station, realm.participants.len()), (6, 2));
+            assert!(realm.find_participant(6).is_some());
+        }
     }
 
     #[test]

@@ -168,6 +168,7 @@ mod tests {
                 entry_index: 0,
                 organization: 1,
                 event_id_prefix,
+                circle_id_prefix: 0,
                 class: EventClass::Content,
                 scheduled_time: 0,
                 answer_time: None,

@@ -2,6 +2,7 @@
 
 mod consistency;
 mod realm_log;
+mod stream_log;
 mod violations;
 
 use std::collections::BTreeSet;
@@ -12,7 +13,8 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{Basis, RealmId};
 
-pub use realm_log::{EventClass, RealmLog, RealmMembership, ReceiptRecord};
+pub use realm_log::{EventClass, RealmLog, RealmMembership, ReceiptRecord, get_id_prefix};
+pub use stream_log::{SharedStreamLog, StreamLog};
 pub use violations::{ViolationKind, Violations};
 
 use crate::model::Micros;

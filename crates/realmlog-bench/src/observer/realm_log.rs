@@ -45,8 +45,9 @@ pub struct ReceiptRecord {
     pub entry_index: u16,
     /// The signer's organization.
     pub organization: u16,
-    /// The first 8 bytes of the event id.
+    /// See [`get_id_prefix`].
     pub event_id_prefix: u64,
+    pub circle_id_prefix: u32,
     pub class: EventClass,
     pub scheduled_time: Micros,
     /// `None` if another part of a distributed run received the receipt.
@@ -73,6 +74,11 @@ pub struct RealmLog {
     pub receipts: Vec<ReceiptRecord>,
     /// By organization index.
     pub replicas: HashMap<usize, Replicas>,
+}
+
+/// Returns the first 8 bytes of an id. A circle's prefix is the last 4 of them.
+pub fn get_id_prefix(id: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| id[index]))
 }
 
 impl RealmLog {
@@ -114,6 +120,11 @@ impl RealmLog {
             replicas.commit_counts.resize(node + 1, 0);
         }
         replicas.commit_counts[node] = commit_count;
+    }
+
+    /// Returns for each commit when the first node of `organization` applied it.
+    pub fn get_apply_times(&self, organization: usize) -> &[Micros] {
+        self.replicas.get(&organization).map_or(&[], |replicas| &replicas.apply_times)
     }
 
     /// Returns how many commits a node has applied.

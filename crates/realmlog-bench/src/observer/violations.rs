@@ -16,7 +16,7 @@ pub enum ViolationKind {
     ConflictingCommits,
     /// Two nodes disagree about one commit.
     DigestMismatches,
-    /// A node applied a commit without its predecessor.
+    /// A node applied a commit without its predecessor, or a subscription skipped or repeated an event.
     SequenceGaps,
     /// An invalid event committed, or an event first submitted after its key's revocation committed.
     InvalidEventsAccepted,

@@ -2,10 +2,12 @@
 
 use super::LoadResult;
 use crate::clock::get_time;
-use crate::driver::{Driver, RevocationSample, Tally};
+use crate::driver::{Driver, FailedEvent, RevocationSample, Tally};
 use crate::model::schedule::{Schedule, ScheduledFault};
 use crate::model::{Micros, Model};
-use crate::observer::{EventClass, RealmLog, RealmMembership, ReceiptRecord, ViolationKind};
+use crate::observer::{
+    EventClass, RealmLog, RealmMembership, ReceiptRecord, SharedStreamLog, StreamLog, ViolationKind,
+};
 use crate::workload::FaultKind;
 
 /// A leader crash is assumed to have taken effect this long after its scheduled time.
@@ -16,10 +18,17 @@ const MAJORITY_LOSS_MARGIN: Micros = 1_000_000;
 impl LoadResult {
     /// Accounts for the driver's organizations in the run that began at `start_time`.
     /// Call [`Observer::check_logs`](crate::observer::Observer::check_logs) first.
-    pub fn compute(driver: &Driver, tally: Tally, start_time: Micros) -> Self {
-        let (model, schedule) = (&*driver.model, &driver.model.schedule);
+    pub fn compute(
+        driver: &Driver,
+        schedule: &Schedule,
+        tally: Tally,
+        streams: &[SharedStreamLog],
+        start_time: Micros,
+    ) -> Self {
+        let model = &*driver.model;
         let result = Self {
             organization_count: driver.local_organizations.len(),
+            subscription_count: streams.len(),
             violations: driver.observer.get_violations(),
             ..Self::default()
         };
@@ -49,6 +58,9 @@ impl LoadResult {
                     None => accounting.add_deliveries(&log, *station, receiver),
                 }
             }
+        }
+        for stream in streams.iter().map(|stream| stream.lock()) {
+            accounting.add_stream(&driver.observer.get_realm_log(stream.realm).lock(), &stream);
         }
         accounting.add_tally(tally);
         accounting.result
@@ -88,12 +100,25 @@ impl Accounting<'_> {
         })
     }
 
-    /// Returns whether a latency on `path` counts toward a limit.
-    fn is_measured(&self, path: &[usize], scheduled_time: Micros, completion_time: Micros) -> bool {
-        self.schedule.measurement.contains(&scheduled_time)
-            && !path.iter().any(|organization| {
-                self.schedule.is_excluded(*organization, scheduled_time, completion_time)
-            })
+    /// Returns the latency on `path` that counts toward a limit, if any. A fault excuses only the
+    /// time after its start, so what was in flight then counts with the time until that start.
+    fn measure_latency(&self, path: &[usize], start: Micros, end: Micros) -> Option<Micros> {
+        let find_exclusion = |index: &usize| self.schedule.find_exclusion(*index, start, end);
+        let latency = match path.iter().filter_map(find_exclusion).min() {
+            Some(fault_start) => fault_start.checked_sub(start).filter(|latency| *latency > 0)?,
+            None => end.saturating_sub(start),
+        };
+        self.schedule.measurement.contains(&start).then_some(latency)
+    }
+
+    /// Like [`Self::measure_latency`], but `None` during bursts.
+    fn measure_steady_latency(&self, path: &[usize], start: Micros, end: Micros) -> Option<Micros> {
+        self.measure_latency(path, start, end).filter(|_| !self.schedule.is_in_burst(start))
+    }
+
+    /// Makes `time` relative to the start of the run. `None` is the end of the run.
+    fn get_run_time(&self, time: Option<Micros>) -> Micros {
+        time.map_or(self.end_time, |time| time.saturating_sub(self.start_time))
     }
 
     fn add_commits(&mut self, log: &RealmLog, station: usize, is_join_target: bool) {
@@ -106,59 +131,93 @@ impl Accounting<'_> {
                 receipt.class == EventClass::Content
                     && self.schedule.measurement.contains(&answer_time),
             );
-            self.add_commit_latency(path, scheduled_time, answer_time);
-            if is_join_target && self.is_measured(&path, scheduled_time, answer_time) {
-                self.result
-                    .join_commit_series
-                    .record(scheduled_time, answer_time.saturating_sub(scheduled_time));
+            self.add_catch_up(&path, scheduled_time, answer_time);
+            self.result
+                .commit_series
+                .record(scheduled_time, answer_time.saturating_sub(scheduled_time));
+            if let Some(latency) = self.measure_steady_latency(&path, scheduled_time, answer_time) {
+                self.result.commit_latencies.record(latency);
+            }
+            if is_join_target
+                && let Some(latency) = self.measure_latency(&path, scheduled_time, answer_time)
+            {
+                self.result.join_commit_series.record(scheduled_time, latency);
             }
         }
     }
 
-    fn add_commit_latency(
-        &mut self,
-        path: [usize; 2],
-        scheduled_time: Micros,
-        answer_time: Micros,
-    ) {
-        let latency = answer_time.saturating_sub(scheduled_time);
+    /// An event that never committed counts with the time until the end of the drain, whatever
+    /// fault began after it was scheduled.
+    fn add_failure(&mut self, failure: &FailedEvent) {
+        *self.result.failure_counts.entry(failure.code.to_string()).or_default() += 1;
+        let (path, scheduled_time) = (
+            [failure.organization, failure.station],
+            self.get_run_time(Some(failure.scheduled_time)),
+        );
+        let latency = self.schedule.drain_end.saturating_sub(scheduled_time);
         self.result.commit_series.record(scheduled_time, latency);
-        if self.is_measured(&path, scheduled_time, answer_time)
-            && !self.schedule.is_in_burst(scheduled_time)
-        {
-            self.result.commit_latencies.record(latency);
+        if self.measure_latency(&path, scheduled_time, scheduled_time).is_some() {
+            match self.schedule.is_in_burst(scheduled_time) {
+                true => self.result.burst_delivery_latencies.record(latency),
+                false => self.result.commit_latencies.record(latency),
+            }
+        }
+        // The client still held this event when the drain ended.
+        if failure.code.is_retryable() {
+            self.add_catch_up(&path, scheduled_time, self.schedule.drain_end);
         }
     }
 
     fn add_deliveries(&mut self, log: &RealmLog, station: usize, receiver: usize) {
-        let apply_times =
-            log.replicas.get(&receiver).map_or(&[][..], |replicas| &replicas.apply_times);
+        let apply_times = log.get_apply_times(receiver);
         let mut latencies =
             self.result.delivery_latencies_by_receiver.remove(&receiver).unwrap_or_default();
         for (receipt, scheduled_time) in self.list_receipts(log) {
             let (number, path) =
                 (receipt.commit_number as usize, [receipt.organization.into(), station, receiver]);
-            let apply_time = apply_times
-                .get(number)
-                .map_or(self.end_time, |time| time.saturating_sub(self.start_time));
+            let apply_time = self.get_run_time(apply_times.get(number).copied());
             self.result.delivery_count +=
                 u64::from(self.schedule.measurement.contains(&apply_time));
             self.add_catch_up(&path, scheduled_time, apply_time);
             if !has_latency_limit(receipt) {
                 continue;
             }
-            let latency = apply_time.saturating_sub(scheduled_time);
-            self.result.delivery_series.record(scheduled_time, latency);
+            self.result
+                .delivery_series
+                .record(scheduled_time, apply_time.saturating_sub(scheduled_time));
             match (
-                self.is_measured(&path, scheduled_time, apply_time),
+                self.measure_latency(&path, scheduled_time, apply_time),
                 self.schedule.is_in_burst(scheduled_time),
             ) {
-                (true, true) => self.result.burst_delivery_latencies.record(latency),
-                (true, false) => latencies.record(latency),
-                (false, _) => {}
+                (Some(latency), true) => self.result.burst_delivery_latencies.record(latency),
+                (Some(latency), false) => latencies.record(latency),
+                (None, _) => {}
             }
         }
         self.result.delivery_latencies_by_receiver.insert(receiver, latencies);
+    }
+
+    /// Measures a subscription like deliveries, so one at the realm's station does not count.
+    fn add_stream(&mut self, log: &RealmLog, stream: &StreamLog) {
+        let (receiver, station) =
+            (stream.organization, log.membership.as_ref().map(|membership| membership.station));
+        let Some(station) = station.filter(|station| *station != receiver) else { return };
+        let apply_times = log.get_apply_times(receiver);
+        for (receipt, scheduled_time) in self.list_receipts(log) {
+            if !has_latency_limit(receipt) || !stream.is_expected(receipt) {
+                continue;
+            }
+            let path = [receipt.organization.into(), station, receiver];
+            let measure =
+                |time| self.measure_steady_latency(&path, scheduled_time, self.get_run_time(time));
+            let apply_time = apply_times.get(receipt.commit_number as usize).copied();
+            if let Some((arrival, delivery)) =
+                measure(stream.find_arrival_time(receipt)).zip(measure(apply_time))
+            {
+                self.result.subscriber_latencies.record(arrival);
+                self.result.subscribed_delivery_latencies.record(delivery);
+            }
+        }
     }
 
     /// Catch-up lasts until every event that was scheduled before a fault ended has been delivered on
@@ -251,15 +310,7 @@ impl Accounting<'_> {
     }
 
     fn add_tally(&mut self, tally: Tally) {
-        for failure in &tally.failed_events {
-            *self.result.failure_counts.entry(failure.code.to_string()).or_default() += 1;
-            let scheduled_time = failure.scheduled_time.saturating_sub(self.start_time);
-            self.add_commit_latency(
-                [failure.organization, failure.station],
-                scheduled_time,
-                self.schedule.drain_end,
-            );
-        }
+        tally.failed_events.iter().for_each(|failure| self.add_failure(failure));
         let latencies: Vec<_> =
             tally.revocations.iter().filter_map(|sample| self.measure_revocation(sample)).collect();
         latencies
@@ -283,8 +334,7 @@ impl Accounting<'_> {
             sample.submit_time.checked_sub(self.start_time)?,
             sample.commit_time.checked_sub(self.start_time)?,
         );
-        self.is_measured(&[sample.organization, sample.station], submit_time, commit_time)
-            .then_some(commit_time - submit_time)
+        self.measure_latency(&[sample.organization, sample.station], submit_time, commit_time)
     }
 }
 
@@ -296,8 +346,20 @@ fn has_latency_limit(receipt: &ReceiptRecord) -> bool {
 mod tests {
     use std::num::NonZeroU64;
 
+    use realmlog_protocol::ErrorCode;
+
     use super::*;
     use crate::model::create_test_model;
+
+    fn create_accounting(model: &Model) -> Accounting<'_> {
+        Accounting {
+            model,
+            schedule: &model.schedule,
+            start_time: 0,
+            end_time: 30_000_000,
+            result: LoadResult::default(),
+        }
+    }
 
     /// In the test model the measurement is from 3 to 23 s, a burst from 8 to 11 s, and the leader of
     /// organization 0 is down from 15 to 19 s. Each event is (scheduled, answered, applied) in milliseconds.
@@ -312,6 +374,7 @@ mod tests {
                 entry_index: 0,
                 organization: 1,
                 event_id_prefix: 0,
+                circle_id_prefix: 0,
                 class: EventClass::Content,
                 scheduled_time: scheduled_ms * 1000,
                 answer_time: NonZeroU64::new(answer_ms * 1000),
@@ -320,13 +383,7 @@ mod tests {
                 log.record_progress(2, 0, u64::from(commit_number) + 1, apply_ms * 1000)
             });
         }
-        let mut accounting = Accounting {
-            model: &model,
-            schedule: &model.schedule,
-            start_time: 0,
-            end_time: 30_000_000,
-            result: LoadResult::default(),
-        };
+        let mut accounting = create_accounting(&model);
         accounting.add_commits(&log, station, false);
         accounting.add_station_faults(&log, station);
         accounting.add_deliveries(&log, station, 2);
@@ -353,6 +410,41 @@ mod tests {
         let result = account_for_events(3, &[(20_000, 20_050, None)]);
         assert_eq!(result.delivery_count, 0);
         assert!(result.delivery_latencies_by_receiver[&2].get_quantile_ms(1.0) >= 10_000.0);
+    }
+
+    #[test]
+    fn crash_excuses_only_the_time_after_its_start() {
+        let result = account_for_events(0, &[(5000, 16_000, None)]);
+        for latencies in [&result.commit_latencies, &result.delivery_latencies_by_receiver[&2]] {
+            assert!((10_000.0..10_100.0).contains(&latencies.get_quantile_ms(0.99)));
+        }
+    }
+
+    #[test]
+    fn event_that_fails_before_a_crash_counts_until_the_end_of_the_drain() {
+        let model = create_test_model(|_| ());
+        let account_for_failure = |scheduled_time, code| {
+            let mut accounting = create_accounting(&model);
+            accounting.add_failure(&FailedEvent {
+                scheduled_time,
+                organization: 1,
+                station: 0,
+                code,
+            });
+            accounting.result
+        };
+        let refused = account_for_failure(14_990_000, ErrorCode::NotRealmMember);
+        assert!(refused.commit_latencies.get_quantile_ms(0.99) >= 15_010.0);
+        assert_eq!(refused.catch_up_duration, 0);
+        let unanswered = account_for_failure(15_500_000, ErrorCode::Timeout);
+        assert_eq!(
+            (unanswered.commit_latencies.get_count(), unanswered.catch_up_duration),
+            (0, 11_000_000)
+        );
+        assert_eq!(
+            account_for_failure(9_000_000, ErrorCode::Timeout).burst_delivery_latencies.get_count(),
+            1
+        );
     }
 
     #[test]

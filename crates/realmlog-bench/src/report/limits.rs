@@ -23,6 +23,7 @@ pub(super) fn list_failed_limits(model: &Model, report: &Report) -> Vec<String> 
             limits.burst_delivery_p99_ms,
             Some(latency.burst_delivery_p99_ms),
         ),
+        ("subscriber_p99_ms", limits.subscriber_p99_ms, Some(latency.subscriber_p99_ms)),
         (
             "revocation_enforcement_ms",
             limits.revocation_enforcement_ms,

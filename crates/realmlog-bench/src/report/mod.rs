@@ -42,6 +42,7 @@ pub struct Report {
     pub violations: Violations,
     /// Nodes that exited, were unreachable or were behind at the end.
     pub node_problems: Vec<String>,
+    pub external_faults: Vec<ObservedFault>,
     pub failure_counts: BTreeMap<String, u64>,
     pub operation_counts: BTreeMap<String, u64>,
     pub model: TrafficProfile,
@@ -61,7 +62,12 @@ pub struct CostFigures {
     pub server_cpu_microseconds_per_event: f64,
     pub server_cores: f64,
     pub generator_cores: f64,
+    pub steal_cores: f64,
+    pub max_host_steal_cores: f64,
     pub max_node_cores: f64,
+    pub busiest_thread_cores: f64,
+    pub busiest_thread_node: String,
+    pub busiest_thread_name: String,
     pub max_node_memory_mib: f64,
     pub max_node_egress_mbit_per_second: f64,
     pub max_node_disk_mib_per_second: f64,
@@ -77,6 +83,10 @@ pub struct LatencyFigures {
     pub delivery_p99_ms: f64,
     pub worst_organization_delivery_p99_ms: f64,
     pub burst_delivery_p99_ms: f64,
+    pub subscription_count: usize,
+    pub subscriber_p50_ms: f64,
+    pub subscriber_p99_ms: f64,
+    pub subscribed_delivery_p99_ms: f64,
     pub revocation_commit_p99_ms: f64,
     pub revocation_enforcement_ms: f64,
     pub max_generator_delay_ms: f64,
@@ -94,6 +104,16 @@ pub struct RecoveryFigures {
     pub join_seconds: Option<f64>,
     /// `None` without a control run.
     pub join_commit_p99_ratio: Option<f64>,
+}
+
+/// A fault that the operator applied. Times are relative to the start of the warmup.
+#[derive(Clone, Debug, Serialize)]
+pub struct ObservedFault {
+    pub kind: FaultKind,
+    pub start_seconds: f64,
+    pub end_seconds: f64,
+    pub host_indexes: Vec<usize>,
+    pub node_count: usize,
 }
 
 /// All events that were scheduled in one interval, those on faulted paths included.
@@ -126,7 +146,15 @@ impl Report {
         });
         let mut counters = BTreeMap::new();
         parts.iter().for_each(|part| results::add_counts(&mut counters, &part.counters));
+        let external_faults = load.external_faults.iter().flatten().map(|fault| ObservedFault {
+            kind: fault.kind,
+            start_seconds: to_seconds(fault.interval.start),
+            end_seconds: to_seconds(fault.interval.end),
+            host_indexes: fault.host_indexes.clone(),
+            node_count: fault.nodes.len(),
+        });
         let mut report = Self {
+            external_faults: external_faults.collect(),
             workload: workload.common.name.clone(),
             size: workload.size.get_name(),
             seed: workload.common.seed,
@@ -202,6 +230,11 @@ impl CostFigures {
         let sum_parts =
             |get_value: fn(&PartResult) -> f64| parts.iter().map(get_value).sum::<f64>();
         let cpu_seconds: f64 = nodes.clone().map(|node| node.cpu_seconds).sum();
+        let get_thread_cores = |node: &NodeUsage| node.busiest_thread.cores;
+        let busiest_node = nodes
+            .clone()
+            .max_by(|left, right| get_thread_cores(left).total_cmp(&get_thread_cores(right)));
+        let busiest_node = busiest_node.cloned().unwrap_or_default();
         Self {
             events_per_second: load.event_count as f64 / seconds,
             deliveries_per_second: load.delivery_count as f64 / seconds,
@@ -216,7 +249,12 @@ impl CostFigures {
             ),
             server_cores: cpu_seconds / seconds,
             generator_cores: sum_parts(|part| part.generator_cpu_seconds) / seconds,
+            steal_cores: sum_parts(|part| part.steal_cores),
+            max_host_steal_cores: parts.iter().map(|part| part.steal_cores).fold(0.0, f64::max),
             max_node_cores: find_maximum(|node| node.cpu_seconds) / seconds,
+            busiest_thread_cores: busiest_node.busiest_thread.cores,
+            busiest_thread_node: busiest_node.name,
+            busiest_thread_name: busiest_node.busiest_thread.name,
             max_node_memory_mib: find_maximum(|node| node.peak_memory_mib),
             max_node_egress_mbit_per_second: find_maximum(|node| node.egress_bytes as f64 * 8e-6)
                 / seconds,
@@ -245,6 +283,10 @@ impl LatencyFigures {
                 .map(|latencies| latencies.get_quantile_ms(0.99))
                 .fold(0.0, f64::max),
             burst_delivery_p99_ms: load.burst_delivery_latencies.get_quantile_ms(0.99),
+            subscription_count: load.subscription_count,
+            subscriber_p50_ms: load.subscriber_latencies.get_quantile_ms(0.5),
+            subscriber_p99_ms: load.subscriber_latencies.get_quantile_ms(0.99),
+            subscribed_delivery_p99_ms: load.subscribed_delivery_latencies.get_quantile_ms(0.99),
             revocation_commit_p99_ms: load.revocation_commit_latencies.get_quantile_ms(0.99),
             revocation_enforcement_ms: load.revocation_enforcement as f64 / 1000.0,
             max_generator_delay_ms: load.max_dispatch_delay as f64 / 1000.0,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{LatencyHistogram, LatencySeries};
 use crate::deployment::NodeUsage;
 use crate::model::Micros;
+use crate::model::schedule::ExternalFault;
 use crate::observer::Violations;
 
 /// What one host measured.
@@ -28,6 +29,8 @@ pub struct PartResult {
     pub evidence_received_count: u64,
     pub evidence_new_count: u64,
     pub generator_cpu_seconds: f64,
+    /// The host's steal time during the measurement, over its duration.
+    pub steal_cores: f64,
 }
 
 /// What the clients of some organizations sent and received. Times are relative to the start of the warmup.
@@ -42,6 +45,10 @@ pub struct LoadResult {
     pub commit_latencies: LatencyHistogram,
     pub delivery_latencies_by_receiver: BTreeMap<usize, LatencyHistogram>,
     pub burst_delivery_latencies: LatencyHistogram,
+    pub subscription_count: usize,
+    /// Until events reached a subscriber, and until the same events reached the subscriber's organization.
+    pub subscriber_latencies: LatencyHistogram,
+    pub subscribed_delivery_latencies: LatencyHistogram,
     /// All latencies, those of faulted paths included.
     pub commit_series: LatencySeries,
     pub delivery_series: LatencySeries,
@@ -52,6 +59,8 @@ pub struct LoadResult {
     /// By `FAULT_INDEX.ORGANIZATION`: the earliest scheduled time and the earliest receipt among the events after a leader crash.
     pub first_events_after_crash: BTreeMap<String, (Micros, Micros)>,
     pub catch_up_duration: Micros,
+    /// `None` without `--external-faults`. Every part has the same.
+    pub external_faults: Option<Vec<ExternalFault>>,
     /// The time that each joining organization took to become current, or `None` if it never did.
     pub join_durations: Vec<Option<Micros>>,
     /// Valid events that committed, and those that did not, by error code.
@@ -78,6 +87,9 @@ impl LoadResult {
         self.commit_latencies.merge(&other.commit_latencies);
         self.delivery_latencies_by_receiver.extend(other.delivery_latencies_by_receiver.clone());
         self.burst_delivery_latencies.merge(&other.burst_delivery_latencies);
+        self.subscription_count += other.subscription_count;
+        self.subscriber_latencies.merge(&other.subscriber_latencies);
+        self.subscribed_delivery_latencies.merge(&other.subscribed_delivery_latencies);
         self.commit_series.merge(&other.commit_series);
         self.delivery_series.merge(&other.delivery_series);
         self.join_commit_series.merge(&other.join_commit_series);
@@ -88,6 +100,7 @@ impl LoadResult {
             .iter()
             .for_each(|(crash, times)| self.record_event_after_crash(crash, *times));
         self.catch_up_duration = self.catch_up_duration.max(other.catch_up_duration);
+        self.external_faults.clone_from(&other.external_faults);
         self.join_durations.extend(&other.join_durations);
         self.valid_commit_count += other.valid_commit_count;
         add_counts(&mut self.failure_counts, &other.failure_counts);

@@ -24,6 +24,14 @@ impl fmt::Display for Report {
         let join_ratio = recovery
             .join_commit_p99_ratio
             .map(|ratio| format!(", commit p99 {ratio:.2} times the control run's"));
+        let subscribers = (latency.subscription_count > 0).then(|| {
+            format!(
+                "p50 {:.1} ms, p99 {:.1} ms; delivery of the same events: p99 {:.1} ms",
+                latency.subscriber_p50_ms,
+                latency.subscriber_p99_ms,
+                latency.subscribed_delivery_p99_ms
+            )
+        });
         let rows = [
             ("Failed limits", self.failed_limits.join(", ")),
             ("Skipped keys", self.skipped_keys.join(", ").escape_debug().to_string()),
@@ -64,6 +72,7 @@ impl fmt::Display for Report {
             ),
             ("Worst receiver", format!("p99 {:.1} ms", latency.worst_organization_delivery_p99_ms)),
             ("Burst delivery", format!("p99 {:.1} ms", latency.burst_delivery_p99_ms)),
+            ("Subscribers", subscribers.unwrap_or_default()),
             (
                 "Revocation",
                 format!(
@@ -105,6 +114,16 @@ impl fmt::Display for Report {
                     cost.max_node_disk_mib_per_second
                 ),
             ),
+            (
+                "Busiest thread",
+                format!(
+                    "{:.2} cores: {} of {}",
+                    cost.busiest_thread_cores,
+                    cost.busiest_thread_name.escape_debug(),
+                    cost.busiest_thread_node.escape_debug()
+                ),
+            ),
+            ("Steal time", format!("{:.2} cores", cost.steal_cores)),
             ("Evidence", format!("{:.2} transfers per node", cost.evidence_transfers_per_node)),
             (
                 "Generator",

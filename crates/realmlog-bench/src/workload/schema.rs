@@ -239,6 +239,10 @@ pub struct Scale {
     pub events_per_second: f64,
     pub server_core_limit: usize,
     pub node_core_limit: usize,
+    #[serde(default)]
+    pub largest_node_core_limits: Vec<usize>,
+    #[serde(default)]
+    pub subscriptions_per_organization: usize,
     pub node_bandwidth_mbit_per_second: f64,
     pub warmup_seconds: f64,
     pub measurement_seconds: f64,
@@ -253,6 +257,13 @@ pub struct Scale {
     pub expected: Expected,
 }
 
+impl Scale {
+    /// Returns the cores of each node of `organization`.
+    pub fn get_node_core_limit(&self, organization: usize) -> usize {
+        self.largest_node_core_limits.get(organization).copied().unwrap_or(self.node_core_limit)
+    }
+}
+
 /// An element of `realm_classes`.
 #[derive(Clone, Debug, Deserialize)]
 pub struct RealmClass {
@@ -264,6 +275,7 @@ pub struct RealmClass {
     pub circle_range: [usize; 2],
     pub max_circle_depth: usize,
     pub history_event_range: [usize; 2],
+    pub station_organization_rank: Option<usize>,
 }
 
 /// An element of `bursts`.
@@ -297,6 +309,7 @@ pub enum FaultKind {
     OrganizationRestart,
     StationMajorityLoss,
     PowerLoss,
+    NodeLoss,
     SlowDisk,
     SlowReceiver,
     Partition,
@@ -318,6 +331,11 @@ impl FaultKind {
     pub fn is_supported(self) -> bool {
         self != Self::Unknown
     }
+
+    /// Returns whether `--external-faults` leaves this kind to the operator.
+    pub fn can_be_external(self) -> bool {
+        matches!(self, Self::NodeLoss | Self::Partition)
+    }
 }
 
 /// The `limits` table of a size.
@@ -327,6 +345,8 @@ pub struct Limits {
     pub delivery_p99_ms: f64,
     pub worst_organization_delivery_p99_ms: f64,
     pub burst_delivery_p99_ms: f64,
+    #[serde(default)]
+    pub subscriber_p99_ms: f64,
     pub revocation_enforcement_ms: f64,
     pub failover_seconds: f64,
     pub catch_up_seconds: f64,
@@ -343,6 +363,7 @@ pub struct Expected {
     pub deliveries_per_second: Option<f64>,
     pub mean_body_bytes: Option<f64>,
     pub busiest_organization_event_fraction: Option<f64>,
+    pub busiest_station_event_fraction: Option<f64>,
 }
 
 /// Returns the workload file's spelling of a unit enum variant, such as `leader_crash`.

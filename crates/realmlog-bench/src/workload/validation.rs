@@ -14,6 +14,7 @@ const SECONDS: RangeInclusive<f64> = 0.0..=86_400.0;
 const DELAY_MS: RangeInclusive<f64> = 0.0..=10_000.0;
 const FRACTION_SUM_TOLERANCE: f64 = 0.011;
 const MAX_ORGANIZATIONS: usize = 10_000;
+const MAX_NODE_CORES: usize = 1024;
 const MAX_COUNT: usize = 10_000_000;
 const MAX_EVENT_COUNT: usize = 1_000_000_000;
 const MAX_BODY_BYTES: f64 = 1_048_576.0;
@@ -120,9 +121,18 @@ pub(super) fn validate_scale(scale: &Scale) -> Result<()> {
         ("agent_count", scale.agent_count, 0..=MAX_COUNT),
         ("realm_count", scale.realm_count, 1..=MAX_COUNT),
         ("server_core_limit", scale.server_core_limit, 1..=MAX_COUNT),
-        ("node_core_limit", scale.node_core_limit, 1..=1024),
+        ("node_core_limit", scale.node_core_limit, 1..=MAX_NODE_CORES),
+        ("subscriptions_per_organization", scale.subscriptions_per_organization, 0..=4096),
+        (
+            "the length of largest_node_core_limits",
+            scale.largest_node_core_limits.len(),
+            0..=scale.organization_count,
+        ),
     ] {
         check_range(key, value, range)?;
+    }
+    for (index, limit) in scale.largest_node_core_limits.iter().enumerate() {
+        check_range(&format!("largest_node_core_limits.{index}"), *limit, 1..=MAX_NODE_CORES)?;
     }
     for (key, value, range) in [
         ("events_per_second", scale.events_per_second, 0.001..=1e8),
@@ -169,6 +179,9 @@ fn validate_class(class: &RealmClass, scale: &Scale) -> Result<()> {
         class.max_circle_depth,
         usize::from(class.circle_range[1] > 0)..=16,
     )?;
+    if let Some(rank) = class.station_organization_rank {
+        check_range("station_organization_rank", rank, 1..=scale.organization_count)?;
+    }
     for (key, [low, high], range) in [
         ("organization_range", class.organization_range, 1..=scale.organization_count),
         ("member_range", class.member_range, 1..=100_000),

@@ -37,13 +37,14 @@ async fn workload_with_churn_invalid_events_and_faults_passes() {
         (0.4, "mass_key_rotation", "all", 10),
         (0.6, "server_join", "class:largest", 1),
         (1.0, "leader_crash", "organization_rank:1", 1),
+        (1.5, "node_loss", "organization_rank:3", 1),
         (2.0, "partition", "organization_rank:2", 1),
     ];
     let (cli, faults) = (Cli::new(), format!("faults = [{}]", faults.map(format_fault).join(",")));
     fs::write(cli.directory().join("workload.toml"), WORKLOAD.replace("faults = []", &faults))
         .unwrap();
 
-    let report = cli.run_json("bench run workload.toml --size small --plot latency.svg").await;
+    let report = cli.run_json("bench run workload.toml --size small --subscriptions 3 --largest-cores 3 --plot latency.svg").await;
     let operations = [
         "agent_revocation",
         "realm_member_remove",
@@ -57,6 +58,10 @@ async fn workload_with_churn_invalid_events_and_faults_passes() {
         report["join_seconds"].as_f64() > Some(0.0)
             && report["failover_seconds"].as_f64() > Some(0.0)
     );
+    assert_eq!(report["subscription_count"], 9);
+    assert!(report["subscriber_p50_ms"].as_f64() >= Some(20.0), "the link delay is missing");
+    assert!(report["busiest_thread_cores"].as_f64() > Some(0.0));
+    assert!(report["steal_cores"].as_f64() >= Some(0.0));
     assert_eq!(
         fs::read_dir(cli.directory()).unwrap().count(),
         2,
@@ -83,12 +88,18 @@ async fn parts_on_a_host_list_merge_into_one_report() {
     fs::write(cli.directory().join("workload.toml"), WORKLOAD).unwrap();
 
     let run_part = async |index: usize| {
-        cli.run_json(&format!("bench part workload.toml --hosts hosts.txt --host-index {index} --key-seed 7 --output {index}.json")).await
+        cli.run_json(&format!("bench part workload.toml --hosts hosts.txt --host-index {index} --key-seed 7 --external-faults --subscriptions 2 --output {index}.json")).await
     };
     tokio::join!(run_part(0), run_part(1), run_part(2), run_part(3));
-    let report = cli.run_json("bench merge workload.toml 0.json 1.json 2.json 3.json").await;
+    let report = cli
+        .run_json("bench merge workload.toml --subscriptions 2 0.json 1.json 2.json 3.json")
+        .await;
     assert_passed(&report, &["realm_creation", "circle_member_change", "read_by_member"]);
     assert_eq!(report["nodes"].as_array().unwrap().len(), 9);
     assert!(report["delivery_p50_ms"].as_f64() >= Some(20.0), "the link delay was not applied");
-    cli.assert_failure("bench merge workload.toml 0.json 1.json 2.json", "result is missing").await;
+    cli.assert_failure(
+        "bench merge workload.toml --subscriptions 2 0.json 1.json 2.json",
+        "result is missing",
+    )
+    .await;
 }
