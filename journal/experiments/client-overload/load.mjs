@@ -27,7 +27,7 @@ async function postInLoop() {
   while (getTime() < rates.length) await postMessage(getTime());
 }
 
-if (rates[0] === 0) await Promise.all(Array.from({ length: 2000 }, postInLoop));
+if (rates[0] === 0) await Promise.all(Array.from({ length: 4000 }, postInLoop));
 for (let tick = 0; tick < 100 * rates.length; tick++) {
   const delayMs = tick * 10 - getTime() * 1000;
   // Yielding at every late tick would slow the arrivals to the SDK's pace.

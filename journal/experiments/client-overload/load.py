@@ -29,7 +29,7 @@ async def main(rates: list[int]) -> None:
                 await post_message(now)
 
         if rates[0] == 0:
-            await asyncio.gather(*(post_in_loop() for _ in range(2000)))
+            await asyncio.gather(*(post_in_loop() for _ in range(4000)))
         for tick in range(100 * len(rates)):
             # Yielding at every late tick would slow the arrivals to the SDK's pace.
             if (delay := start + tick / 100 - time.monotonic()) > 0 or tick % 20 == 0:

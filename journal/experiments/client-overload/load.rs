@@ -30,7 +30,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
     };
     let (mut tasks, seconds) = (JoinSet::new(), rates.len() as u64);
-    for _ in 0..if rates[0] == 0 { 2_000 } else { 0 } {
+    for _ in 0..if rates[0] == 0 { 4_000 } else { 0 } {
         let post_message = post_message.clone();
         tasks.spawn(async move {
             while start.elapsed().as_secs() < seconds {

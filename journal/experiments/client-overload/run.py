@@ -1,7 +1,7 @@
 """Overloads a small node through one SDK. Usage: run.py BINARY BUSY_COUNT FACTORS COMMAND...
 
 The node has one core, which it shares with BUSY_COUNT busy loops. COMMAND gets a JSON list with
-the rate of each second; zeros mean 2,000 closed-loop writers, which measure the capacity.
+the rate of each second; zeros mean 4,000 closed-loop writers, which measure the capacity.
 """
 
 import json

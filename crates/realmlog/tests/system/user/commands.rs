@@ -238,3 +238,14 @@ async fn lines_from_an_open_pipe_are_posted_as_they_arrive() {
 
     assert_eq!(child.wait_with_output().await.unwrap().stdout, b"committed 2 messages\n");
 }
+
+#[tokio::test]
+async fn write_needs_a_version_if_reads_cannot_be_remembered() {
+    let project = Project::start(1).await;
+    let cli = project.create_cli();
+    fs::write(cli.directory().join("record-versions"), "not a directory").unwrap();
+    cli.run_json("record put shared key first --expect absent").await;
+    cli.run_json("record get shared key").await;
+    assert_exit_status(&cli, "record put shared key second", 2, "invalid_request").await;
+    cli.run_json("record put shared key second --expect any").await;
+}
