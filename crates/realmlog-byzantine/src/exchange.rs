@@ -120,6 +120,7 @@ impl Exchange {
                 self.serve_segment(item).map_or(Response::NotFound, Response::Revocations)
             }
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
+            Request::TenureEnd(_) => Response::NotFound,
         };
         self.requests.push(request);
         Ok(encode(&response))

@@ -1,6 +1,7 @@
 //! Applies the directory's judgment of station keys to certificates.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use realmlog_core::{VerifiedRun, VerifiedStation};
@@ -9,6 +10,12 @@ use realmlog_protocol::{EvidenceId, KeyEpoch, KeyLineage, KeyStanding, Organizat
 use realmlog_transport::{Directory, Link};
 
 use crate::context::Context;
+use crate::intake::Route;
+
+/// A station publishes a new key before it signs with it, and its link can fail.
+const REFRESH_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// With a doubling delay, the attempts span about an hour.
+const MAX_REFRESH_ATTEMPTS: u32 = 12;
 
 pub(crate) struct KeyEpochs(pub Arc<Directory>);
 
@@ -39,6 +46,17 @@ impl KeyEpochs {
 }
 
 impl Context {
+    /// Returns whether a certificate of `certifier` vouches for the commits before its own. A
+    /// recovery needs only what its own station has certified.
+    pub fn covers_history(&self, route: Route, certifier: &VerifiedStation) -> bool {
+        let Route::Recovery { min_key_epoch } = route else {
+            return !self.key_epochs.is_retired(certifier);
+        };
+        certifier.organization == self.organization
+            && certifier.key_epoch >= min_key_epoch
+            && !self.key_epochs.is_conflicting(certifier)
+    }
+
     /// Retires the keys that `station` supersedes, and closes their sessions.
     pub fn observe_key_epoch(&self, station: &VerifiedStation) {
         self.transport.observe_key(station.get_lineage());
@@ -63,18 +81,33 @@ impl Context {
                 && self.transport.get_session(Link::Organization(station)).is_some()
                 && refreshed_epochs.insert(station, key_epoch) != Some(key_epoch)
             {
-                self.spawn_task(self.clone().refresh_certificates(station));
+                self.spawn_task(self.clone().refresh_certificates(station, key_epoch));
             }
         }
     }
 
-    async fn refresh_certificates(self: Arc<Self>, station: OrganizationId) {
+    /// Ends early once `key_epoch` is retired, because the next epoch has a task of its own.
+    async fn refresh_certificates(self: Arc<Self>, station: OrganizationId, key_epoch: KeyEpoch) {
         let link = Link::Organization(station);
-        for head in self.list_mirrored_heads(&station) {
-            if !self.has_current_certificate(&head)
-                && let Err(error) = self.compare_commit(head.realm, link, head.number).await
-            {
-                tracing::debug!(realm = %head.realm, %error, "cannot refresh a certificate");
+        for attempt in 0..MAX_REFRESH_ATTEMPTS {
+            let mut is_complete = true;
+            for head in self.list_mirrored_heads(&station) {
+                if self.has_current_certificate(&head) {
+                    continue;
+                }
+                is_complete = false;
+                if let Err(error) = self.compare_commit(head.realm, link, head.number).await {
+                    tracing::debug!(realm = %head.realm, %error, "cannot refresh a certificate");
+                }
+            }
+            if is_complete {
+                return;
+            }
+            tokio::time::sleep(REFRESH_RETRY_DELAY * (1 << attempt)).await;
+            let directory = self.transport.directory();
+            let record = directory.get_organization(&station);
+            if record.is_none_or(|record| directory.get_required_key_epoch(&record) != key_epoch) {
+                return;
             }
         }
     }

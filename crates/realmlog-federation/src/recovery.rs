@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_core::{RealmState, SignaturePolicy, Verifier};
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::{Context, build_variant_error};
@@ -111,11 +111,34 @@ impl Context {
         heads
     }
 
+    /// Returns the lowest key epoch that can have certified a commit after the governed head: that
+    /// of the last own admission before it.
+    fn find_min_key_epoch(&self, realm: &RealmId) -> KeyEpoch {
+        let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
+        let frontier = self.ledgers.governed.read_state(realm, read_frontier).flatten();
+        let key = frontier
+            .and_then(|frontier| self.load_station(&frontier.checkpoint.station_certificate));
+        let key = key.filter(|key| !self.key_epochs.is_conflicting(key));
+        key.map_or_else(KeyEpoch::default, |key| key.key_epoch)
+    }
+
     async fn recover_realm(self: Arc<Self>, link: Link, realm: RealmId, number: u64) -> Result<()> {
         if self.ledgers.governed.get_head(&realm).is_some_and(|head| head.number >= number) {
             return Ok(());
         }
-        self.pull_commits(realm, Origin { link, route: Route::Recovery }, number).await?;
+        let min_key_epoch = self.find_min_key_epoch(&realm);
+        let origin = Origin { link, route: Route::Recovery { min_key_epoch } };
+        loop {
+            match self.pull_commits(realm, origin, number).await {
+                Err(FederationError::RetiredKey) => {}
+                result => break result?,
+            }
+            match self.pull_retired_commits(realm, origin, number).await {
+                // This station has certified none of the remaining commits, so it has not lost them.
+                Err(FederationError::RetiredKey) => break,
+                result => result?,
+            }
+        }
         match self.repair_bodies(realm, vec![link]).await {
             // Other peers hold the bodies of the circles that this one is not in.
             Err(FederationError::BodiesUnavailable { .. }) => Ok(()),

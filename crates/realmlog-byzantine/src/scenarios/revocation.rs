@@ -76,7 +76,7 @@ pub async fn check_station_cannot_ignore_revocation(harness: &Harness, seed: u64
     let mut subscription = agent.subscribe(fixture.realm.id, EventQuery::default());
     subscription.next_event().await?;
 
-    person.revoke_single_grant(credential.grant_id()).await?;
+    person.revoke_grant(credential.grant_id()).await?;
     let late = sign_post(&agent, &fixture);
     for organization in [home, member] {
         let connection = organization.connect()?;
@@ -105,7 +105,14 @@ pub async fn check_station_cannot_ignore_revocation(harness: &Harness, seed: u64
     // No other scenario revokes a grant of `home`, so this is its whole revocation log.
     let (organization, grant) = (home.id(), credential.grant_id());
     let revocation = RevocationEntry { organization, count: 1, previous: EvidenceId::ZERO, grant };
-    fixture.owner_organization.publish_evidence(vec![EvidenceObject::Revocation(revocation)]);
+    let agent_revocation = RevocationEntry {
+        organization,
+        count: 2,
+        previous: EvidenceObject::Revocation(revocation).compute_id(),
+        grant: credential.grant().agent.to_revocation_id(),
+    };
+    let log = [revocation, agent_revocation].map(EvidenceObject::Revocation);
+    fixture.owner_organization.publish_evidence(log.into());
     let later_entry = obtain_admission(&station, &person, &fixture).await?;
     fixture.commit_entry(later_entry).await?;
     for organization in [home, member] {

@@ -15,6 +15,8 @@ use crate::history::{Answer, Time};
 pub(super) const CONTENT_MARKER: &str = "fault check message ";
 /// The serial number has this many hexadecimal digits.
 const SERIAL_NUMBER_LENGTH: usize = 16;
+/// Gives the shortest message 100 bytes.
+const MIN_PADDING_LENGTH: usize = 64;
 const MAX_RECENT_POSTS: usize = 400;
 
 /// Parses the serial number that follows [`CONTENT_MARKER`] at the start of `content`.
@@ -91,7 +93,8 @@ impl MessageTable {
 
 impl Workload {
     pub(super) fn add_message_body(&self, draft: EventDraft, padding_length: usize) -> EventDraft {
-        let (number, padding) = (rand::random::<u64>(), ".".repeat(padding_length));
+        let (number, padding) =
+            (rand::random::<u64>(), ".".repeat(MIN_PADDING_LENGTH + padding_length));
         let content = format!("{CONTENT_MARKER}{number:0SERIAL_NUMBER_LENGTH$x}{padding}");
         let draft = draft.with_body(content.clone().into_bytes(), content.as_bytes());
         EventDraft { serial_number: Some(number), ..draft }

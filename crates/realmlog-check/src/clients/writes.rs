@@ -38,7 +38,7 @@ impl Workload {
         EventDraft::new(realm.id, realm.circles[depth], self.get_confirmed_head(realm.id), action)
     }
 
-    /// Drafts a post of about 40 bytes plus `padding_length`.
+    /// Drafts a post of about 100 bytes plus `padding_length`.
     pub fn draft_post(&self, realm: &Realm, depth: usize, padding_length: usize) -> EventDraft {
         self.add_message_body(self.draft_event(realm, depth, Action::MessagePost), padding_length)
     }

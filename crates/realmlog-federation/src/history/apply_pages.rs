@@ -9,7 +9,7 @@ use tokio::sync::mpsc::Receiver;
 use super::budgets::Reservation;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::intake::{Route, VerifiedDelivery};
+use crate::intake::VerifiedDelivery;
 use crate::workers::run_by_size;
 
 /// A page that has passed [`Context::check_page_keys`].
@@ -19,13 +19,9 @@ pub(super) struct ReadyPage {
 }
 
 impl Context {
-    /// Fails if `page` relies on a retired key. A recovery takes those, but no conflicting one.
+    /// Fails if `page` relies on a retired key.
     pub(super) fn check_page_keys(&self, page: &VerifiedDelivery) -> Result<()> {
-        let is_refused = match page.origin.route {
-            Route::Recovery => self.key_epochs.has_conflicting_certifier(&page.run),
-            _ => self.relies_on_retired_key(page),
-        };
-        if is_refused { Err(FederationError::RetiredKey) } else { Ok(()) }
+        if self.relies_on_retired_key(page) { Err(FederationError::RetiredKey) } else { Ok(()) }
     }
 
     /// Fails unless the mirror then holds `page`.

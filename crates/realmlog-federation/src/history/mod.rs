@@ -7,6 +7,7 @@ mod page_plan;
 mod pull;
 mod retired;
 mod serve;
+mod tenure_ends;
 
 pub(crate) use budgets::PageBudgets;
 pub(crate) use catch_up::CatchUp;

@@ -3,20 +3,21 @@
 //!
 //! Such commits never extend the mirror by themselves. A dry run first reduces the source's log in
 //! memory, from the mirror's head, until it reaches a valid commit under a current key, which hashes
-//! all earlier ones. Only then are the same pages fetched again and applied.
+//! all earlier ones. Each former station on the way can [disown its transfer](super::tenure_ends).
+//! Only then are the same pages fetched again and applied.
 
 use std::sync::Arc;
 
 use realmlog_core::{
-    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
+    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, VerifiedStation,
+    WindowHistory,
 };
 use realmlog_protocol::{EventId, Hash, RealmId};
-use realmlog_transport::Link;
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{MAX_PAGE_BYTES, PageRequest};
+use crate::wire::{MAX_PAGE_BYTES, PageRequest, TenureEnd};
 
 /// The mirror's commits before `first_number`, followed by commits that are only in memory.
 struct DryRun {
@@ -25,6 +26,8 @@ struct DryRun {
     first_number: u64,
     /// Numbers its commits from 0.
     window: WindowHistory,
+    /// The transfers that retired keys have certified, each with that key.
+    retired_transfers: Vec<(TenureEnd, Arc<VerifiedStation>)>,
 }
 
 impl DryRun {
@@ -38,6 +41,7 @@ impl DryRun {
     }
 
     fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
+        let tenure = state.get_settings().map_or(0, |settings| settings.tenure);
         let mut loaded_ids = Vec::new();
         while let Err(error) = state.apply_commit(commit, &*self) {
             match error {
@@ -51,6 +55,14 @@ impl DryRun {
         }
         if let Some(head) = state.get_head() {
             self.window.append_commit(commit, head);
+        }
+        if state.needs_handoff()
+            && let Some(certifier) = commit.get_certifier()
+            && self.context.key_epochs.is_retired(certifier)
+        {
+            let (commit_number, commit_hash) = (commit.get_header().number, commit.get_hash());
+            let end = TenureEnd { realm: self.realm, tenure, commit_number, commit_hash };
+            self.retired_transfers.push((end, certifier.clone()));
         }
         Ok(())
     }
@@ -73,13 +85,14 @@ impl History for DryRun {
 
 impl Context {
     /// Pulls the commits of retired keys from `source`, if a commit up to `last_number` covers them.
-    pub(super) async fn pull_retired_commits(
+    pub async fn pull_retired_commits(
         self: &Arc<Self>,
         realm: RealmId,
-        source: Link,
+        source: Origin,
         last_number: u64,
     ) -> Result<()> {
-        let origin = Origin { link: source, route: Route::CoveredHistory };
+        let route = Route::CoveredHistory { is_recovery: source.route.is_recovery() };
+        let origin = Origin { route, ..source };
         for (request, expected_hash) in self.find_covered_pages(realm, source, last_number).await? {
             let page = self.clone().fetch_page(origin, request).await?;
             if page.run.commits.last().map(VerifiedCommit::get_hash) != Some(expected_hash) {
@@ -92,11 +105,11 @@ impl Context {
     }
 
     /// Returns the request and last commit hash of each page from the mirror's head through the
-    /// first page under a current key.
+    /// first page whose key covers the history.
     async fn find_covered_pages(
         self: &Arc<Self>,
         realm: RealmId,
-        source: Link,
+        source: Origin,
         last_number: u64,
     ) -> Result<Vec<(PageRequest, Hash)>> {
         let mirror = self.ledgers.mirror.clone();
@@ -104,17 +117,23 @@ impl Context {
         let state = self.workers.run_job(true, copy_state).await;
         let mut state = state.unwrap_or_else(|| RealmState::new(realm));
         let first_number = state.get_head().map_or(0, |head| head.header.number + 1);
-        let mut dry_run =
-            DryRun { context: self.clone(), realm, first_number, window: WindowHistory::default() };
+        let mut dry_run = DryRun {
+            context: self.clone(),
+            realm,
+            first_number,
+            window: WindowHistory::default(),
+            retired_transfers: Vec::new(),
+        };
         let mut request =
             PageRequest { realm, first_number, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
         let mut pages = Vec::new();
         while request.first_number <= last_number {
-            let page = self.clone().fetch_page(source.into(), request).await?;
+            let page = self.clone().fetch_page(source, request).await?;
             if self.key_epochs.has_conflicting_certifier(&page.run) {
                 // Its transfer could name any organization as the one whose key covers the page.
                 let number = request.first_number;
-                let message = format!("the page at commit {number} has a conflicting lineage");
+                let message =
+                    format!("the page at commit {number} has a retired root's conflicting lineage");
                 return Err(FederationError::InvalidResponse(message));
             }
             let (end_number, commits) = (page.get_last_number(), page.run.commits);
@@ -127,7 +146,13 @@ impl Context {
                 Ok((dry_run, state))
             };
             (dry_run, state) = self.workers.run_job(true, apply_commits).await?;
-            if !self.key_epochs.is_retired(&page.run.certifier) {
+            if self.covers_history(source.route, &page.run.certifier) {
+                // The own station has checked every tenure before its own.
+                if page.run.certifier.organization != self.organization {
+                    for (end, certifier) in dry_run.retired_transfers {
+                        self.confirm_tenure_end(end, &certifier).await?;
+                    }
+                }
                 return Ok(pages);
             }
             request.first_number = end_number + 1;

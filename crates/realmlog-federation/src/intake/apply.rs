@@ -42,7 +42,7 @@ impl Context {
     /// Returns false for a stopped realm and for one that the own station governs. A sibling may
     /// still supply the commits before a quarantine.
     pub fn is_accepting_commits(&self, realm: &RealmId, origin: Origin) -> bool {
-        if origin.route == Route::Recovery
+        if origin.route.is_recovery()
             || self.get_link_organization(origin.link) == self.organization
         {
             return self.policy.get_condition(realm).is_none();
@@ -165,7 +165,7 @@ impl Context {
 
     /// Returns whether `delivery` would extend the mirror on the word of a retired key.
     pub fn relies_on_retired_key(&self, delivery: &VerifiedDelivery) -> bool {
-        if matches!(delivery.origin.route, Route::Recovery | Route::CoveredHistory)
+        if matches!(delivery.origin.route, Route::CoveredHistory { .. })
             || self.select_signature_policy(delivery.origin) == SignaturePolicy::Trusted
         {
             return false;
@@ -178,7 +178,11 @@ impl Context {
         });
         let mut certifiers =
             unapplied.filter_map(|pair| pair[0].get_certifier()).chain([&delivery.run.certifier]);
-        certifiers.any(|certifier| self.key_epochs.is_retired(certifier))
+        certifiers.any(|certifier| {
+            !self.covers_history(delivery.origin.route, certifier)
+                && (certifier.organization == self.organization
+                    || self.key_epochs.is_retired(certifier))
+        })
     }
 
     fn is_admissible(&self, delivery: &VerifiedDelivery, next_number: u64) -> bool {

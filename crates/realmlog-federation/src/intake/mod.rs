@@ -16,7 +16,7 @@ mod verify;
 pub(crate) use live::LiveRuns;
 pub(crate) use queue::{IntakeQueue, PushedData};
 use realmlog_core::VerifiedRun;
-use realmlog_protocol::{Body, RealmId};
+use realmlog_protocol::{Body, KeyEpoch, RealmId};
 use realmlog_transport::Link;
 pub(crate) use reorder::ReorderBuffer;
 
@@ -41,10 +41,17 @@ pub(crate) enum Route {
     Log,
     /// Part of a misbehaviour proof, so not even a sibling vouches for its signatures.
     Proof,
-    /// A restored station fetches its own commits, which an earlier key epoch certified.
-    Recovery,
-    /// Commits of a retired key that a valid later commit under a current key is known to hash.
-    CoveredHistory,
+    /// A restored station fetches its own commits. Its keys from `min_key_epoch` on may have
+    /// certified them, although they are retired.
+    Recovery { min_key_epoch: KeyEpoch },
+    /// Commits of a retired key that a valid later commit under an accepted key is known to hash.
+    CoveredHistory { is_recovery: bool },
+}
+
+impl Route {
+    pub fn is_recovery(self) -> bool {
+        matches!(self, Self::Recovery { .. } | Self::CoveredHistory { is_recovery: true })
+    }
 }
 
 impl From<Link> for Origin {

@@ -98,9 +98,13 @@ impl Context {
                 false => Err(FederationError::RetiredKey),
             };
         }
-        let is_past = self.is_past_resume(&resumption)?
-            && timeout(CONFIRMATION_TIMEOUT, self.confirm_head(&resumption)).await != Ok(true);
-        self.store_resumption(resumption, is_past)
+        if !self.is_past_resume(&resumption)?
+            || timeout(CONFIRMATION_TIMEOUT, self.confirm_head(&resumption)).await == Ok(true)
+        {
+            return self.store_resumption(resumption, false);
+        }
+        // The mirror has kept advancing, possibly into the next station's tenure.
+        self.apply_resume(resumption.resume)
     }
 
     /// Also returns the standing of the root that signed `resume`.

@@ -172,6 +172,8 @@ pub enum Request {
     MirroredHeads,
     /// Asks for a revocation entry and its ancestors, [`MAX_SEGMENT_LENGTH`] at most.
     Revocations(EvidenceRequest),
+    /// Asks a former station whether it made a transfer. Builds before 0.2.0 do not answer.
+    TenureEnd(TenureEnd),
 }
 
 impl Request {
@@ -212,6 +214,15 @@ impl PageRequest {
     }
 }
 
+/// The commit whose transfer ends a tenure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TenureEnd {
+    pub realm: RealmId,
+    pub tenure: u32,
+    pub commit_number: u64,
+    pub commit_hash: Hash,
+}
+
 /// A commit of a realm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct CommitReference {
@@ -246,6 +257,8 @@ pub enum Response {
     Unavailable,
     /// Ends with the requested entry.
     Revocations(RevocationSegment),
+    /// Whether the node's log holds that commit. It is false if the log contradicts it.
+    TenureEnd { is_genuine: bool },
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

@@ -4,8 +4,10 @@ use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_federation::RealmCondition;
 use realmlog_federation::wire::{CertifiedHeaders, Message};
 use realmlog_protocol::{CommitHeader, CommitRun, Hash, Resume, Signable, Signed};
+use realmlog_transport::Link;
 
 use crate::support::{Consortium, wait_until};
+use crate::tenures::{append_transfer, import_runs};
 
 /// Rotates the root of organization 0, and gives every node its new entry.
 fn rotate_root(consortium: &mut Consortium) {
@@ -145,4 +147,73 @@ async fn recovery_takes_no_commit_of_a_conflicting_lineage() {
         station.ledgers.mirror.get_head(&realm.id).map(|head| head.commit_hash),
         Some(realm.get_head().hash)
     );
+}
+
+#[tokio::test]
+async fn member_that_knows_neither_of_two_rotations_quarantines_their_fork() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let realm = consortium.create_realm(0, &[1, 2]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.connect_all(&[1, 2]).await;
+    let member = consortium.get_gateway(1);
+
+    for (seed, rotation_count) in [(8, 2), (9, 1)] {
+        let (keys, mut fork) =
+            (consortium.get_keys(0).fork_lineage(seed, rotation_count), realm.clone());
+        fork.time += seed;
+        consortium.append_posts(&mut fork, 0, 1);
+        member.store_evidence(&keys.evidence);
+        consortium.send_run(2, 1, &fork.take_run(&keys)).await;
+        let number = Some(fork.get_head().header.number);
+        wait_until("the member has that position", || member.get_head_number(&realm) == number)
+            .await;
+    }
+
+    wait_until("the member quarantines the realm", || {
+        matches!(member.get_condition(&realm), Some(RealmCondition::Quarantined { .. }))
+    })
+    .await;
+    assert_eq!(member.federation.list_proofs().len(), 1);
+}
+
+#[tokio::test]
+async fn pending_resume_of_a_former_station_stops_nothing_after_its_successors_first_commit() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut control_realm = consortium.create_realm(0, &[1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 1);
+    let mut keys = owner.keys.clone();
+    keys.rotate_station_key();
+    let resumes =
+        [&realm, &control_realm].map(|realm| sign_resume(realm, realm.get_head().hash, &keys));
+    append_transfer(&consortium, &mut realm, 2, 1);
+    let first_tenure = consortium.commit_at_station(&mut realm, 0);
+    consortium.commit_posts(&mut control_realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.wait_for_head(&control_realm, &[1]).await;
+    consortium.connect_all(&[0, 1, 2]).await;
+
+    // The member is past both, and the station never certifies a head with the new key.
+    let former_link = Link::Organization(keys.id);
+    for resume in resumes {
+        send_resume(&consortium, resume, &keys).await;
+    }
+    let member = consortium.get_gateway(1);
+    wait_until("the member has verified a Resume", || {
+        member.transport.get_session(former_link).is_none()
+    })
+    .await;
+    realm.handoff = Some(first_tenure.certificate.clone());
+    import_runs(&consortium, 2, vec![first_tenure]);
+    consortium.append_posts(&mut realm, 0, 1);
+    consortium.commit_at_station(&mut realm, 2);
+    consortium.wait_for_head(&realm, &[1]).await;
+    wait_until("the later Resume has timed out", || {
+        matches!(member.get_condition(&control_realm), Some(RealmCondition::Diverged { .. }))
+    })
+    .await;
+
+    assert_eq!(member.get_condition(&realm), None);
 }

@@ -8,7 +8,7 @@ use realmlog_protocol::{Action, CertifiedRun, CircleId, Signable, Transfer};
 
 use crate::support::{Consortium, Organization, build_large_body, wait_until};
 
-fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>) {
+pub fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>) {
     let node = consortium.get_gateway(station);
     consortium
         .organizations
@@ -28,7 +28,7 @@ fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>)
 }
 
 /// Appends a transfer to organization `to`, signed by the person of organization 0.
-fn append_transfer(consortium: &Consortium, realm: &mut TestRealm, to: usize, tenure: u32) {
+pub fn append_transfer(consortium: &Consortium, realm: &mut TestRealm, to: usize, tenure: u32) {
     let (station, root) = (consortium.get_keys(to).id, realm.get_root_circle());
     let hash = Transfer::hash_acceptance(realm.id, station, tenure);
     let transfer =
@@ -37,7 +37,7 @@ fn append_transfer(consortium: &Consortium, realm: &mut TestRealm, to: usize, te
 }
 
 /// Rotates the key of organization `index`, and waits until organization `observer` knows that.
-async fn rotate_key(consortium: &mut Consortium, index: usize, observer: usize) {
+pub async fn rotate_key(consortium: &mut Consortium, index: usize, observer: usize) {
     let Organization { keys, nodes, .. } = &mut consortium.organizations[index];
     keys.rotate_station_key();
     nodes[0].transport.replace_identity(keys.identity.clone(), keys.station_key.clone()).unwrap();

@@ -117,7 +117,7 @@ impl Context {
             PullRoute::Bulk(source) => self.pull_from_nodes(realm, source, last_number).await,
             PullRoute::Direct(source) => self.pull_commits(realm, source.into(), last_number).await,
             PullRoute::Retired(source) => {
-                self.pull_retired_commits(realm, source, last_number).await
+                self.pull_retired_commits(realm, source.into(), last_number).await
             }
         };
         let Err(error) = result else { return Ok(()) };

@@ -24,6 +24,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long a source that is not authoritative may pull. It doubles with each round without progress.
 const MIN_PULL_DURATION: Duration = Duration::from_secs(2);
 const MAX_PULL_DURATION: Duration = Duration::from_secs(32);
+/// A dry run that is cancelled leaves nothing behind, so each such timeout doubles the time for the
+/// next one from any source, at most this often.
+const MAX_DRY_RUN_DOUBLINGS: u32 = 9;
 /// How often a claim about an unknown realm is retried after its source has refused it.
 const MAX_UNKNOWN_REALM_FAILURES: u32 = 6;
 /// A gap of more events than this is pulled on a bulk connection, from a follower if possible.
@@ -170,6 +173,7 @@ struct Round {
     routes: VecDeque<PullRoute>,
     /// How the claimant's last pull failed.
     failure_kind: FailureKind,
+    has_dry_run_timeout: bool,
 }
 
 #[derive(Debug)]
@@ -188,6 +192,7 @@ pub(super) struct CatchUpMachine {
     round: Option<Round>,
     pull: Option<Pull>,
     last_error: Option<String>,
+    dry_run_timeout_count: u32,
 }
 
 impl CatchUpMachine {
@@ -276,7 +281,7 @@ impl CatchUpMachine {
             }
         };
         if self.claims.is_empty() && self.pull.is_none() && self.lagging_since.take().is_some() {
-            self.last_error = None;
+            (self.last_error, self.dry_run_timeout_count) = (None, 0);
             actions.push(Action::DiscardBufferedRuns);
         }
 
@@ -317,6 +322,14 @@ impl CatchUpMachine {
                 if self.claims.iter().any(is_better) {
                     round.routes.clear();
                     now
+                } else if matches!(pull.route, PullRoute::Retired(_))
+                    && !self.claims.iter().any(|other| observation.is_authoritative(other.source))
+                {
+                    let doubling_count = self.dry_run_timeout_count.min(MAX_DRY_RUN_DOUBLINGS);
+                    let deadline = pull.started_at + MIN_PULL_DURATION * (1 << doubling_count);
+                    round.has_dry_run_timeout |= now >= deadline;
+                    self.dry_run_timeout_count += u32::from(now >= deadline);
+                    deadline
                 } else {
                     let duration = MIN_PULL_DURATION * (1 << claim.failure_count.min(8));
                     pull.started_at + duration.min(MAX_PULL_DURATION)
@@ -407,6 +420,7 @@ impl CatchUpMachine {
         let has_advanced = observation.next_number > round.first_number;
         let may_be_true = observation.is_authoritative(claim.source)
             || has_advanced
+            || round.has_dry_run_timeout
             || (observation.next_number == 0
                 && (round.failure_kind == FailureKind::Transient
                     || claim.failure_count < MAX_UNKNOWN_REALM_FAILURES));
@@ -441,5 +455,6 @@ fn plan_round(claim: &Claim, last_number: u64, observation: &Observation) -> Rou
         first_number: observation.next_number,
         routes,
         failure_kind: FailureKind::Transient,
+        has_dry_run_timeout: false,
     }
 }

@@ -30,6 +30,8 @@ enum Behaviour {
     Empty,
     /// Serves commits only on the route for retired keys.
     Retired,
+    /// Like `Retired`, but each pull begins with a dry run of this duration.
+    LongRetired(Duration),
 }
 
 const RELIABLE: Behaviour = Behaviour::Honest { loss_percent: 0 };
@@ -144,7 +146,12 @@ impl Simulation {
             Behaviour::Honest { .. } if is_available => (round_trip, Ok(100)),
             Behaviour::Slow if is_available => (REQUEST_TIMEOUT - STEP, Ok(1)),
             Behaviour::Retired if matches!(route, PullRoute::Retired(_)) => (round_trip, Ok(100)),
-            Behaviour::Retired => (round_trip, Err(FailureKind::RetiredKey)),
+            Behaviour::LongRetired(duration) if matches!(route, PullRoute::Retired(_)) => {
+                (duration, Ok(HEAD_NUMBER))
+            }
+            Behaviour::Retired | Behaviour::LongRetired(_) => {
+                (round_trip, Err(FailureKind::RetiredKey))
+            }
             Behaviour::Silent => (REQUEST_TIMEOUT, Err(FailureKind::Transient)),
             Behaviour::Disconnected => (Duration::ZERO, Err(FailureKind::Disconnected)),
             Behaviour::Empty => (Duration::ZERO, Ok(0)),
@@ -321,6 +328,21 @@ fn a_pull_ends_at_the_gap_unless_it_must_cover_a_retired_key() {
     let expected = [(PullRoute::Direct(station), 49), (PullRoute::Retired(station), HEAD_NUMBER)];
     assert_eq!(simulation.list_pulls(), expected);
     simulation.assert_idle_at_head(0);
+}
+
+#[test]
+fn a_long_retired_tenure_is_replayed_without_its_former_station() {
+    for (seconds, member_count) in [(5, 1), (5, 100), (100, 3)] {
+        let dry_run_duration = Duration::from_secs(seconds);
+        let mut sources = vec![Behaviour::LongRetired(dry_run_duration); 1 + member_count];
+        sources[STATION] = Behaviour::Disconnected;
+        let mut simulation = Simulation::new(0, &sources);
+
+        (1..=member_count).for_each(|index| simulation.send_claim(index, HEAD_NUMBER));
+        simulation.run_for(5 * dry_run_duration);
+
+        simulation.assert_idle_at_head(0);
+    }
 }
 
 #[test]

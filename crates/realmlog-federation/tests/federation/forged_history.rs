@@ -1,0 +1,188 @@
+//! Histories that a dishonest member builds with another organization's retired keys.
+
+use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_ledger::EvidenceClosure;
+use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceId, GrantKind, Hash, Transfer};
+
+use crate::support::{Consortium, Node, wait_until};
+use crate::tenures::{import_runs, rotate_key};
+
+const STATION: usize = 0;
+const MEMBER: usize = 1;
+const FORGER: usize = 2;
+
+/// An idle realm whose station has published a new root since its last commit.
+struct Fixture {
+    consortium: Consortium,
+    realm: TestRealm,
+    log: CertifiedRun,
+    /// The retired root key, and a station key that it has certified.
+    retired_keys: TestOrganization,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let mut consortium = Consortium::start(&[1, 1, 1]);
+        let owner = &consortium.organizations[STATION];
+        let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+        let root = realm.get_root_circle();
+        for member in [MEMBER, FORGER] {
+            consortium.add_member(&mut realm, STATION, root, member);
+        }
+        let log = consortium.commit_at_station(&mut realm, STATION);
+        consortium.wait_for_head(&realm, &[MEMBER, FORGER]).await;
+        let mut retired_keys = consortium.get_keys(STATION).clone();
+        retired_keys.seed = 9;
+        retired_keys.rotate_station_key();
+        consortium.organizations[STATION].keys.rotate_root_key();
+        rotate_key(&mut consortium, STATION, MEMBER).await;
+        Self { consortium, realm, log, retired_keys }
+    }
+
+    fn get_member(&self) -> &Node {
+        self.consortium.get_gateway(MEMBER)
+    }
+
+    /// Makes the station sign with its new key.
+    fn commit_key(&self) {
+        let station = &self.consortium.organizations[STATION];
+        station.nodes[0].store_evidence(&station.keys.evidence);
+        *station.station.signer.lock() = station.keys.clone();
+    }
+
+    /// The retired root binds a key of its own to the owner, and transfers the realm with it.
+    fn forge_transfer(&mut self, new_station: usize) -> (TestRealm, CertifiedRun) {
+        let (consortium, mut forged) = (&self.consortium, self.realm.clone());
+        let nonce = consortium.organizations[STATION].person.grant.identity_nonce;
+        let keys = &mut self.retired_keys;
+        let owner =
+            keys.add_grant(None, GrantKind::Person, |terms| terms.identity_nonce = nonce).unwrap();
+        let (target, tenure) = (consortium.get_keys(new_station), 1);
+        let acceptance = target.sign_leaf(Transfer::hash_acceptance(forged.id, target.id, tenure));
+        let transfer = Transfer { station: target.id, tenure, acceptance };
+        let (root, action) = (forged.get_root_circle(), Action::RealmTransfer(Box::new(transfer)));
+        forged.submit_action(&owner, keys, root, action).unwrap();
+        let transfer_run = forged.take_run(keys);
+        forged.handoff = Some(transfer_run.certificate.clone());
+        consortium.get_gateway(FORGER).store_evidence(&keys.evidence);
+        (forged, transfer_run)
+    }
+
+    /// Returns the hash of the member's head once it has judged a forged transfer to the forger.
+    async fn offer_forged_transfer(&mut self) -> Option<Hash> {
+        let (mut forged, transfer_run) = self.forge_transfer(FORGER);
+        let consortium = &self.consortium;
+        consortium.append_posts(&mut forged, FORGER, 1);
+        import_runs(consortium, FORGER, vec![self.log.clone(), transfer_run]);
+        consortium.connect_all(&[MEMBER, FORGER]).await;
+        let member = consortium.get_gateway(MEMBER);
+        let initial_count = member.get_counters().history_pages_fetched;
+        consortium.commit_at_station(&mut forged, FORGER);
+
+        // The pull has fetched one page and the dry run two, and the claim has ended.
+        wait_until("the member has judged the history", || {
+            member.get_counters().history_pages_fetched >= initial_count + 3
+                && member.get_condition(&forged).is_none()
+        })
+        .await;
+        member.get_head_hash(&forged)
+    }
+}
+
+#[tokio::test]
+async fn station_disowns_a_transfer_that_its_retired_root_forged() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    fixture.consortium.connect_all(&[STATION, MEMBER]).await;
+
+    assert_eq!(fixture.offer_forged_transfer().await, Some(fixture.realm.get_head().hash));
+
+    fixture.consortium.commit_posts(&mut fixture.realm, STATION, 3);
+    fixture.consortium.wait_for_head(&fixture.realm, &[MEMBER]).await;
+}
+
+#[tokio::test]
+async fn head_under_a_later_key_refutes_a_forged_transfer_while_the_station_is_unreachable() {
+    let mut fixture = Fixture::start().await;
+    let (member, head) = (fixture.get_member(), fixture.realm.get_head().header);
+    // The member's first request for a new certificate precedes the commit of the new key.
+    let initial_count = member.get_counters().history_pages_fetched;
+    wait_until("the member has asked for a new certificate", || {
+        member.get_counters().history_pages_fetched > initial_count
+    })
+    .await;
+    fixture.commit_key();
+    let expected = fixture.consortium.get_keys(STATION).control.get_checkpoint();
+    wait_until("the member has a certificate of the new key", || {
+        let certificate = member.ledgers.mirror.read_certificate(&head.realm, head.number);
+        certificate.unwrap().unwrap().station_certificate == expected.station_certificate
+    })
+    .await;
+    fixture.consortium.block_links(STATION, &[MEMBER, FORGER]);
+
+    assert_eq!(fixture.offer_forged_transfer().await, Some(head.compute_hash()));
+}
+
+/// Appends `certified` to the mirror of `node`, whichever key has certified it.
+fn append_to_mirror(node: &Node, certified: CertifiedRun) {
+    let verifier = Verifier::new(&node.cache, SignaturePolicy::Trusted);
+    let (realm, commits) = (certified.run.realm, certified.run.commits.iter());
+    let ids = commits.flat_map(Commit::list_evidence_ids);
+    let ids = Vec::from_iter(ids.chain([certified.certificate.station_certificate]));
+    let is_stored = |id: &EvidenceId| node.ledgers.mirror.has_evidence(id).unwrap();
+    let closure = EvidenceClosure::find(&*node.ledgers.governed, &ids, is_stored).unwrap();
+    let objects = Vec::from_iter(closure.flat_map(Result::unwrap).map(|(_, object)| object));
+    let run = verifier.verify_runs(vec![certified]).remove(0).unwrap();
+    let bodies = vec![Some(TestRealm::build_default_body()); run.commits.len()];
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.put_evidence(&objects).unwrap();
+    let outcome = batch.apply_commits(&realm, run.commits, bodies, Some(run.certificate)).unwrap();
+    assert_eq!(outcome.failure, None);
+    batch.finish().unwrap();
+}
+
+#[tokio::test]
+async fn recovery_takes_no_commit_of_a_key_that_its_own_log_has_retired() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    consortium.commit_posts(realm, STATION, 1);
+    consortium.wait_for_head(realm, &[MEMBER, FORGER]).await;
+    consortium.block_links(MEMBER, &[FORGER]);
+    let (forger, mut forged) = (consortium.get_gateway(FORGER), realm.clone());
+    consortium.append_posts(&mut forged, FORGER, 1);
+    forger.store_evidence(&retired_keys.evidence);
+    forger.store_evidence(&consortium.get_keys(FORGER).evidence);
+    append_to_mirror(forger, forged.take_run(retired_keys));
+    // The station has lost a commit of the key that it had before the recovery.
+    consortium.append_posts(realm, STATION, 1);
+    let lost_run = realm.take_run(consortium.get_keys(STATION));
+    append_to_mirror(consortium.get_gateway(MEMBER), lost_run);
+    rotate_key(consortium, STATION, MEMBER).await;
+    consortium.connect_all(&[STATION, MEMBER]).await;
+    consortium.connect_all(&[STATION, FORGER]).await;
+
+    let station = consortium.get_gateway(STATION);
+    for peer in [FORGER, MEMBER] {
+        station.federation.recover_from_peer(consortium.get_keys(peer).id).await.unwrap();
+    }
+
+    let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
+    assert_eq!(recovered.commit_hash, realm.get_head().hash);
+}
+
+#[tokio::test]
+async fn recovery_takes_no_commit_of_another_stations_retired_key() {
+    let mut fixture = Fixture::start().await;
+    let (_, transfer_run) = fixture.forge_transfer(MEMBER);
+    let Fixture { consortium, realm, .. } = &fixture;
+    consortium.get_gateway(FORGER).store_evidence(&consortium.get_keys(MEMBER).evidence);
+    append_to_mirror(consortium.get_gateway(FORGER), transfer_run);
+    consortium.connect_all(&[MEMBER, FORGER]).await;
+
+    let member = fixture.get_member();
+    member.federation.recover_from_peer(consortium.get_keys(FORGER).id).await.unwrap();
+
+    assert_eq!(member.get_head_hash(realm), Some(realm.get_head().hash));
+}
