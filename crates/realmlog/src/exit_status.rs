@@ -41,12 +41,13 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
 }
 
 /// Returns `{"error": {"code", "message"}}`. The code is null for a local failure that has none.
-pub fn describe_error(error: &anyhow::Error) -> Value {
+fn describe_error(error: &anyhow::Error) -> Value {
     let code = find_rejection(error).map(|rejection| rejection.code);
     json!({ "error": { "code": code, "message": format!("{error:#}") } })
 }
 
-fn find_rejection(error: &anyhow::Error) -> Option<Rejection> {
+/// Returns the stable code and the message of `error`, if it has a code.
+pub fn find_rejection(error: &anyhow::Error) -> Option<Rejection> {
     error.downcast_ref().map(ClientError::to_rejection).or_else(|| error.downcast_ref().cloned())
 }
 

@@ -73,6 +73,7 @@ impl RealmSource<'_> {
             key: body.key,
             hashed_key,
             version: record.version,
+            event_id: Some(entry.event_id),
             hold: record.hold.map(|hold| *hold),
             holder: holder.transpose()?,
             body_status: body.status,

@@ -16,6 +16,9 @@ pub struct RecordView {
     pub hashed_key: RecordKey,
     /// Pass it as the expected version to compare and set.
     pub version: u64,
+    /// The put that wrote this version. It is also the `after` value that continues a listing here.
+    #[schema(value_type = Option<String>)]
+    pub event_id: Option<EventId>,
     /// `holder` and `until`. A hold has ended once commit time reaches `until`.
     #[schema(value_type = Option<Object>)]
     pub hold: Option<Hold>,

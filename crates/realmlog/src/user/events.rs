@@ -91,7 +91,7 @@ pub async fn resolve_query(
 }
 
 /// Parses a time with an offset, a time or date in UTC, or a duration before now.
-fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     if let Ok(age) = parse_duration(text) {
         return Ok(get_current_time().saturating_sub(age.as_millis() as u64));
     }

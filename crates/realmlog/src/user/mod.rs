@@ -66,7 +66,7 @@ pub enum Command {
     /// Name a set of endpoints and a credential
     Context(Group<context::Command>),
     /// Serve the Model Context Protocol on standard input and output, as an agent
-    Mcp(SessionArguments),
+    Mcp(Single<mcp::Arguments>),
     /// Print a sign-in link for the web console
     Console(Single<identity::ConsoleArguments>),
 }
@@ -115,7 +115,7 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         Command::Enrolment(group) => enrolment::run(group.command, &open(group.session)).await,
         Command::Key(command) => key::run(command, crate::output::Output { json }),
         Command::Context(group) => context::run(group.command, &open(group.session)),
-        Command::Mcp(session) => mcp::run(&open(session)).await,
+        Command::Mcp(single) => mcp::run(single.arguments, &open(single.session)).await,
         Command::Console(single) => {
             identity::print_console_link(single.arguments, &open(single.session)).await
         }

@@ -164,7 +164,7 @@ impl RealmSource<'_> {
         let mut positions = Vec::from_iter(records.iter().map(|(.., record)| get_position(record)));
         positions.sort_unstable();
         let entries = self.ledger.read_entries(&self.realm, &positions, usize::MAX)?;
-        let (mut views, mut last_put, mut is_valid) = (Vec::new(), None, true);
+        let (mut views, mut is_valid) = (Vec::new(), true);
         for (indexed_key, hashed_key, record) in records {
             let entry =
                 &entries[positions.partition_point(|position| *position < get_position(&record))];
@@ -182,9 +182,9 @@ impl RealmSource<'_> {
                 keys.insert_key(key);
                 is_valid = false;
             }
-            last_put = Some(entry.event_id);
             views.push(view);
         }
+        let last_put = views.last().and_then(|view| view.event_id);
         Ok(is_valid.then(|| RecordPage {
             head,
             records: views,

@@ -1,14 +1,16 @@
 //! `realmlog mcp`, driven by the official MCP client.
 
-use realmlog_protocol::{ExpectedVersion, Permission};
+use realmlog_client::{Client, Content};
+use realmlog_protocol::{ExpectedVersion, Permission, Scope};
 use rmcp::model::CallToolRequestParams;
 use rmcp::service::RunningService;
 use rmcp::transport::TokioChildProcess;
 use rmcp::{RoleClient, ServiceExt};
 use serde_json::{Value, json};
 
-use super::Project;
 use super::commands::assert_exit_status;
+use super::{HOUR, Project};
+use crate::support::Cli;
 
 /// Calls a tool on `shared/tasks`, unless `arguments` has another `circle`.
 async fn call_tool(
@@ -23,6 +25,7 @@ async fn call_tool(
         .await
         .unwrap();
     let value = result.structured_content.unwrap();
+    assert!(value.to_string().len() <= 32 << 10, "{name} returned too much");
     assert_eq!(result.is_error, Some(value["error"].is_object() && name != "explain"), "{value}");
     value
 }
@@ -87,6 +90,123 @@ async fn agent_works_through_every_tool() {
         (&json!("V5"), &json!("agent"))
     );
     service.cancel().await.unwrap();
+}
+
+async fn start_server(project: &Project) -> (RunningService<RoleClient, ()>, Cli) {
+    let (alice, cli) = (&project.alice, project.create_cli());
+    let credential = alice.delegate("agent", Scope::default(), HOUR).await.unwrap();
+    project.add_context(&cli, "agent", &Client::new(alice.connection().clone(), credential));
+    (
+        ().serve(TokioChildProcess::new(cli.build_command("mcp -c agent")).unwrap()).await.unwrap(),
+        cli,
+    )
+}
+
+/// Follows `truncated` to the end of `content`.
+async fn read_whole_content(
+    service: &RunningService<RoleClient, ()>,
+    mut content: Value,
+) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    loop {
+        let marker = content.as_object_mut().unwrap().remove("truncated");
+        bytes.extend(serde_json::from_value::<Content>(content).unwrap().0);
+        let Some(marker) = marker else { return bytes };
+        let arguments = json!({ "event_id": marker["event_id"], "offset": marker["offset"] });
+        content = call_tool(service, "get", arguments).await["event"]["content"].take();
+    }
+}
+
+#[tokio::test]
+async fn results_are_bounded_and_lead_to_the_rest() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let (service, _cli) = start_server(&project).await;
+    let mut contents = vec!["é\u{1}\"😀".repeat(9_000).into_bytes(), [0xff, 1, 2].repeat(30_000)];
+    contents.extend((0..150).map(|number| format!("{number:0300}").into_bytes()));
+    for (index, content) in contents.iter().enumerate() {
+        alice
+            .put_record(
+                *realm,
+                *tasks,
+                &format!("{index:03}"),
+                content.clone(),
+                ExpectedVersion::Any,
+            )
+            .await
+            .unwrap();
+    }
+
+    for (tool, items, field, token) in
+        [("list", "records", "value", "next"), ("read", "events", "content", "cursor")]
+    {
+        let (mut arguments, mut read_contents) = (json!({ "limit": 1_000 }), Vec::new());
+        loop {
+            let result = call_tool(&service, tool, arguments.clone()).await;
+            for item in
+                result[items].as_array().unwrap().iter().filter(|item| item["key"].is_string())
+            {
+                read_contents.push(read_whole_content(&service, item[field].clone()).await);
+            }
+            if result[token].is_null() || result["has_more"] == false {
+                break;
+            }
+            arguments["after"] = result[token].clone();
+        }
+        assert!(read_contents == contents, "{tool}");
+    }
+    let cursor = call_tool(&service, "list", json!({})).await["cursor"].take();
+    for (tool, arguments, pointer) in [
+        ("get", json!({ "key": "000" }), "/record/value"),
+        ("claim", json!({ "key": "000" }), "/value"),
+        ("wait", json!({ "after": cursor }), "/events/0/content"),
+    ] {
+        let content = call_tool(&service, tool, arguments).await.pointer(pointer).unwrap().clone();
+        assert!(read_whole_content(&service, content).await == contents[0], "{tool}");
+    }
+    let first = call_tool(&service, "list", json!({ "circle": null, "limit": 2 })).await;
+    let second =
+        call_tool(&service, "list", json!({ "circle": null, "after": first["next"] })).await;
+    assert_eq!([&first, &second].map(|page| page["circles"].as_array().unwrap().len()), [2, 1]);
+    assert!(second["next"].is_null());
+}
+
+#[tokio::test]
+async fn arguments_are_lenient_and_every_error_has_a_code() {
+    let project = Project::start(1).await;
+    let (service, _cli) = start_server(&project).await;
+    let call = async |name, arguments| call_tool(&service, name, arguments).await;
+
+    call(
+        "put",
+        json!({ "key": 7, "value": { "a": [1] }, "expected_version": "0", "overwrite": null }),
+    )
+    .await;
+    let result =
+        call("read", json!({ "limit": 1.0, "newest_first": "True", "after": "", "since": "1h" }))
+            .await;
+    assert_eq!(result["events"].as_array().unwrap().len(), 1);
+    assert_eq!(
+        (&result["events"][0]["key"], &result["events"][0]["content"]["text"]),
+        (&json!("7"), &json!(r#"{"a":[1]}"#))
+    );
+
+    for (tool, arguments, expected_code) in [
+        ("put", json!({ "key": "7", "value": "", "expected": 1 }), "invalid_request"),
+        ("put", json!({ "key": "7" }), "invalid_request"),
+        ("read", json!({ "limit": "many" }), "invalid_request"),
+        ("read", json!({ "after": 7.10 }), "invalid_request"),
+        ("read", json!({ "after": "x".repeat(100_000) }), "invalid_cursor"),
+        ("get", json!({ "key": "7", "offset": 1 }), "invalid_request"),
+        ("list", json!({ "circle": "absent" }), "not_found"),
+    ] {
+        let error = call(tool, arguments).await["error"].take();
+        assert_eq!(
+            (error["code"].as_str(), error["retryable"].as_bool()),
+            (Some(expected_code), Some(false)),
+            "{error}"
+        );
+    }
 }
 
 #[tokio::test]

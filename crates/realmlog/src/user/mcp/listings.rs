@@ -1,0 +1,112 @@
+//! The tools' pages of circles, records and events. Each ends where its budget does.
+
+use anyhow::Result;
+use realmlog_client::{EventQuery, EventView, RecordListQuery, RecordView};
+use realmlog_protocol::{RealmId, reject};
+use serde_json::{Value, json};
+
+use super::AgentTools;
+use super::budget::Body;
+use crate::user::circle::list_paths;
+
+/// Records in one request. Their values can be far larger than a result.
+const RECORDS_PER_REQUEST: usize = 16;
+
+pub fn select_content(event: &EventView) -> Body<'_> {
+    Body { field: "content", content: event.content.as_ref(), event_id: Some(event.event_id) }
+}
+
+pub fn select_value(record: &RecordView) -> Body<'_> {
+    Body { field: "value", content: record.value.as_ref(), event_id: record.event_id }
+}
+
+impl AgentTools {
+    /// Leaves out pending realms, whose names do not resolve. A token is `REALM_ID:CIRCLE_INDEX`.
+    pub(super) async fn list_circles(&self, after: Option<&str>, limit: usize) -> Result<Value> {
+        let mut realms = self.client.list_realms().await?;
+        realms.retain(|realm| !realm.is_pending);
+        let parse_token = |token: &str| {
+            let (id, index) = token.split_once(':')?;
+            Some((realms.iter().position(|realm| realm.id.to_string() == id)?, index.parse().ok()?))
+        };
+        let (first_realm, mut first_circle) =
+            after.map_or(Some((0, 0)), parse_token).ok_or_else(|| {
+                reject!(
+                    InvalidCursor,
+                    "`after` is not the `next` value of a current list of circles"
+                )
+            })?;
+        let (mut list, mut next) = (self.budget.start_list(), None);
+        'realms: for realm in &realms[first_realm..] {
+            let views = self.client.list_circles(realm.id).await?.circles;
+            let paths = list_paths(&views).into_iter().enumerate();
+            for (index, (path, view)) in paths.skip(std::mem::take(&mut first_circle)) {
+                let item = json!({ "circle": path, "role": view.role, "readable": view.readable });
+                if list.items.len() == limit || !list.push_item(&item, None) {
+                    next = Some(format!("{}:{index}", realm.id));
+                    break 'realms;
+                }
+            }
+        }
+        let expires_at = self.client.credential().find_expiry();
+        Ok(json!({ "circles": list.items, "next": next, "credential_expires_at": expires_at }))
+    }
+
+    pub(super) async fn list_records(
+        &self,
+        path: &str,
+        mut query: RecordListQuery,
+        limit: usize,
+    ) -> Result<Value> {
+        let access = self.open_records(path).await?;
+        let (mut list, mut cursor) = (self.budget.start_list(), None);
+        loop {
+            let record_count = RECORDS_PER_REQUEST.min(limit - list.items.len());
+            let page = self
+                .client
+                .collect_records(access.realm, access.circle, &query, record_count)
+                .await?;
+            let cursor = *cursor.get_or_insert(page.head.get_cursor());
+            let fits = |view: &&RecordView| list.push_item(view, Some(select_value(view)));
+            let listed = &page.records[..page.records.iter().take_while(fits).count()];
+            access.observe_records(listed);
+            let is_full = listed.len() < page.records.len();
+            query.after = if is_full {
+                listed.last().map_or(query.after, |view| view.event_id)
+            } else {
+                page.next
+            };
+            if is_full || query.after.is_none() || list.items.len() == limit {
+                return Ok(
+                    json!({ "records": list.items, "next": query.after, "cursor": cursor.to_string() }),
+                );
+            }
+        }
+    }
+
+    pub(super) async fn list_events(
+        &self,
+        realm: RealmId,
+        mut query: EventQuery,
+        limit: usize,
+    ) -> Result<Value> {
+        let (mut list, mut events) = (self.budget.start_list(), Vec::new());
+        let (head, cursor, has_more) = loop {
+            query.limit = Some(limit - events.len());
+            let page = self.client.list_events(realm, &query).await?;
+            let (next_query, total_count) =
+                (query.continue_after(&page), events.len() + page.events.len());
+            let fits = |event: &EventView| list.push_item(event, Some(select_content(event)));
+            events.extend(page.events.into_iter().take_while(fits));
+            match (events.last().filter(|_| events.len() < total_count), next_query) {
+                (Some(last), _) => break (page.head, last.cursor, true),
+                (None, Some(next_query)) if events.len() < limit => query = next_query,
+                (None, _) => break (page.head, page.cursor, page.has_more),
+            }
+        };
+        self.access_records(realm, realm.get_root_circle()).observe_events(&events);
+        Ok(
+            json!({ "head": head, "events": list.items, "cursor": cursor.to_string(), "has_more": has_more }),
+        )
+    }
+}

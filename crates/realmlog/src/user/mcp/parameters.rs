@@ -1,0 +1,116 @@
+//! The tools' arguments. Their comments are the descriptions that a model reads.
+
+use schemars::JsonSchema;
+use serde::Deserialize;
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListParameters {
+    /// REALM/CIRCLE, to list its records. Omit it to list the circles.
+    pub circle: Option<String>,
+    /// Only record keys that start with this text.
+    pub prefix: Option<String>,
+    /// The `next` value of the previous result.
+    pub after: Option<String>,
+    /// The maximum number of items. The default is 50 records, or as many circles as fit.
+    pub limit: Option<usize>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadParameters {
+    /// REALM/CIRCLE, or REALM for every readable circle.
+    pub circle: String,
+    /// The `cursor` of an earlier result. The default is the start of the log.
+    pub after: Option<String>,
+    /// Read the newest events first. To continue, pass the returned `cursor` as `before`.
+    #[serde(default)]
+    pub newest_first: bool,
+    /// Only events before this cursor.
+    pub before: Option<String>,
+    /// Only this type of action, such as `message.post`.
+    pub action: Option<String>,
+    /// Only events of this person and their agents: a name, or PERSON_ID@ORGANIZATION.
+    pub author: Option<String>,
+    /// Only events from this time on: 2027-01-31T09:00:00Z, 2027-01-31, or an age such as 2h.
+    pub since: Option<String>,
+    /// Only events before this time.
+    pub until: Option<String>,
+    /// Only the post with this event id, its edits and its redaction.
+    pub message: Option<String>,
+    /// The maximum number of events. The default is 50.
+    pub limit: Option<usize>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WaitParameters {
+    /// REALM/CIRCLE, or REALM for every readable circle.
+    pub circle: String,
+    /// The `cursor` of an earlier result. The default is now.
+    pub after: Option<String>,
+    /// The default is 30 and the maximum is 600.
+    pub timeout_seconds: Option<u64>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PostParameters {
+    /// REALM/CIRCLE.
+    pub circle: String,
+    pub text: String,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GetParameters {
+    /// REALM/CIRCLE.
+    pub circle: String,
+    /// The record to read.
+    pub key: Option<String>,
+    /// Instead of `key`, the event to read.
+    pub event_id: Option<String>,
+    /// With `event_id`, the first byte of its content to return.
+    pub offset: Option<usize>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PutParameters {
+    /// REALM/CIRCLE.
+    pub circle: String,
+    pub key: String,
+    pub value: String,
+    /// Write only if the record has this version, or with 0 only if it does not exist. The default
+    /// is the version that you last read or claimed.
+    pub expected_version: Option<u64>,
+    /// Without `expected_version`, replace the record even if it has changed since you saw it.
+    #[serde(default)]
+    pub overwrite: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClaimParameters {
+    /// REALM/CIRCLE.
+    pub circle: String,
+    pub key: String,
+    /// Claim only if the record has this version. By default, its value must be the one that you read.
+    pub expected_version: Option<u64>,
+    /// The default is 300.
+    pub hold_seconds: Option<u64>,
+    /// Continue your own claim for `hold_seconds` from now.
+    #[serde(default)]
+    pub extend: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExplainParameters {
+    /// REALM/CIRCLE.
+    pub circle: String,
+    /// `read`, `message.post`, `record.put` or another action.
+    pub action: String,
+    /// The record of a record action.
+    pub key: Option<String>,
+}
