@@ -24,3 +24,8 @@ Both faults were in the first version of the machine, and neither showed in the 
 | A silent station came first after each backoff, and each of its rounds took 15 s. The one honest member did not get a turn in 60 s | Claims that have failed take turns with all others. The station is still asked right after each member |
 
 A member's claim no longer sends requests to four other members, so a false claim costs two requests instead of six.
+
+## A leader change
+
+After the largest of 9 organizations lost its leader, the other nodes made 630 pulls for 377 events, and 356 of them failed. The new leader's first sessions were replaced
+within milliseconds, and each pull on them went on to four members, which mostly lacked the commits too. Members are now asked only after 1 s.

@@ -27,6 +27,9 @@ const MAX_PULL_DURATION: Duration = Duration::from_secs(32);
 /// A dry run that is cancelled leaves nothing behind, so each such timeout doubles the time for the
 /// next one from any source, at most this often.
 const MAX_DRY_RUN_DOUBLINGS: u32 = 9;
+/// How long a realm lags before members are asked in place of its station or a sibling. A change of
+/// leader closes sessions for less, and would otherwise turn each of their pulls into five.
+const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 /// How often a claim about an unknown realm is retried after its source has refused it.
 const MAX_UNKNOWN_REALM_FAILURES: u32 = 6;
 /// A gap of more events than this is pulled on a bulk connection, from a follower if possible.
@@ -169,6 +172,8 @@ struct Round {
     claimant: Link,
     /// The mirror's next commit when the round began.
     first_number: u64,
+    /// Whether the claim is authoritative and the round began within [`FALLBACK_DELAY`].
+    is_early: bool,
     /// The routes that have not been tried.
     routes: VecDeque<PullRoute>,
     /// How the claimant's last pull failed.
@@ -393,7 +398,10 @@ impl CatchUpMachine {
         let gap_end =
             observation.buffered_number.filter(|number| *number > observation.next_number);
         let last_number = gap_end.map_or(claim.last_number, |end| claim.last_number.min(end - 1));
-        let round = self.round.get_or_insert_with(|| plan_round(&claim, last_number, observation));
+        let is_early = observation.is_authoritative(claim.source)
+            && self.lagging_since.is_some_and(|since| now < since + FALLBACK_DELAY);
+        let plan = || plan_round(&claim, last_number, is_early, observation);
+        let round = self.round.get_or_insert_with(plan);
         let route = round.routes.pop_front()?;
         // The commit under a current key may lie beyond the gap.
         let last_number =
@@ -417,6 +425,11 @@ impl CatchUpMachine {
         let round = self.round.take_if(|round| index.is_none() || round.routes.is_empty());
         let Some((round, index)) = round.zip(index) else { return };
         let claim = &mut self.claims[index];
+        if let Some(since) = self.lagging_since.filter(|_| round.is_early) {
+            let retry_at = now + MIN_RETRY_DELAY.max(now - since);
+            (claim.failure_count, claim.retry_at) = (1, retry_at.min(since + FALLBACK_DELAY));
+            return;
+        }
         let has_advanced = observation.next_number > round.first_number;
         let may_be_true = observation.is_authoritative(claim.source)
             || has_advanced
@@ -426,7 +439,10 @@ impl CatchUpMachine {
                     || claim.failure_count < MAX_UNKNOWN_REALM_FAILURES));
         claim.failure_count = if has_advanced { 1 } else { claim.failure_count.saturating_add(1) };
         let delay = MIN_RETRY_DELAY * (1 << (claim.failure_count - 1).min(8));
-        claim.retry_at = now + delay.min(MAX_RETRY_DELAY);
+        // The early rounds of an authoritative claim have already used the shorter delays.
+        let has_asked_members = observation.is_authoritative(claim.source) && !has_advanced;
+        let min_delay = if has_asked_members { FALLBACK_DELAY } else { MIN_RETRY_DELAY };
+        claim.retry_at = now + delay.clamp(min_delay, MAX_RETRY_DELAY);
         if !may_be_true
             || round.failure_kind == FailureKind::Disconnected
             || observation.is_closed_to_peers
@@ -437,13 +453,14 @@ impl CatchUpMachine {
 }
 
 /// Other members are asked only for an authoritative claim, so that a false one costs them nothing.
-fn plan_round(claim: &Claim, last_number: u64, observation: &Observation) -> Round {
+fn plan_round(claim: &Claim, last_number: u64, is_early: bool, observation: &Observation) -> Round {
     let is_large = claim.is_large || last_number - observation.next_number > MIN_BULK_EVENTS;
     let mut routes = VecDeque::new();
     routes.extend(observation.has_governed_copy.then_some(PullRoute::Governed));
     routes.extend(is_large.then_some(PullRoute::Bulk(claim.source)));
     routes.push_back(PullRoute::Direct(claim.source));
-    let members = observation.members.iter().filter(|_| observation.is_authoritative(claim.source));
+    let asks_members = observation.is_authoritative(claim.source) && !is_early;
+    let members = observation.members.iter().filter(|_| asks_members);
     let others = observation.station.iter().chain(members).filter(|other| **other != claim.source);
     routes.extend(
         others
@@ -456,5 +473,6 @@ fn plan_round(claim: &Claim, last_number: u64, observation: &Observation) -> Rou
         routes,
         failure_kind: FailureKind::Transient,
         has_dry_run_timeout: false,
+        is_early,
     }
 }

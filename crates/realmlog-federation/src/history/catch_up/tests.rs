@@ -304,6 +304,25 @@ fn pulls_without_progress_back_off_and_report_their_error() {
 }
 
 #[test]
+fn members_are_asked_only_if_the_station_stays_disconnected() {
+    for (outage_ms, expected_source) in [(600, STATION), (3_000, 1)] {
+        let mut simulation = Simulation::new(0, &[RELIABLE; 5]);
+        simulation.sources[STATION] = Behaviour::Disconnected;
+
+        simulation.send_claim(STATION, HEAD_NUMBER);
+        simulation.run_for(Duration::from_millis(outage_ms));
+        simulation.sources[STATION] = RELIABLE;
+        simulation.run_for(Duration::from_secs(3));
+
+        let mut routes =
+            Vec::from_iter(simulation.list_pulls().into_iter().map(|(route, _)| route));
+        assert_eq!(routes.pop(), Some(PullRoute::Direct(get_link(expected_source))));
+        assert!(routes.iter().all(|route| *route == PullRoute::Direct(get_link(STATION))));
+        simulation.assert_idle_at_head(0);
+    }
+}
+
+#[test]
 fn a_false_claim_of_a_member_costs_two_requests() {
     let mut simulation = Simulation::new(0, &[Behaviour::Refusing; 5]);
 
