@@ -56,6 +56,8 @@ async def test_invalid_configuration_and_names(alice, tmp_path):
     first, _ = [await alice.create_realm("duplicate") for _ in range(2)]
     with expect_error("invalid_request"):
         await alice.open_circle("duplicate")
+    with expect_error("invalid_request"):
+        await alice.create_realm(first.id)
     assert (await alice.open_circle(first.id)).id == first.id
 
 

@@ -59,6 +59,7 @@ test("invalid configuration and ambiguous names are errors", async (context) => 
   const first = await alice.createRealm("duplicate");
   await alice.createRealm("duplicate");
   await assert.rejects(alice.openCircle("duplicate"), expected);
+  await assert.rejects(alice.createRealm(first.id), expected);
   assert.equal((await alice.openCircle(first.id)).id, first.id);
 });
 
