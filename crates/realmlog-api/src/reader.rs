@@ -21,6 +21,7 @@ use crate::error::{ApiError, Result};
 use crate::{ApiState, NodeView};
 
 /// The signer of a request's token. Its grants and the token's expiry are not checked yet.
+#[derive(Clone)]
 pub(crate) struct Reader {
     pub bundle: Arc<VerifiedBundle>,
     token_expiry: Timestamp,

@@ -19,6 +19,7 @@
 //! # }
 //! ```
 
+mod all_realms;
 mod client;
 pub mod coalescing;
 mod connection;
@@ -31,10 +32,12 @@ pub mod fuzzing;
 mod grant_request;
 mod names;
 pub mod pipelining;
+mod resuming_stream;
 mod subscription;
 mod transport;
 pub mod types;
 
+pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
 pub use client::{Client, Committed, Draft, RecordWrite};
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};

@@ -1,18 +1,10 @@
 //! A stream of a realm's events that resumes on any node with no gap or repeat.
 
-use std::io;
-
-use http::HeaderValue;
 use realmlog_protocol::{Cursor, RealmId};
-use serde::de::DeserializeOwned;
 
-use crate::transport::{Backoff, Message, MessageDecoder, OpenStream, Request, read_chunk};
-use crate::{
-    Client, ClientError, EventQuery, EventView, HEARTBEAT_INTERVAL, Progress, Result, StaleReason,
-};
-
-/// A stream counts as broken after this many heartbeat intervals without data.
-const MAX_MISSED_HEARTBEATS: u32 = 3;
+use crate::resuming_stream::{ResumingStream, parse_data};
+use crate::transport::{Message, Request};
+use crate::{Client, EventQuery, EventView, Progress, Result, StaleReason};
 
 /// One message of a [`Subscription`].
 #[derive(Clone, Debug)]
@@ -29,26 +21,14 @@ pub struct Subscription {
     client: Client,
     realm: RealmId,
     query: EventQuery,
-    stream: Option<(OpenStream, MessageDecoder)>,
-    /// The token with which the stream was last opened.
-    authorization: Option<HeaderValue>,
+    stream: ResumingStream,
     /// The last progress of any stream.
     progress: Option<Progress>,
-    /// Set from a failure until the next message.
-    backoff: Option<Backoff>,
 }
 
 impl Subscription {
     pub(crate) fn new(client: Client, realm: RealmId, query: EventQuery) -> Self {
-        Self {
-            client,
-            realm,
-            query,
-            stream: None,
-            authorization: None,
-            progress: None,
-            backoff: None,
-        }
+        Self { client, realm, query, stream: ResumingStream::default(), progress: None }
     }
 
     /// Returns the position after which a new subscription would continue this one.
@@ -74,37 +54,25 @@ impl Subscription {
     /// removed, or if no node served the stream for `retry_timeout`. A later call tries again.
     pub async fn next_item(&mut self) -> Result<SubscriptionItem> {
         loop {
-            match self.read_message().await.and_then(|message| self.accept_message(&message)) {
-                Ok(Some(item)) => {
-                    self.backoff = None;
-                    return Ok(item);
-                }
-                Ok(None) => continue,
+            let create_request = || {
+                self.query.min_commit =
+                    self.client.raise_min_commit(self.realm, self.query.min_commit);
+                Request::get(&format!("/v1/realms/{}/subscription", self.realm), &self.query)
+            };
+            let message = self.stream.read_message(&self.client, create_request).await;
+            match message.and_then(|message| self.accept_message(&message)) {
+                Ok(Some(item)) => return Ok(item),
+                Ok(None) => {}
                 Err(error) => {
-                    self.stream = None;
                     self.client.observe_failure(self.realm, error.code()).await;
-                    // A token or grant that has been renewed since the stream opened gets a new attempt.
-                    let is_renewed = match &self.authorization {
-                        Some(used) => self.client.wait_for_authorization(used, error.code()).await,
-                        None => false,
-                    };
-                    if !is_renewed {
-                        self.wait_before_retry(error).await?;
-                        if let Some(progress) = self.report_reconnection() {
-                            return Ok(SubscriptionItem::Progress(progress));
-                        }
+                    if self.stream.prepare_retry(&self.client, error).await?
+                        && let Some(progress) = self.report_reconnection()
+                    {
+                        return Ok(SubscriptionItem::Progress(progress));
                     }
                 }
             }
         }
-    }
-
-    async fn wait_before_retry(&mut self, error: ClientError) -> Result<()> {
-        let transport = self.client.connection().transport();
-        let mut backoff = self.backoff.take().unwrap_or_else(|| transport.start_backoff());
-        backoff.wait_or_fail(error).await?;
-        self.backoff = Some(backoff);
-        Ok(())
     }
 
     /// Returns a progress item once for each stream that had opened and then broke.
@@ -131,43 +99,7 @@ impl Subscription {
                 self.progress = Some(progress);
                 Ok(Some(SubscriptionItem::Progress(progress)))
             }
-            b"close" => Err(ClientError::Api(parse_data(message)?)),
             _ => Ok(None),
         }
     }
-
-    async fn read_message(&mut self) -> Result<Message> {
-        let transport = self.client.connection().transport();
-        let (stream, decoder) = match &mut self.stream {
-            Some(open) => open,
-            closed => {
-                self.authorization = Some(self.client.get_authorization());
-                self.query.min_commit =
-                    self.client.raise_min_commit(self.realm, self.query.min_commit);
-                let request =
-                    Request::get(&format!("/v1/realms/{}/subscription", self.realm), &self.query)?;
-                let request = Request { authorization: self.authorization.clone(), ..request };
-                closed.insert((transport.open_stream(&request).await?, MessageDecoder::default()))
-            }
-        };
-        loop {
-            if let Some(message) = decoder.pop_message() {
-                return Ok(message);
-            }
-            match read_chunk_with_timeout(stream).await {
-                Ok(chunk) => decoder.push_chunk(&chunk),
-                Err(error) => return Err(transport.report_broken_stream(stream, error)),
-            }
-        }
-    }
-}
-
-async fn read_chunk_with_timeout(stream: &mut OpenStream) -> io::Result<bytes::Bytes> {
-    let timeout = HEARTBEAT_INTERVAL * MAX_MISSED_HEARTBEATS;
-    let chunk = tokio::time::timeout(timeout, read_chunk(&mut stream.body)).await??;
-    chunk.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
-}
-
-fn parse_data<T: DeserializeOwned>(message: &Message) -> Result<T> {
-    serde_json::from_slice(&message.data).map_err(ClientError::from_response)
 }

@@ -165,6 +165,37 @@ async def read_events(_: Client, circle: Circle, count: int, after: str | None =
 
 
 @register_operation
+async def edit_message(_: Client, circle: Circle, post: str, text: str) -> Any:
+    return describe_commit(await circle.edit_message(post, text))
+
+
+@register_operation
+async def redact_message(_: Client, circle: Circle, post: str) -> Any:
+    return describe_commit(await circle.redact_message(post))
+
+
+@register_operation
+async def find_listed_realm(client: Client, realm: str) -> Any:
+    return next(view for view in await client.list_realms() if view["id"] == realm)
+
+
+@register_operation
+async def get_current_cursors(client: Client) -> Any:
+    return await client.get_current_cursors()
+
+
+@register_operation
+async def read_all_realms(client: Client, cursors: dict[str, str], count: int) -> Any:
+    posts: list[Fields] = []
+    async with aclosing(client.subscribe_to_all_realms(cursors)) as events:
+        while len(posts) < count:
+            realm, event = await anext(events)
+            if event.action["type"] == "message.post":
+                posts.append({"realm": realm, "text": event.text})
+    return sorted(posts, key=lambda post: post["text"])
+
+
+@register_operation
 async def wait_for_stale_reason(_: Client, circle: Circle) -> Any:
     reasons: asyncio.Queue[str | None] = asyncio.Queue()
 

@@ -107,6 +107,29 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
             let realm = client.accept_realm(&arguments.get_text("reference")?).await?.id;
             describe_circle((realm, realm.get_root_circle()))
         }
+        "find_listed_realm" => {
+            let realm: RealmId = arguments.parse("realm")?;
+            json!(client.list_realms().await?.iter().find(|view| view.id == realm))
+        }
+        "get_current_cursors" => {
+            let cursors = client.get_current_cursors().await?.into_iter();
+            Value::from_iter(cursors.map(|(realm, cursor)| (realm.to_string(), cursor.to_string())))
+        }
+        "read_all_realms" => {
+            let cursors = arguments.parse::<HashMap<RealmId, String>>("cursors")?.into_iter();
+            let cursors = cursors.map(|(realm, text)| (realm, text.parse().unwrap()));
+            let (mut subscription, mut posts) =
+                (client.subscribe_to_all_realms(cursors), Vec::new());
+            while posts.len() < arguments.parse("count")? {
+                let event = subscription.next_event().await?;
+                if event.item.action == realmlog_protocol::Action::MessagePost {
+                    let text = event.item.content.as_ref().and_then(Content::as_text);
+                    posts.push(json!({ "realm": event.realm, "text": text }));
+                }
+            }
+            posts.sort_by_key(|post| post["text"].to_string());
+            posts.into()
+        }
         "open_circle" => {
             describe_circle(client.resolve_circle(&arguments.get_text("path")?).await?)
         }
@@ -195,6 +218,15 @@ async fn call_circle(
                 }));
             }
             events.into()
+        }
+        "edit_message" | "redact_message" => {
+            let post = arguments.parse("post")?;
+            let author = client.get_event(realm, post).await?.event.author.get_identity();
+            let message = realmlog_protocol::MessageReference { author, post };
+            describe_commit(match arguments.parse::<Option<String>>("text")? {
+                Some(text) => client.edit_message(realm, circle, message, text).await?,
+                None => client.redact_message(realm, circle, message).await?,
+            })
         }
         "wait_for_stale_reason" => {
             let mut subscription = client.subscribe(realm, EventQuery::default());

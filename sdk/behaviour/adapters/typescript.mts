@@ -114,6 +114,25 @@ const OPERATIONS: Record<string, Operation> = {
     return events;
   },
 
+  edit_message: async ({ circle, post, text }) =>
+    describeCommit(await circle.editMessage(post, text)),
+
+  redact_message: async ({ circle, post }) => describeCommit(await circle.redactMessage(post)),
+
+  find_listed_realm: async ({ client, realm }) =>
+    (await client.listRealms()).find(({ id }) => id === realm),
+
+  get_current_cursors: ({ client }) => client.getCurrentCursors(),
+
+  read_all_realms: async ({ client, cursors, count }) => {
+    const posts = [];
+    for await (const { realm, action, text } of client.subscribeToAllRealms({ cursors })) {
+      if (action.type === "message.post") posts.push({ realm, text: String(text) });
+      if (posts.length === count) break;
+    }
+    return posts.sort((left, right) => left.text.localeCompare(right.text));
+  },
+
   wait_for_stale_reason: async ({ circle }) => {
     const controller = new AbortController();
     const { signal } = controller;

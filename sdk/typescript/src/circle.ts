@@ -110,6 +110,19 @@ export class Circle {
     return this.sendAction({ type: "message.post" }, content);
   }
 
+  /** Replaces the content of this person's message, whose post has the event id `post`. */
+  async editMessage(post: string, content: Content): Promise<Committed> {
+    return this.sendAction(
+      { type: "message.edit", ...(await this.#referToMessage(post)) },
+      content,
+    );
+  }
+
+  /** Erases a message and its edits. A circle's admin can redact anyone's. */
+  async redactMessage(post: string): Promise<Committed> {
+    return this.sendAction({ type: "message.redact", ...(await this.#referToMessage(post)) });
+  }
+
   /** Creates a child circle that the signer owns. No visible child may have that name. */
   async createCircle(name: string): Promise<Circle> {
     const descriptor = createDescriptor(name);
@@ -282,6 +295,18 @@ export class Circle {
       }
       throw error;
     }
+  }
+
+  /** An action with another author or circle than the post's would name no message. */
+  async #referToMessage(post: string): Promise<{ author: Identity; post: string }> {
+    const { action, circle, author, event_id } = await this.getEvent(post);
+    if (action.type !== "message.post" || circle !== this.id) {
+      throw new RealmlogError(
+        "invalid_request",
+        `event ${post} is not a post in circle ${this.id}`,
+      );
+    }
+    return { author: { organization: author.organization, person: author.person }, post: event_id };
   }
 
   async #hashKey(key: string): Promise<string> {

@@ -1,10 +1,11 @@
 /** One signer's entry point: finding circles, creating realms and delegating. */
 
+import { type AllRealmsOptions, followAllRealms } from "./all-realms.js";
 import { Circle, createDescriptor } from "./circle.js";
 import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
 import { RealmlogError } from "./errors.js";
-import { computeMinCommit } from "./generation.js";
+import { computeCursor, computeMinCommit } from "./generation.js";
 import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
 import { type InvitationOptions, inviteMember } from "./invitations.js";
 import { generateHex } from "./keys.js";
@@ -24,6 +25,7 @@ import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
 import { Signer } from "./signer.js";
 import { signDraft, submitEvents } from "./submission.js";
+import type { Realm, RealmEvent } from "./types.js";
 import { Writer } from "./writer.js";
 
 const DEFAULT_LIFETIME_MS = 3_600_000;
@@ -78,6 +80,24 @@ export class Client {
     const [reference, ...circleReferences] = path.replace(/\/$/, "").split("/");
     const realm = await resolveRealm(this.connection, this.#signer, reference);
     return this.#openListedCircle(realm, circleReferences);
+  }
+
+  /** Returns the person's realms that the scope includes, pending invitations too, by name. */
+  listRealms(): Promise<Realm[]> {
+    return this.#signer.fetchJson(this.connection, { path: "/v1/realms" });
+  }
+
+  /** Returns the cursors with which `subscribeToAllRealms` starts now. */
+  async getCurrentCursors(): Promise<Record<string, string>> {
+    const realms = (await this.listRealms()).filter((realm) => !realm.is_pending);
+    return Object.fromEntries(realms.map(({ id, head }) => [id, computeCursor(head)]));
+  }
+
+  /** Yields each event of every accepted realm once, also of those joined later, from one stream. */
+  subscribeToAllRealms(
+    options: AllRealmsOptions = {},
+  ): AsyncGenerator<RealmEvent & { realm: string }> {
+    return followAllRealms(this.connection, this.#signer, options);
   }
 
   /** Accepts an invitation by id, id prefix or unique pending name. Returns the root circle. */

@@ -36,3 +36,8 @@ export function decodeVersion(
 export function computeMinCommit(head: Head): number {
   return encodeCommit(head.generation, head.commit_number);
 }
+
+/** Returns the cursor after which the next commit begins. */
+export function computeCursor(head: Head): string {
+  return `${computeMinCommit(head)}.${MAX_ENTRIES_PER_COMMIT - 1}`;
+}

@@ -1,5 +1,6 @@
 /** The TypeScript SDK of realmlog. Start with `connect`. */
 
+export type { AllRealmsOptions } from "./all-realms.js";
 export { Circle, type DeleteOptions, type PutOptions, type SubscribeOptions } from "./circle.js";
 export { Client, type DelegationOptions } from "./client.js";
 export { Connection, type ConnectionOptions } from "./connection.js";
@@ -24,6 +25,7 @@ export type {
   EventPage,
   Explanation,
   Head,
+  Realm,
   RealmEvent,
   RealmRecord,
   RecordPage,

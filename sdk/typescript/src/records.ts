@@ -3,7 +3,7 @@
 import { decode, encode } from "./borsh.js";
 import type { Query } from "./connection.js";
 import { convertParseErrors, InvalidResponseError } from "./errors.js";
-import { computeMinCommit, decodeVersion, encodeCommit } from "./generation.js";
+import { computeCursor, decodeVersion, encodeCommit } from "./generation.js";
 import { MAX_PAGE_ITEMS } from "./pages.js";
 import { verifyStateValue } from "./proofs.js";
 import {
@@ -12,7 +12,6 @@ import {
   computeHash,
   computeRecordVersion,
   type Hold,
-  MAX_ENTRIES_PER_COMMIT,
   RECORD_BODY,
   RECORD_STATE_KEY,
   RECORD_STATE_VALUE,
@@ -111,7 +110,7 @@ export async function fetchRecords(
   for (;;) {
     query.limit = Math.min(limit - records.size, MAX_PAGE_ITEMS);
     const { head, records: views, next } = await session.fetchJson<RecordPageView>(path, query);
-    if (records.size === 0) cursor = `${computeMinCommit(head)}.${MAX_ENTRIES_PER_COMMIT - 1}`;
+    if (records.size === 0) cursor = computeCursor(head);
     for (const view of views) {
       if (view.key !== null) records.set(view.hashed_key, parseRecord(view.key, view));
     }

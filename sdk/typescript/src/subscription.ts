@@ -5,6 +5,7 @@ import type { Backoff } from "./backoff.js";
 import type { Connection, Request } from "./connection.js";
 import { ApiError, InvalidResponseError } from "./errors.js";
 import type { RealmSession } from "./session.js";
+import type { Signer } from "./signer.js";
 import { parseEvent, parseJson, type RealmEvent, type StaleReason } from "./types.js";
 
 const IDLE_TIMEOUT_MS = 9000;
@@ -20,14 +21,13 @@ export interface StreamOptions {
 }
 
 /** Returns a function that takes each stale reason of a stream and reports the changes. */
-function trackStaleness(realmId: string, onStale: StreamOptions["onStale"]) {
+export function trackStaleness(subject: string, onStale: StreamOptions["onStale"]) {
   let current: StaleReason | null = null;
   return (reason: StaleReason | null) => {
     if (reason === current) return;
     current = reason;
     if (onStale) onStale(reason);
-    else if (reason)
-      process.emitWarning(`the subscription to realm ${realmId} may be stale: ${reason}`);
+    else if (reason) process.emitWarning(`the subscription to ${subject} may be stale: ${reason}`);
   };
 }
 
@@ -55,39 +55,59 @@ async function* readMessages(connection: Connection, request: Request) {
   }
 }
 
-/** Yields the events after the cursor `after`, until access ends or `retryTimeoutMs` passes. */
+/** Yields messages until access ends or `retryTimeoutMs` passes, and null before each retry. */
+export async function* followMessages(
+  connection: Connection,
+  signer: Signer,
+  createRequest: () => Request,
+  observeFailure?: (error: unknown) => Promise<void>,
+): AsyncGenerator<EventSourceMessage | null> {
+  let backoff: Backoff | undefined;
+  for (;;) {
+    const request = createRequest();
+    try {
+      for await (const message of readMessages(connection, request)) {
+        backoff = undefined;
+        yield message;
+      }
+    } catch (error) {
+      await observeFailure?.(error);
+      // A token or grant that has been renewed since the stream opened gets a new attempt.
+      if (!(await signer.waitForAuthorization(request.authorization, error))) {
+        backoff ??= connection.startBackoff();
+        await backoff.waitOrThrow(error);
+        yield null;
+      }
+    }
+  }
+}
+
+/** Yields the events after the cursor `after`. */
 export async function* followEvents(
   session: RealmSession,
   circle?: string,
   after?: string,
   { signal, onStale }: StreamOptions = {},
 ): AsyncGenerator<RealmEvent> {
-  const setStaleReason = trackStaleness(session.realmId, onStale);
+  const setStaleReason = trackStaleness(`realm ${session.realmId}`, onStale);
   let position: { after?: string; min_commit?: number } = { after };
-  let backoff: Backoff | undefined;
-  for (;;) {
-    const request = { ...session.createRequest("/subscription", { circle, ...position }), signal };
-    try {
-      for await (const message of readMessages(session.connection, request)) {
-        backoff = undefined;
-        if (message.event === "event") {
-          const event = parseEvent(parseJson(message.data));
-          position.after = event.cursor;
-          yield event;
-        } else if (message.event === "progress") {
-          const { cursor, min_commit, stale_reason } = JSON.parse(message.data);
-          position = { after: cursor, min_commit };
-          setStaleReason(stale_reason ?? null);
-        }
-      }
-    } catch (error) {
-      await session.observeFailure(error);
-      // A token or grant that has been renewed since the stream opened gets a new attempt.
-      if (!(await session.signer.waitForAuthorization(request.authorization, error))) {
-        backoff ??= session.connection.startBackoff();
-        await backoff.waitOrThrow(error);
-        setStaleReason("reconnecting");
-      }
+  const messages = followMessages(
+    session.connection,
+    session.signer,
+    () => ({ ...session.createRequest("/subscription", { circle, ...position }), signal }),
+    (error) => session.observeFailure(error),
+  );
+  for await (const message of messages) {
+    if (message === null) {
+      setStaleReason("reconnecting");
+    } else if (message.event === "event") {
+      const event = parseEvent(parseJson(message.data));
+      position.after = event.cursor;
+      yield event;
+    } else if (message.event === "progress") {
+      const { cursor, min_commit, stale_reason } = JSON.parse(message.data);
+      position = { after: cursor, min_commit };
+      setStaleReason(stale_reason ?? null);
     }
   }
 }

@@ -6,13 +6,18 @@
 import { parse } from "lossless-json";
 import { RealmlogError } from "./errors.js";
 import { encodeText } from "./names.js";
-import type { Action, Basis, Grant, Identity, Receipt } from "./protocol.js";
+import type { Action, Basis, Grant, Identity, Receipt, Role } from "./protocol.js";
 
 export type Content = string | Uint8Array;
 export type ContentView = { text: string } | { base64: string } | null;
 export type BodyStatus = "available" | "none" | "unavailable" | "gone" | "redacted" | "malformed";
 export type StaleReason =
-  "station_unreachable" | "catching_up" | "waiting_for_body" | "realm_stopped" | "reconnecting";
+  | "station_unreachable"
+  | "catching_up"
+  | "waiting_for_body"
+  | "realm_stopped"
+  | "access_ended"
+  | "reconnecting";
 
 /** An event's signer. Person and agent names are null outside their organization. */
 export interface Author extends Identity {
@@ -36,6 +41,16 @@ export interface Head extends Basis {
 export interface Generation {
   first_commit: number;
   offset: number;
+}
+
+/** A realm of which the signer's person is a member. */
+export interface Realm {
+  id: string;
+  name: string | null;
+  role: Role;
+  head: Head;
+  is_pending: boolean;
+  stop_reason: { code: string; message: string } | null;
 }
 
 /** The result of a dry run against commit `commit_number`. */

@@ -4,7 +4,9 @@ use axum::Json;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use realmlog_client::{BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery};
+use realmlog_client::{
+    AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery,
+};
 use realmlog_protocol::{EventId, RealmId, reject};
 use utoipa_axum::routes;
 
@@ -13,9 +15,9 @@ use crate::access;
 use crate::body_wait::BodyWait;
 use crate::error::Result;
 use crate::event_pages::PageRequest;
-use crate::extract::{Path, Query, State};
+use crate::extract::{JsonBody, Path, Query, State};
 use crate::reader::{Reader, RealmSource};
-use crate::subscriptions::open_subscription;
+use crate::subscriptions::{open_all_realms, open_subscription};
 use crate::views::build_head;
 
 pub(super) fn list_routes() -> Routes {
@@ -23,6 +25,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(list_events))
         .routes(routes!(get_event))
         .routes(routes!(subscribe_to_events))
+        .routes(routes!(subscribe_to_all_realms))
 }
 
 /// Returns a page of the events that the caller may read.
@@ -96,6 +99,17 @@ async fn get_event(
             return Ok(state.encode_response(&realm, detail));
         }
     }
+}
+
+/// Streams the events of every realm that the caller has accepted, also of those joined later.
+#[utoipa::path(post, path = "/v1/subscription", request_body = AllRealmsRequest,
+    responses((status = OK, description = "`event`, `progress`, `heartbeat` and `close` messages", content_type = "text/event-stream")))]
+async fn subscribe_to_all_realms(
+    state: State,
+    reader: Reader,
+    JsonBody(request): JsonBody<AllRealmsRequest>,
+) -> Result<impl IntoResponse> {
+    Ok(([(CONTENT_TYPE, "text/event-stream")], open_all_realms(state.0, reader, request).await?))
 }
 
 /// Streams the events that the caller may read. `Last-Event-ID` overrides `after`.

@@ -11,7 +11,7 @@ use realmlog_client::{HEARTBEAT_INTERVAL, StaleReason};
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, broadcast, watch};
 
 use super::limits::{Reservation, SubscriptionCounts};
 use super::messages::RecentMessages;
@@ -32,6 +32,9 @@ const EARLY_HEARTBEAT_INTERVAL: Duration =
 /// The pause after a tick for each stream that it woke. With many subscribers, this lets events
 /// share a socket write and leaves CPU time for commits.
 const PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(5);
+
+/// A stream that misses more changes of membership lists its reader's realms again.
+const MAX_QUEUED_MEMBERSHIP_CHANGES: usize = 4_096;
 
 /// The result of a read barrier.
 type Authority = Result<Arc<AuthorityView>, Rejection>;
@@ -103,6 +106,7 @@ pub(crate) struct Hub {
     station_monitor: StationMonitor,
     state: Mutex<HubState>,
     realm_changed: Notify,
+    membership_changes: broadcast::Sender<RealmId>,
     catch_up_permits: Semaphore,
 }
 
@@ -132,6 +136,7 @@ impl Hub {
             ledgers,
             state: Mutex::default(),
             realm_changed: Notify::new(),
+            membership_changes: broadcast::Sender::new(MAX_QUEUED_MEMBERSHIP_CHANGES),
             catch_up_permits: Semaphore::new(MAX_CATCHING_UP_STREAMS),
         });
         let weak_hub = Arc::downgrade(&hub);
@@ -206,6 +211,11 @@ impl Hub {
         Ok((handle, releases))
     }
 
+    /// Returns a receiver of each realm whose members or circles change from now on.
+    pub(super) fn watch_memberships(&self) -> broadcast::Receiver<RealmId> {
+        self.membership_changes.subscribe()
+    }
+
     /// Updates the reachability of the stations of `realms`. Streams report a change at once.
     pub(super) async fn check_stations(&self, realms: &[RealmId]) {
         let stations =
@@ -239,6 +249,11 @@ impl Hub {
     }
 
     fn notify_readers(&self, batch: &AppliedBatch) {
+        if self.membership_changes.receiver_count() > 0 {
+            for run in batch.runs.iter().filter(|run| run.membership_changed) {
+                let _ = self.membership_changes.send(run.head.realm);
+            }
+        }
         let HubState { feeds, changed_realms, .. } = &mut *self.state.lock();
         if feeds.is_empty() {
             return;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use realmlog_client::{BodyStatus, EventView};
-use realmlog_protocol::{CircleId, Cursor, Generation};
+use realmlog_protocol::{CircleId, Cursor, Generation, RealmId};
 use serde::Serialize;
 
 use crate::error::Result;
@@ -12,7 +12,7 @@ use crate::reader::RealmSource;
 use crate::scan::ScanRequest;
 
 /// A chunk ends with the event that takes it over this size.
-const MAX_CHUNK_BYTES: usize = 64 << 10;
+pub(super) const MAX_CHUNK_BYTES: usize = 64 << 10;
 const TYPICAL_MESSAGE_BYTES: usize = 1 << 10;
 const MAX_CHUNK_EVENTS: usize = 128;
 /// Rendered bytes that one realm keeps, besides its newest chunk.
@@ -40,6 +40,13 @@ pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Seriali
     serde_json::to_writer(&mut output, data).expect("API types serialize to JSON");
     output.extend_from_slice(b"\n\n");
     output.into()
+}
+
+/// Appends a rendered event to `output`, without its id and with the field `realm`.
+pub(super) fn add_realm_field(message: &[u8], realm: &RealmId, output: &mut Vec<u8>) {
+    let start = message.iter().position(|byte| *byte == b'{').expect("an event is a JSON object");
+    output.extend_from_slice(format!("event: event\ndata: {{\"realm\":\"{realm}\",").as_bytes());
+    output.extend_from_slice(&message[start + 1..]);
 }
 
 fn render_event(mut event: EventView, generation: Generation) -> Bytes {

@@ -6,11 +6,13 @@
 //! neither the streams that keep up nor commits. A stream never passes an event whose body is in
 //! transit.
 
+mod all_realms;
 mod hub;
 mod limits;
 mod messages;
 mod staleness;
 mod stream;
 
+pub(crate) use all_realms::open_all_realms;
 pub(crate) use hub::Hub;
 pub(crate) use stream::open_subscription;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use axum::body::Body;
 use bytes::Bytes;
 use foldhash::HashSet;
-use realmlog_client::{EventQuery, Problem, Progress, StaleReason};
+use realmlog_client::{EventQuery, Problem, Progress, StaleReason, StreamPosition};
 use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
 use tokio::sync::watch;
 
@@ -23,10 +23,10 @@ use crate::{ApiState, access};
 /// A stream that has been behind for longer takes turns with the others that catch up.
 const MAX_LIVE_LAG: Duration = Duration::from_millis(100);
 
-struct Subscriber {
+pub(super) struct Subscriber {
     api: Arc<ApiState>,
     reader: Reader,
-    realm: RealmId,
+    pub realm: RealmId,
     /// The generation in which the stream has opened.
     generation: Generation,
     only_circle: Option<CircleId>,
@@ -39,6 +39,8 @@ struct Subscriber {
     position: Cursor,
     /// When the stream last had nothing to send.
     last_current_time: Option<Instant>,
+    /// Whether a release has ended the last wait, so that the stream need not yield.
+    is_woken: bool,
     readable_circles: HashSet<CircleId>,
     /// The realm's last change of membership that `readable_circles` reflects.
     authority_change: Option<u64>,
@@ -62,39 +64,7 @@ pub(crate) async fn open_subscription(
         InvalidRequest,
         "a subscription takes only `after`, `circle` and `min_commit`; the other parameters select pages"
     );
-    find_start(query.after)?;
-    reader.check_mirroring(&api, &realm).await?;
-    let wait_result = api.wait_for_token(realm, query.get_required_commit()).await;
-    let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
-    let end_commit = api.hub.get_commit_count(&realm);
-    let authority = Ok(Arc::new(reader.authorize(&api).await?));
-    let position = find_start(api.decode_query(&realm, query)?.after)?;
-    wait_result.map_err(|error| api.adjust_for_cursor(realm, query, error))?;
-    api.node.wait_for_catch_up(Some(realm)).await?;
-    api.hub.check_stations(&[realm]).await;
-    let heartbeat_count = handle.feed.get_heartbeat_count();
-    let mut subscriber = Box::new(Subscriber {
-        generation: api.station.get_generation(&realm),
-        api,
-        reader,
-        realm,
-        only_circle: query.circle,
-        handle,
-        releases,
-        release: Release { end_commit, authority, heartbeat_count },
-        first_live_commit: end_commit,
-        position,
-        last_current_time: None,
-        readable_circles: HashSet::default(),
-        authority_change: None,
-        body_wait: None,
-        has_read_redacted_body: false,
-        skipped_count: 0,
-        reported_heartbeat: None,
-    });
-    let access = subscriber.check_access();
-    subscriber.record_served().await?;
-    access?;
+    let subscriber = Subscriber::open(api, reader, realm, query).await?;
     Ok(Body::from_stream(futures::stream::unfold(Some(subscriber), produce_chunk)))
 }
 
@@ -104,18 +74,67 @@ async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>,
     let mut subscriber = state?;
     Some(match subscriber.wait_for_messages().await {
         Ok(bytes) => (Ok(bytes), Some(subscriber)),
-        Err(mut error) => {
-            // A removal is judged at the head, which can be after the last release.
-            if !error.0.code.is_retryable() {
-                error = subscriber.record_served().await.err().unwrap_or(error);
-            }
-            let problem = Problem::from(error.adjust_for_known_realm(&subscriber.realm).0);
+        Err(error) => {
+            let problem = Problem::from(subscriber.confirm_failure(error).await.0);
             (Ok(render_message("close", None, &problem)), None)
         }
     })
 }
 
 impl Subscriber {
+    /// Checks the reader's access, and registers for the realm's releases.
+    pub async fn open(
+        api: Arc<ApiState>,
+        reader: Reader,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Result<Box<Self>> {
+        find_start(query.after)?;
+        reader.check_mirroring(&api, &realm).await?;
+        let wait_result = api.wait_for_token(realm, query.get_required_commit()).await;
+        let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
+        let end_commit = api.hub.get_commit_count(&realm);
+        let authority = Ok(Arc::new(reader.authorize(&api).await?));
+        let position = find_start(api.decode_query(&realm, query)?.after)?;
+        wait_result.map_err(|error| api.adjust_for_cursor(realm, query, error))?;
+        api.node.wait_for_catch_up(Some(realm)).await?;
+        api.hub.check_stations(&[realm]).await;
+        let heartbeat_count = handle.feed.get_heartbeat_count();
+        let mut subscriber = Box::new(Self {
+            generation: api.station.get_generation(&realm),
+            api,
+            reader,
+            realm,
+            only_circle: query.circle,
+            handle,
+            releases,
+            release: Release { end_commit, authority, heartbeat_count },
+            first_live_commit: end_commit,
+            position,
+            last_current_time: None,
+            is_woken: false,
+            readable_circles: HashSet::default(),
+            authority_change: None,
+            body_wait: None,
+            has_read_redacted_body: false,
+            skipped_count: 0,
+            reported_heartbeat: None,
+        });
+        let access = subscriber.check_access();
+        subscriber.record_served().await?;
+        access?;
+        Ok(subscriber)
+    }
+
+    /// Returns the error to report for `error`, which ends this stream.
+    pub async fn confirm_failure(&self, mut error: ApiError) -> ApiError {
+        // A removal is judged at the head, which can be after the last release.
+        if !error.0.code.is_retryable() {
+            error = self.record_served().await.err().unwrap_or(error);
+        }
+        error.adjust_for_known_realm(&self.realm)
+    }
+
     async fn record_served(&self) -> Result<()> {
         Ok(self.api.station.record_served(&[self.realm]).await?)
     }
@@ -123,15 +142,13 @@ impl Subscriber {
     async fn wait_for_messages(&mut self) -> Result<Bytes> {
         let mut messages = Vec::new();
         loop {
-            if self.reported_heartbeat < Some(self.release.heartbeat_count) {
-                messages.push(self.render_progress());
+            if let Some(progress) = self.take_progress() {
+                messages.push(render_message("progress", progress.cursor, &progress));
             }
             match messages.len() {
                 0 => {
-                    messages = self.wait_for_chunk().await?;
-                    if std::mem::take(&mut self.has_read_redacted_body) {
-                        self.record_served().await?;
-                    }
+                    self.wait_for_work().await;
+                    messages = self.read_messages().await?;
                 }
                 1 => return Ok(messages.swap_remove(0)),
                 _ => return Ok(messages.concat().into()),
@@ -139,23 +156,36 @@ impl Subscriber {
         }
     }
 
-    async fn wait_for_chunk(&mut self) -> Result<Vec<Bytes>> {
+    /// Waits until [`Self::read_messages`] has something to check or to read. It holds no permit.
+    pub async fn wait_for_work(&mut self) {
         if let Some(wait) = self.body_wait {
             // A release ends the sleep, because it can carry a heartbeat or a revocation.
             let _ = tokio::time::timeout(wait.get_poll_interval(), self.releases.changed()).await;
         }
-        if !self.has_backlog() && !self.releases.has_changed().unwrap_or(false) {
+        self.is_woken = !self.has_backlog() && !self.releases.has_changed().unwrap_or(false);
+        if self.is_woken {
             self.handle.feed.waiting_stream_count.fetch_add(1, Ordering::Relaxed);
             self.releases.changed().await.expect("the handle keeps the sender alive");
             self.last_current_time = Some(Instant::now());
+        }
+    }
+
+    /// Returns the next events, after other streams have had their turn if this one is behind.
+    pub async fn read_messages(&mut self) -> Result<Vec<Bytes>> {
+        let messages = if self.is_woken {
+            self.advance_position()?
         } else if self.last_current_time.is_some_and(|time| time.elapsed() < MAX_LIVE_LAG) {
             tokio::task::yield_now().await;
+            self.advance_position()?
         } else {
             let hub = self.api.hub.clone();
             let _permit = hub.wait_for_catch_up_turn().await;
-            return self.advance_position();
+            self.advance_position()?
+        };
+        if std::mem::take(&mut self.has_read_redacted_body) {
+            self.record_served().await?;
         }
-        self.advance_position()
+        Ok(messages)
     }
 
     /// Checks access under the newest release, and returns the next messages that it covers.
@@ -223,19 +253,31 @@ impl Subscriber {
         render_chunk(&source, start, end_commit, is_selected)
     }
 
-    fn render_progress(&mut self) -> Bytes {
+    /// Returns the tokens with which another stream continues this one.
+    pub fn get_position(&self) -> StreamPosition {
+        StreamPosition {
+            after: find_cursor_before(self.position)
+                .map(|cursor| self.generation.encode_cursor(cursor)),
+            min_commit: Some(
+                self.generation.encode_commit(self.release.end_commit.saturating_sub(1)),
+            ),
+        }
+    }
+
+    /// Returns `None` unless a heartbeat is due.
+    pub fn take_progress(&mut self) -> Option<Progress> {
+        if self.reported_heartbeat >= Some(self.release.heartbeat_count) {
+            return None;
+        }
         self.reported_heartbeat = Some(self.release.heartbeat_count);
-        let cursor =
-            find_cursor_before(self.position).map(|cursor| self.generation.encode_cursor(cursor));
-        let min_commit = self.generation.encode_commit(self.release.end_commit.saturating_sub(1));
+        let StreamPosition { after: cursor, min_commit } = self.get_position();
         let is_body_overdue = self.body_wait.is_some_and(BodyWait::has_timed_out);
         let stale_reason = self.api.hub.get_stale_reason(&self.realm);
-        let progress = Progress {
+        Some(Progress {
             cursor,
-            min_commit,
+            min_commit: min_commit?,
             skipped_count: std::mem::take(&mut self.skipped_count),
             stale_reason: stale_reason.or(is_body_overdue.then_some(StaleReason::WaitingForBody)),
-        };
-        render_message("progress", cursor, &progress)
+        })
     }
 }

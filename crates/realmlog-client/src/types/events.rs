@@ -1,9 +1,11 @@
 //! Committed events: pages, single events and subscription messages.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use realmlog_protocol::{
-    Action, CircleId, Cursor, EventId, Identity, MessageId, Permission, SignedEvent, Timestamp,
+    Action, CircleId, Cursor, EventId, Identity, MessageId, Permission, RealmId, SignedEvent,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -191,6 +193,36 @@ pub struct Progress {
     pub stale_reason: Option<StaleReason>,
 }
 
+/// Where the stream of all realms starts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AllRealmsRequest {
+    /// By realm id. Any other realm starts at its first event.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, StreamPosition>)]
+    pub realms: BTreeMap<RealmId, StreamPosition>,
+}
+
+/// The values with which a realm's stream resumes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StreamPosition {
+    /// The last cursor of an event or a progress.
+    #[serde(default, with = "optional_cursor")]
+    #[schema(value_type = Option<String>)]
+    pub after: Option<Cursor>,
+    /// The `min_commit` of the last progress.
+    pub min_commit: Option<u64>,
+}
+
+/// A message of the stream of all realms. JSON: the fields of `item`, and `realm`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InRealm<T> {
+    pub realm: RealmId,
+    #[serde(flatten)]
+    pub item: T,
+}
+
 /// Why a subscription may lack committed events. It delivers them once the cause has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -203,6 +235,8 @@ pub enum StaleReason {
     WaitingForBody,
     /// The realm is quarantined or has diverged.
     RealmStopped,
+    /// In the stream of all realms, the reader may no longer read this realm.
+    AccessEnded,
     /// The stream broke and the SDK is opening another. A node never sends this.
     Reconnecting,
     /// A reason that this version does not know.
@@ -217,6 +251,7 @@ impl fmt::Display for StaleReason {
             Self::CatchingUp => "the node is fetching commits",
             Self::WaitingForBody => "the node is fetching the next event's body",
             Self::RealmStopped => "the realm is stopped",
+            Self::AccessEnded => "you may no longer read the realm",
             Self::Reconnecting => "the connection to the node is lost",
             Self::Unknown => "the node gave an unknown reason",
         })

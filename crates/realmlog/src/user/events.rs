@@ -1,11 +1,15 @@
 //! `realmlog events` and `realmlog tail`.
 
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
 use anyhow::Result;
 use clap::Args;
 use jiff::tz::TimeZone;
+use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::{
-    Client, DEFAULT_PAGE_ITEMS, EventOrder, EventQuery, EventView, SubscriptionItem,
-    get_current_time,
+    AllRealmsItem, AllRealmsSubscription, Client, DEFAULT_PAGE_ITEMS, EventOrder, EventQuery,
+    EventView, InRealm, StaleReason, SubscriptionItem, get_current_time,
 };
 use realmlog_protocol::{Action, Cursor, EventId, Permission, RealmId, Timestamp};
 use serde_json::json;
@@ -64,8 +68,14 @@ struct Selection {
 #[derive(Args)]
 pub struct TailArguments {
     /// REALM for every circle that you may read, REALM/ for its root circle, or REALM/CIRCLE
-    #[arg(value_name = "CIRCLE")]
-    path: String,
+    #[arg(value_name = "CIRCLE", required_unless_present = "all")]
+    path: Option<String>,
+    /// Follow all your realms in one stream, also those that you join later
+    #[arg(long, conflicts_with_all = ["path", "after"])]
+    all: bool,
+    /// With --all, resume from this file if it exists, and keep the position in it
+    #[arg(long, value_name = "FILE", conflicts_with = "path")]
+    cursor_file: Option<PathBuf>,
     /// Start after this position, COMMIT.INDEX [default: the current head]
     #[arg(long, value_name = "CURSOR")]
     after: Option<Cursor>,
@@ -135,30 +145,98 @@ pub async fn list_events(arguments: ListArguments, session: &Session) -> Result<
 
 pub async fn follow_events(arguments: TailArguments, session: &Session) -> Result<()> {
     let client = session.create_client()?;
-    let (realm, mut query) = resolve_query(&client, &arguments.path, arguments.after).await?;
+    let Some(path) = &arguments.path else {
+        return follow_all_realms(&arguments, &client, session).await;
+    };
+    let (realm, mut query) = resolve_query(&client, path, arguments.after).await?;
     if query.after.is_none() && !arguments.from_start {
         query.after = Some(client.get_head(realm).await?.get_cursor());
     }
     let mut subscription = client.subscribe(realm, query);
-    let (mut remaining_count, mut stale_reason) = (arguments.count.unwrap_or(u64::MAX), None);
+    let (mut remaining_count, mut reasons) =
+        (arguments.count.unwrap_or(u64::MAX), StaleReasons::default());
     while remaining_count > 0 {
         match subscription.next_item().await? {
             SubscriptionItem::Event(event) => {
                 session.output.print(&event, escape_text(&format_columns(&event).join("  ")))?;
                 remaining_count -= 1;
             }
-            SubscriptionItem::Progress(progress) if progress.stale_reason != stale_reason => {
-                stale_reason = progress.stale_reason;
-                let text = stale_reason
-                    .map_or("the stream is current again".to_owned(), |reason| {
-                        format!("warning: the stream may be stale: {reason}")
-                    });
-                session.output.print_notice(&json!({ "stale_reason": stale_reason }), text);
+            SubscriptionItem::Progress(progress) => {
+                reasons.report_change(None, progress.stale_reason, session)
             }
-            SubscriptionItem::Progress(_) => {}
         }
     }
     Ok(())
+}
+
+async fn follow_all_realms(
+    arguments: &TailArguments,
+    client: &Client,
+    session: &Session,
+) -> Result<()> {
+    let path = arguments.cursor_file.as_deref();
+    let cursors = match path {
+        Some(path) if path.try_exists()? => load_cursors(path)?,
+        _ if arguments.from_start => BTreeMap::new(),
+        _ => client.get_current_cursors().await?,
+    };
+    let mut subscription = client.subscribe_to_all_realms(cursors);
+    let (mut remaining_count, mut reasons) =
+        (arguments.count.unwrap_or(u64::MAX), StaleReasons::default());
+    while remaining_count > 0 {
+        match subscription.next_item().await? {
+            AllRealmsItem::Event(event) => {
+                let text = format!(
+                    "{}  {}",
+                    shorten_id(event.realm),
+                    format_columns(&event.item).join("  ")
+                );
+                session.output.print(&event, escape_text(&text))?;
+                remaining_count -= 1;
+            }
+            AllRealmsItem::Progress(InRealm { realm, item }) => {
+                reasons.report_change(Some(realm), item.stale_reason, session)
+            }
+            AllRealmsItem::Heartbeat(reason) => {
+                reasons.report_change(None, reason, session);
+                save_cursors(path, &subscription)?;
+            }
+        }
+    }
+    save_cursors(path, &subscription)
+}
+
+fn load_cursors(path: &Path) -> Result<BTreeMap<RealmId, Cursor>> {
+    let texts: BTreeMap<RealmId, String> = read_json_file(path)?;
+    texts.into_iter().map(|(realm, text)| Ok((realm, text.parse()?))).collect()
+}
+
+fn save_cursors(path: Option<&Path>, subscription: &AllRealmsSubscription) -> Result<()> {
+    let cursors = subscription.get_cursors().into_iter();
+    let texts = BTreeMap::from_iter(cursors.map(|(realm, cursor)| (realm, cursor.to_string())));
+    Ok(path.map_or(Ok(()), |path| write_json_file(path, &texts))?)
+}
+
+/// The last stale reason of each realm, and under `None` that of the whole stream.
+#[derive(Default)]
+struct StaleReasons(BTreeMap<Option<RealmId>, Option<StaleReason>>);
+
+impl StaleReasons {
+    fn report_change(
+        &mut self,
+        realm: Option<RealmId>,
+        reason: Option<StaleReason>,
+        session: &Session,
+    ) {
+        if self.0.insert(realm, reason).flatten() != reason {
+            let subject =
+                realm.map_or("the stream".to_owned(), |id| format!("realm {}", shorten_id(id)));
+            let text = reason.map_or(format!("{subject} is current again"), |reason| {
+                format!("warning: {subject} may be stale: {reason}")
+            });
+            session.output.print_notice(&json!({ "realm": realm, "stale_reason": reason }), text);
+        }
+    }
 }
 
 fn format_columns(event: &EventView) -> [String; 5] {

@@ -84,6 +84,14 @@ class Circle:
         """Commit a message."""
         return await self.send_action({"type": "message.post"}, content)
 
+    async def edit_message(self, post: str, content: Content) -> Committed:
+        """Replace the content of this person's message, whose post has the event id `post`."""
+        return await self.send_action(await self._refer_to_message("message.edit", post), content)
+
+    async def redact_message(self, post: str) -> Committed:
+        """Erase a message and its edits. A circle's admin can redact anyone's."""
+        return await self.send_action(await self._refer_to_message("message.redact", post))
+
     async def create_circle(self, name: str) -> "Circle":
         """Create a child circle that the signer owns. No visible child may have that name."""
         descriptor = create_descriptor(name)
@@ -293,6 +301,16 @@ class Circle:
         version: ExpectedVersion = "absent" if value is None else committed.version
         seen_versions.observe_write(record, version, is_held=hold_until is not None)
         return committed
+
+    async def _refer_to_message(self, action_type: str, post: str) -> Fields:
+        """An action with another author or circle than the post's would name no message."""
+        event = await self.get_event(post)
+        if (event.action["type"], event.circle) != ("message.post", self.id):
+            raise RealmlogError(
+                "invalid_request", f"event {post} is not a post in circle {self.id}"
+            )
+        author = {"organization": event.author["organization"], "person": event.author["person"]}
+        return {"type": action_type, "author": author, "post": event.event_id}
 
     async def _hash_key(self, key: str) -> str:
         encode_text("the key", key)

@@ -2,16 +2,17 @@
 
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NoReturn, Self
 
+from .all_realms import RealmStaleHandler, follow_all_realms
 from .circle import Circle, create_descriptor
-from .connection import Connection
+from .connection import Connection, Request
 from .credential import Credential
 from .errors import RealmlogError
-from .generation import compute_min_commit
+from .generation import compute_cursor, compute_min_commit
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .invitations import invite_member
 from .names import encode_text, parse_id, select_circle
@@ -21,7 +22,7 @@ from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
 from .signer import Signer
 from .submission import Draft, sign_draft, submit_events
-from .types import Identity, Role
+from .types import Event, Identity, Realm, Role
 from .writer import Writer
 
 DEFAULT_LIFETIME_SECONDS = 3600
@@ -67,6 +68,26 @@ class Client:
         reference, *circle_references = path.removesuffix("/").split("/")
         realm = await resolve_realm(self.connection, self._signer, reference)
         return await self._open_listed_circle(realm, circle_references)
+
+    async def list_realms(self) -> list[Realm]:
+        """Return the person's realms that the scope includes, pending invitations too, by name."""
+        return list(await self._signer.fetch_json(self.connection, Request("/v1/realms")))
+
+    async def get_current_cursors(self) -> dict[str, str]:
+        """Return the cursors with which `subscribe_to_all_realms` starts now."""
+        realms = [realm for realm in await self.list_realms() if not realm["is_pending"]]
+        return {realm["id"]: compute_cursor(realm["head"]) for realm in realms}
+
+    def subscribe_to_all_realms(
+        self, cursors: Mapping[str, str] | None = None, *, on_stale: RealmStaleHandler | None = None
+    ) -> AsyncGenerator[tuple[str, Event], None]:
+        """Yield each event of every accepted realm once, with the realm's id, from one stream.
+
+        A realm starts after its cursor in `cursors`, and any other, such as one that is joined
+        later, at its first event. `on_stale` gets a realm's id, or `None` for the whole stream, and
+        the reason.
+        """
+        return follow_all_realms(self.connection, self._signer, cursors or {}, on_stale)
 
     async def accept_realm(self, reference: str) -> Circle:
         """Accept an invitation by id, id prefix or unique pending name. Return the root circle."""

@@ -38,6 +38,11 @@ class Generation(NamedTuple):
         return token - self.offset * MAX_ENTRIES_PER_COMMIT
 
 
+def compute_cursor(head: Head) -> str:
+    """Return the cursor after which the next commit begins."""
+    return f"{compute_min_commit(head)}.{MAX_ENTRIES_PER_COMMIT - 1}"
+
+
 def compute_min_commit(head: Head) -> int:
     """Return the `min_commit` with which a later read reflects `head`."""
     return Generation.from_head(head).encode_commit(head["commit_number"])

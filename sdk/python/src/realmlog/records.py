@@ -6,11 +6,10 @@ from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from .errors import InvalidResponseError, convert_parse_errors
-from .generation import Generation, compute_min_commit
+from .generation import Generation, compute_cursor
 from .pages import MAX_PAGE_ITEMS
 from .proofs import verify_state_value
 from .protocol import (
-    MAX_ENTRIES_PER_COMMIT,
     RECORD_BODY,
     RECORD_STATE,
     RECORD_STATE_TAG,
@@ -77,7 +76,7 @@ async def fetch_records(
         path = f"/circles/{circle}/records"
         page = await session.fetch_json(path, prefix=prefix, after=after, limit=page_limit)
         if not records:
-            cursor = f"{compute_min_commit(page['head'])}.{MAX_ENTRIES_PER_COMMIT - 1}"
+            cursor = compute_cursor(page["head"])
         for view in page["records"]:
             if view["key"] is not None:
                 records[view["hashed_key"]] = parse_record(view["key"], view)

@@ -3,7 +3,7 @@
 import asyncio
 import json
 import logging
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
 
 from aiohttp import ClientResponse
@@ -11,6 +11,7 @@ from aiohttp import ClientResponse
 from .connection import Connection, Request, parse_problem
 from .errors import InvalidResponseError, RealmlogError
 from .session import RealmSession
+from .signer import Signer
 from .types import Event, StaleReason, parse_event
 
 IDLE_TIMEOUT_SECONDS = 9
@@ -22,8 +23,8 @@ StaleHandler = Callable[[StaleReason | None], object]
 class StalenessTracker:
     """Calls a handler when a stream's stale reason changes. The default one logs a warning."""
 
-    def __init__(self, realm_id: str, handler: StaleHandler | None) -> None:
-        self._realm_id, self._handler = realm_id, handler
+    def __init__(self, subject: str, handler: StaleHandler | None) -> None:
+        self._subject, self._handler = subject, handler
         self._reason: StaleReason | None = None
 
     def set_reason(self, reason: StaleReason | None) -> None:
@@ -33,8 +34,8 @@ class StalenessTracker:
         if self._handler is not None:
             self._handler(reason)
         elif reason is not None:
-            message = "the subscription to realm %s may be stale: %s"
-            logging.getLogger("realmlog").warning(message, self._realm_id, reason)
+            message = "the subscription to %s may be stale: %s"
+            logging.getLogger("realmlog").warning(message, self._subject, reason)
 
 
 async def parse_messages(response: ClientResponse) -> AsyncGenerator[tuple[bytes, bytes], None]:
@@ -70,32 +71,54 @@ async def read_messages(
                 yield message
 
 
+async def follow_messages(
+    connection: Connection,
+    signer: Signer,
+    create_request: Callable[[], Request],
+    observe_failure: Callable[[RealmlogError], Awaitable[None]] | None = None,
+) -> AsyncGenerator[tuple[bytes | None, bytes], None]:
+    """Yield messages until access ends or `retry_timeout` passes. A name of `None` is a retry."""
+    backoff = None
+    while True:
+        request = create_request()
+        try:
+            async with aclosing(read_messages(connection, request)) as messages:
+                async for message in messages:
+                    backoff = None
+                    yield message
+        except RealmlogError as error:
+            if observe_failure:
+                await observe_failure(error)
+            # A token or grant that has been renewed since the stream opened gets a new attempt.
+            if not await signer.wait_for_authorization(request.authorization, error.code):
+                backoff = backoff or connection.start_backoff()
+                await backoff.wait_or_raise(error)
+                yield None, b""
+
+
 async def follow_events(
     session: RealmSession, circle: str | None, after: str | None, on_stale: StaleHandler | None
 ) -> AsyncGenerator[Event, None]:
-    """Yield the events after the cursor `after`, until access ends or `retry_timeout` passes."""
-    min_commit = backoff = None
-    staleness = StalenessTracker(session.realm_id, on_stale)
-    while True:
-        request = session.create_request(
-            "/subscription", circle=circle, after=after, min_commit=min_commit
-        )
-        try:
-            async with aclosing(read_messages(session.connection, request)) as messages:
-                async for name, data in messages:
-                    backoff = None
-                    if name == b"event":
-                        event = parse_event(json.loads(data))
-                        after = event.cursor
-                        yield event
-                    elif name == b"progress":
-                        progress = json.loads(data)
-                        after, min_commit = progress["cursor"], progress["min_commit"]
-                        staleness.set_reason(progress.get("stale_reason"))
-        except RealmlogError as error:
-            await session.observe_failure(error)
-            # A token or grant that has been renewed since the stream opened gets a new attempt.
-            if not await session.signer.wait_for_authorization(request.authorization, error.code):
-                backoff = backoff or session.connection.start_backoff()
-                await backoff.wait_or_raise(error)
+    """Yield the events after the cursor `after`."""
+    min_commit: int | None = None
+    staleness = StalenessTracker(f"realm {session.realm_id}", on_stale)
+
+    def create_request() -> Request:
+        path = "/subscription"
+        return session.create_request(path, circle=circle, after=after, min_commit=min_commit)
+
+    messages = follow_messages(
+        session.connection, session.signer, create_request, session.observe_failure
+    )
+    async with aclosing(messages):
+        async for name, data in messages:
+            if name == b"event":
+                event = parse_event(json.loads(data))
+                after = event.cursor
+                yield event
+            elif name == b"progress":
+                progress = json.loads(data)
+                after, min_commit = progress["cursor"], progress["min_commit"]
+                staleness.set_reason(progress.get("stale_reason"))
+            elif name is None:
                 staleness.set_reason("reconnecting")

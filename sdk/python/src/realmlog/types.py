@@ -14,7 +14,12 @@ ExpectedVersion = int | Literal["any", "absent"]
 Role = Literal["reader", "writer", "admin", "owner"]
 BodyStatus = Literal["available", "none", "unavailable", "gone", "redacted", "malformed"]
 StaleReason = Literal[
-    "station_unreachable", "catching_up", "waiting_for_body", "realm_stopped", "reconnecting"
+    "station_unreachable",
+    "catching_up",
+    "waiting_for_body",
+    "realm_stopped",
+    "access_ended",
+    "reconnecting",
 ]
 
 
@@ -51,6 +56,17 @@ class Rejection(TypedDict):
 
     code: str
     message: str
+
+
+class Realm(TypedDict):
+    """A realm of which the signer's person is a member."""
+
+    id: str
+    name: str | None
+    role: Role
+    head: Head
+    is_pending: bool
+    stop_reason: Rejection | None
 
 
 class GrantView(TypedDict):

@@ -58,6 +58,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/events": SubmitRequest { event: submission.event, body },
         "/v1/control/events": [ControlSubmission::from(revocation.sign(organization.root_key()))],
         "/v1/acceptances": RealmAcceptance::new(*realm, credential.key()),
+        "/v1/subscription": { "realms": { realm.to_string(): { "after": "0.0" } } },
         "/v1/explain": { "realm": realm, "circle": realm, "action": { "type": "member.leave" } },
         "/v1/audit/pages": { "realm": realm, "first_commit": 0, "include_bodies": true },
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },

@@ -1,6 +1,7 @@
 //! What people and agents use: the HTTP API, the Rust SDK, the commands, MCP and the console.
 
 mod agents;
+mod all_realms;
 mod bodies;
 mod browser;
 mod commands;

@@ -1,0 +1,290 @@
+//! One stream for all realms of a reader, with one [`Subscriber`] for each.
+//!
+//! The connection polls the stream only when it can send more, so nothing that waits here may hold
+//! a shared resource: subscribers open in tasks of their own, and read one at a time.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use realmlog_client::{
+    AllRealmsRequest, EventQuery, HEARTBEAT_INTERVAL, InRealm, Problem, Progress, StaleReason,
+    StreamPosition,
+};
+use realmlog_protocol::{ErrorCode, RealmId, Rejection, reject, require};
+use tokio::sync::broadcast;
+use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior};
+
+use super::messages::{MAX_CHUNK_BYTES, add_realm_field, render_message};
+use super::stream::Subscriber;
+use crate::error::{ApiError, Result};
+use crate::reader::{Reader, RealmSource};
+use crate::{ApiState, access};
+
+const MAX_LISTED_REALMS: usize = 16_384;
+/// Realms that are judged in one step, that open at once, and that one tick tries again.
+const BATCH_REALMS: usize = 256;
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// No notification reports the realms of an installed snapshot.
+const RESCAN_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct RealmEntry {
+    position: StreamPosition,
+    /// Whether the client knows of the realm, so that it is told why the realm does not open.
+    is_followed: bool,
+    /// Whether the realm is queued, opening or open.
+    is_active: bool,
+    last_progress: Option<Progress>,
+}
+
+struct AllRealmsStream {
+    api: Arc<ApiState>,
+    reader: Reader,
+    realms: HashMap<RealmId, RealmEntry>,
+    due_realms: VecDeque<RealmId>,
+    /// Pending invitations, and realms that have failed to open.
+    deferred_realms: VecDeque<RealmId>,
+    opening: JoinSet<(RealmId, Result<Box<Subscriber>>)>,
+    waiting: FuturesUnordered<BoxFuture<'static, Box<Subscriber>>>,
+    membership_changes: broadcast::Receiver<RealmId>,
+    ticks: Interval,
+    last_heartbeat: Option<Instant>,
+    last_scan: Instant,
+    output: Vec<u8>,
+}
+
+/// Checks the reader's grants and returns the stream of server-sent events.
+pub(crate) async fn open_all_realms(
+    api: Arc<ApiState>,
+    reader: Reader,
+    request: AllRealmsRequest,
+) -> Result<Body> {
+    let count = request.realms.len();
+    require!(
+        count <= MAX_LISTED_REALMS,
+        InvalidRequest,
+        "the request lists {count} realms, and the limit is {MAX_LISTED_REALMS}"
+    );
+    reader.authorize(&api).await?;
+    api.record_earlier_realms().await?;
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut stream = Box::new(AllRealmsStream {
+        membership_changes: api.hub.watch_memberships(),
+        api,
+        reader,
+        realms: HashMap::default(),
+        due_realms: VecDeque::new(),
+        deferred_realms: VecDeque::new(),
+        opening: JoinSet::new(),
+        waiting: FuturesUnordered::new(),
+        ticks,
+        last_heartbeat: None,
+        last_scan: Instant::now(),
+        output: Vec::new(),
+    });
+    for (realm, position) in request.realms {
+        stream
+            .realms
+            .insert(realm, RealmEntry { position, is_followed: true, ..Default::default() });
+        stream.queue_realm(realm);
+    }
+    stream.scan_realms();
+    Ok(Body::from_stream(futures::stream::unfold(Some(stream), produce_chunk)))
+}
+
+type StreamState = Option<Box<AllRealmsStream>>;
+
+async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>, StreamState)> {
+    let mut stream = state?;
+    let result = stream.fill_output().await;
+    let mut output = std::mem::take(&mut stream.output);
+    if let Err(error) = &result {
+        output.extend(render_message("close", None, &Problem::from(error.0.clone())));
+    }
+    Some((Ok(output.into()), result.ok().map(|()| stream)))
+}
+
+impl AllRealmsStream {
+    async fn fill_output(&mut self) -> Result<()> {
+        while self.output.is_empty() {
+            let may_open = !self.due_realms.is_empty() && self.opening.len() < BATCH_REALMS;
+            tokio::select! {
+                _ = self.ticks.tick() => self.run_tick().await?,
+                change = self.membership_changes.recv() => match change {
+                    Ok(realm) => self.queue_realm(realm),
+                    Err(_) => self.scan_realms(),
+                },
+                () = tokio::task::yield_now(), if may_open => self.open_due_realms(),
+                Some(result) = self.opening.join_next() => {
+                    match result.map_err(|error| reject!(Internal, "a subscription failed: {error}"))? {
+                        (_, Ok(subscriber)) => self.resume_subscriber(subscriber),
+                        (realm, Err(error)) => self.handle_failure(realm, error)?,
+                    }
+                }
+                Some(subscriber) = self.waiting.next() => self.read_subscriber(subscriber).await?,
+            }
+        }
+        // Realms that are ready together share a socket write.
+        for _ in 0..self.waiting.len() {
+            let is_full = self.output.len() >= MAX_CHUNK_BYTES;
+            let ready = (!is_full).then(|| self.waiting.next().now_or_never()?).flatten();
+            let Some(subscriber) = ready else { break };
+            self.read_subscriber(subscriber).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_tick(&mut self) -> Result<()> {
+        if self.waiting.is_empty() {
+            // Otherwise each subscriber checks the grants.
+            self.reader.authorize(&self.api).await?;
+        }
+        let retry_count = self.deferred_realms.len().min(BATCH_REALMS);
+        self.due_realms.extend(self.deferred_realms.drain(..retry_count));
+        if self.last_scan.elapsed() >= RESCAN_INTERVAL {
+            self.scan_realms();
+        }
+        if self
+            .last_heartbeat
+            .is_none_or(|time| time.elapsed() + TICK_INTERVAL > HEARTBEAT_INTERVAL)
+        {
+            self.last_heartbeat = Some(Instant::now());
+            self.output.extend(render_message("heartbeat", None, &serde_json::json!({})));
+        }
+        Ok(())
+    }
+
+    fn scan_realms(&mut self) {
+        self.last_scan = Instant::now();
+        let realms = self.api.ledgers.list_realms_of_person(&self.reader.bundle.get_identity());
+        realms.into_iter().for_each(|realm| self.queue_realm(realm));
+    }
+
+    fn queue_realm(&mut self, realm: RealmId) {
+        if !std::mem::replace(&mut self.realms.entry(realm).or_default().is_active, true) {
+            self.due_realms.push_back(realm);
+        }
+    }
+
+    fn open_due_realms(&mut self) {
+        for _ in self.opening.len()..BATCH_REALMS {
+            let Some(realm) = self.due_realms.pop_front() else { return };
+            let entry = &self.realms[&realm];
+            match if entry.is_followed { Ok(true) } else { self.is_selected(realm) } {
+                Ok(true) => {
+                    let StreamPosition { after, min_commit } = entry.position;
+                    let query = EventQuery { after, min_commit, ..EventQuery::default() };
+                    let subscriber =
+                        Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
+                    self.opening.spawn(subscriber.map(move |result| (realm, result)));
+                }
+                Err(error) if !error.0.code.is_retryable() => self.forget_realm(realm),
+                _ => self.deferred_realms.push_back(realm),
+            }
+        }
+    }
+
+    /// Fails if the reader may not read `realm`, and returns `false` for a pending invitation.
+    fn is_selected(&self, realm: RealmId) -> Result<bool> {
+        let (bundle, identity) = (&self.reader.bundle, self.reader.bundle.get_identity());
+        // Most changes are in other people's realms, which need no gate and no current state.
+        let ledger = self.api.ledgers.select_ledger(&realm);
+        let is_member = ledger.and_then(|ledger| {
+            ledger.read_membership(&realm, |state| {
+                state.get_membership(&realm.get_root_circle(), &identity).is_some()
+            })
+        });
+        require!(is_member == Some(true), NotRealmMember, "the reader is not in realm {realm}");
+        let source = RealmSource::open(&self.api, realm)?;
+        source.read_state(|state| Ok(access::select_readable_circles(state, bundle, None)?))?;
+        Ok(!source.is_pending(bundle)?)
+    }
+
+    /// Keeps a position, from which the realm continues if the reader returns to it.
+    fn forget_realm(&mut self, realm: RealmId) {
+        match self.realms.get_mut(&realm) {
+            Some(entry) if entry.last_progress.is_some() => entry.is_active = false,
+            _ => _ = self.realms.remove(&realm),
+        }
+    }
+
+    async fn read_subscriber(&mut self, mut subscriber: Box<Subscriber>) -> Result<()> {
+        let realm = subscriber.realm;
+        match subscriber.read_messages().await {
+            Ok(messages) => {
+                messages
+                    .iter()
+                    .for_each(|message| add_realm_field(message, &realm, &mut self.output));
+                self.resume_subscriber(subscriber);
+                Ok(())
+            }
+            Err(error) => self.handle_failure(realm, subscriber.confirm_failure(error).await),
+        }
+    }
+
+    fn resume_subscriber(&mut self, mut subscriber: Box<Subscriber>) {
+        let entry = self.realms.get_mut(&subscriber.realm).expect("an active realm has an entry");
+        (entry.position, entry.is_followed) = (subscriber.get_position(), true);
+        if let Some(progress) = subscriber.take_progress() {
+            self.send_progress(subscriber.realm, progress);
+        }
+        self.waiting.push(Box::pin(async move {
+            subscriber.wait_for_work().await;
+            subscriber
+        }));
+    }
+
+    /// Ends the stream if `error` concerns the reader or their cursor, and otherwise only the realm.
+    fn handle_failure(&mut self, realm: RealmId, ApiError(error): ApiError) -> Result<()> {
+        use ErrorCode::*;
+        let stale_reason = match error.code {
+            NotRealmMember | NotCircleMember | OutOfScope | UnknownRealm => {
+                StaleReason::AccessEnded
+            }
+            Forbidden | UpgradeRequired => StaleReason::RealmStopped,
+            ReplicaBehind => StaleReason::CatchingUp,
+            code => {
+                return Err(
+                    Rejection::new(code, format!("realm {realm}: {}", error.message)).into()
+                );
+            }
+        };
+        let entry = self.realms.get_mut(&realm).expect("an active realm has an entry");
+        let StreamPosition { after: cursor, min_commit } = entry.position;
+        // The reader may have returned already, so the realm is judged again.
+        let was_followed = entry.is_followed;
+        entry.is_followed &= stale_reason != StaleReason::AccessEnded;
+        self.deferred_realms.push_back(realm);
+        if was_followed || stale_reason != StaleReason::AccessEnded {
+            let (min_commit, stale_reason) = (min_commit.unwrap_or(0), Some(stale_reason));
+            self.send_progress(
+                realm,
+                Progress { cursor, min_commit, skipped_count: 0, stale_reason },
+            );
+        }
+        Ok(())
+    }
+
+    /// An idle realm sends nothing.
+    fn send_progress(&mut self, realm: RealmId, progress: Progress) {
+        let entry = self.realms.get_mut(&realm).expect("an active realm has an entry");
+        if entry.last_progress.replace(Progress { skipped_count: 0, ..progress }) != Some(progress)
+        {
+            self.output.extend(render_message(
+                "progress",
+                None,
+                &InRealm { realm, item: progress },
+            ));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! One stream of the events of all of a reader's realms, which resumes with no gap or repeat.
+
+use std::collections::BTreeMap;
+
+use realmlog_protocol::{Cursor, RealmId};
+
+use crate::resuming_stream::{ResumingStream, parse_data};
+use crate::transport::{Message, Request};
+use crate::{
+    AllRealmsRequest, Client, EventView, InRealm, Progress, Result, StaleReason, StreamPosition,
+};
+
+/// One message of an [`AllRealmsSubscription`].
+#[derive(Clone, Debug)]
+pub enum AllRealmsItem {
+    /// A committed event. The events of one realm are in log order.
+    Event(Box<InRealm<EventView>>),
+    /// A realm's position or stale reason has changed.
+    Progress(InRealm<Progress>),
+    /// The stream is alive, or with [`StaleReason::Reconnecting`] is being opened again.
+    Heartbeat(Option<StaleReason>),
+}
+
+/// Follows every realm that the reader has accepted, also those joined later. Reading is
+/// cancel-safe.
+pub struct AllRealmsSubscription {
+    client: Client,
+    positions: BTreeMap<RealmId, StreamPosition>,
+    stream: ResumingStream,
+    is_connected: bool,
+}
+
+impl Client {
+    /// Follows each realm after its cursor in `cursors`, and any other from its first event. The
+    /// stream opens when it is first read.
+    pub fn subscribe_to_all_realms(
+        &self,
+        cursors: impl IntoIterator<Item = (RealmId, Cursor)>,
+    ) -> AllRealmsSubscription {
+        let create_position = |cursor| StreamPosition { after: Some(cursor), min_commit: None };
+        let positions = cursors.into_iter().map(|(realm, cursor)| (realm, create_position(cursor)));
+        AllRealmsSubscription {
+            client: self.clone(),
+            positions: positions.collect(),
+            stream: ResumingStream::default(),
+            is_connected: false,
+        }
+    }
+
+    /// Returns the cursors with which [`Self::subscribe_to_all_realms`] starts now.
+    pub async fn get_current_cursors(&self) -> Result<BTreeMap<RealmId, Cursor>> {
+        let realms = self.list_realms().await?.into_iter().filter(|realm| !realm.is_pending);
+        Ok(realms.map(|realm| (realm.id, realm.head.get_cursor())).collect())
+    }
+}
+
+impl AllRealmsSubscription {
+    /// Returns the cursors with which a new subscription would continue this one.
+    pub fn get_cursors(&self) -> BTreeMap<RealmId, Cursor> {
+        self.positions
+            .iter()
+            .filter_map(|(realm, position)| Some((*realm, position.after?)))
+            .collect()
+    }
+
+    /// Waits for the next event. Fails like [`Self::next_item`].
+    pub async fn next_event(&mut self) -> Result<InRealm<EventView>> {
+        loop {
+            if let AllRealmsItem::Event(event) = self.next_item().await? {
+                return Ok(*event);
+            }
+        }
+    }
+
+    /// Waits for the next message, reconnecting as needed. Fails if the reader was revoked, if a
+    /// cursor is invalid, or if no node served the stream for `retry_timeout`.
+    pub async fn next_item(&mut self) -> Result<AllRealmsItem> {
+        loop {
+            let create_request = || {
+                let request = AllRealmsRequest { realms: self.positions.clone() };
+                Ok(Request::post_json("/v1/subscription", &request))
+            };
+            let message = self.stream.read_message(&self.client, create_request).await;
+            match message.and_then(|message| self.accept_message(&message)) {
+                Ok(Some(item)) => return Ok(item),
+                Ok(None) => {}
+                Err(error) => {
+                    if self.stream.prepare_retry(&self.client, error).await?
+                        && std::mem::take(&mut self.is_connected)
+                    {
+                        return Ok(AllRealmsItem::Heartbeat(Some(StaleReason::Reconnecting)));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Advances a position. Returns `None` for a kind of message that this version does not know.
+    fn accept_message(&mut self, message: &Message) -> Result<Option<AllRealmsItem>> {
+        self.is_connected = true;
+        Ok(Some(match &message.name[..] {
+            b"event" => {
+                let event: Box<InRealm<EventView>> = parse_data(message)?;
+                self.positions.entry(event.realm).or_default().after = Some(event.item.cursor);
+                AllRealmsItem::Event(event)
+            }
+            b"progress" => {
+                let progress: InRealm<Progress> = parse_data(message)?;
+                let Progress { cursor: after, min_commit, .. } = progress.item;
+                let position = StreamPosition { after, min_commit: Some(min_commit) };
+                self.positions.insert(progress.realm, position);
+                AllRealmsItem::Progress(progress)
+            }
+            b"heartbeat" => AllRealmsItem::Heartbeat(None),
+            _ => return Ok(None),
+        }))
+    }
+}

@@ -1,0 +1,49 @@
+"""One stream of the events of all of a reader's realms, which resumes with no gap or repeat."""
+
+import json
+from collections.abc import AsyncGenerator, Callable, Mapping
+from contextlib import aclosing
+from functools import partial
+
+from .connection import Connection, Request
+from .protocol import Fields
+from .signer import Signer
+from .subscription import StalenessTracker, follow_messages
+from .types import Event, StaleReason, parse_event
+
+RealmStaleHandler = Callable[[str | None, StaleReason | None], object]
+
+
+async def follow_all_realms(
+    connection: Connection,
+    signer: Signer,
+    cursors: Mapping[str, str],
+    on_stale: RealmStaleHandler | None,
+) -> AsyncGenerator[tuple[str, Event], None]:
+    positions: dict[str, Fields] = {realm: {"after": cursor} for realm, cursor in cursors.items()}
+    trackers: dict[str | None, StalenessTracker] = {}
+
+    def set_reason(realm: str | None, reason: StaleReason | None) -> None:
+        if realm not in trackers:
+            subject = "all realms" if realm is None else f"realm {realm}"
+            trackers[realm] = StalenessTracker(subject, on_stale and partial(on_stale, realm))
+        trackers[realm].set_reason(reason)
+
+    def create_request() -> Request:
+        return Request("/v1/subscription", {}, {"realms": positions}, signer.get_authorization())
+
+    async with aclosing(follow_messages(connection, signer, create_request)) as messages:
+        async for name, data in messages:
+            set_reason(None, "reconnecting" if name is None else None)
+            if name == b"event":
+                view = json.loads(data)
+                positions.setdefault(view["realm"], {})["after"] = view["cursor"]
+                yield view["realm"], parse_event(view)
+            elif name == b"progress":
+                progress = json.loads(data)
+                realm = progress["realm"]
+                positions[realm] = {
+                    "after": progress["cursor"],
+                    "min_commit": progress["min_commit"],
+                }
+                set_reason(realm, progress["stale_reason"])

@@ -1,0 +1,52 @@
+/** One stream of the events of all of a reader's realms, which resumes with no gap or repeat. */
+
+import type { Connection } from "./connection.js";
+import type { Signer } from "./signer.js";
+import { followMessages, trackStaleness } from "./subscription.js";
+import {
+  type EventView,
+  parseEvent,
+  parseJson,
+  type RealmEvent,
+  type StaleReason,
+} from "./types.js";
+
+export interface AllRealmsOptions {
+  /** The cursor to start after, by realm id. Any other realm starts at its first event. */
+  cursors?: Record<string, string>;
+  signal?: AbortSignal;
+  /** Like a circle's `onStale`, for each realm. `realmId` is null for the whole stream. */
+  onStale?: (realmId: string | null, reason: StaleReason | null) => void;
+}
+
+export async function* followAllRealms(
+  connection: Connection,
+  signer: Signer,
+  { cursors = {}, signal, onStale }: AllRealmsOptions,
+): AsyncGenerator<RealmEvent & { realm: string }> {
+  const realms: Record<string, { after?: string; min_commit?: number }> = {};
+  for (const [realm, after] of Object.entries(cursors)) realms[realm] = { after };
+  const trackers = new Map<string | null, (reason: StaleReason | null) => void>();
+  const setReason = (realm: string | null, reason: StaleReason | null) => {
+    const subject = realm === null ? "all realms" : `realm ${realm}`;
+    const tracker = trackers.get(realm) ?? trackStaleness(subject, onStale?.bind(null, realm));
+    trackers.set(realm, tracker);
+    tracker(reason);
+  };
+  const createRequest = () => {
+    const authorization = signer.getAuthorization();
+    return { path: "/v1/subscription", body: { realms }, authorization, signal };
+  };
+  for await (const message of followMessages(connection, signer, createRequest)) {
+    setReason(null, message ? null : "reconnecting");
+    if (message?.event === "event") {
+      const view = parseJson<EventView & { realm: string }>(message.data);
+      realms[view.realm] = { ...realms[view.realm], after: view.cursor };
+      yield { ...parseEvent(view), realm: view.realm };
+    } else if (message?.event === "progress") {
+      const { realm, cursor, min_commit, stale_reason } = JSON.parse(message.data);
+      realms[realm] = { after: cursor, min_commit };
+      setReason(realm, stale_reason);
+    }
+  }
+}
