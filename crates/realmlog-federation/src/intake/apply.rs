@@ -126,10 +126,10 @@ impl Context {
         let has_siblings = !group.deliveries.is_empty() && !self.list_sibling_links().is_empty();
         let inputs = group.deliveries.iter_mut().map(|((realm, ..), _, delivery)| RunInput {
             realm: *realm,
+            is_for_siblings: has_siblings && self.is_foreign(delivery) && !self.is_replay(delivery),
             commits: std::mem::take(&mut delivery.run.commits),
             bodies: std::mem::take(&mut delivery.bodies),
             certificate: Some(delivery.run.certificate.clone()),
-            is_for_siblings: has_siblings && self.is_foreign(delivery),
         });
         let outcomes = batch.apply_runs(inputs.collect());
         let outcomes = outcomes.inspect_err(|error| tracing::warn!(%error, "cannot apply runs"));

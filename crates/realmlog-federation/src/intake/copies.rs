@@ -9,6 +9,7 @@ use realmlog_ledger::{CopiedRun, CopyDecoder, CopyFrame};
 use realmlog_protocol::CommitHeader;
 use realmlog_transport::Link;
 
+use super::VerifiedDelivery;
 use super::queue::{Backlog, PushedData};
 use crate::context::Context;
 use crate::wire::{AnnouncedHead, HeadsKind};
@@ -16,7 +17,24 @@ use crate::wire::{AnnouncedHead, HeadsKind};
 /// The state of each sibling's copy stream.
 pub(super) type CopyDecoders = HashMap<Link, CopyDecoder>;
 
+/// A run of at most this many entries is always copied.
+const MAX_SHORT_RUN_ENTRIES: usize = 512;
+/// Siblings pull a longer backlog, at their own speed and at low priority.
+const MAX_COPIED_BACKLOG_ENTRIES: u64 = 1 << 16;
+
 impl Context {
+    /// Returns whether `delivery` is a long run with a long backlog after it. A burst and the backlog
+    /// of a failover are not, and copying them costs a third of what the siblings' pulls would.
+    pub(super) fn is_replay(&self, delivery: &VerifiedDelivery) -> bool {
+        let entry_count = delivery.bodies.len();
+        entry_count > MAX_SHORT_RUN_ENTRIES && {
+            let claimed_number = self.catch_up.get_highest_claim(&delivery.get_realm());
+            let commit_count = claimed_number.saturating_sub(delivery.get_last_number());
+            let entries_per_commit = entry_count.div_ceil(delivery.run.commits.len()) as u64;
+            commit_count.saturating_mul(entries_per_commit) > MAX_COPIED_BACKLOG_ENTRIES
+        }
+    }
+
     /// Applies evidence, then runs, then late bodies.
     pub(super) fn process_copies(self: &Arc<Self>, decoders: &mut CopyDecoders, backlog: Backlog) {
         let (mut evidence, mut payloads, mut late_bodies) = (Vec::new(), Vec::new(), Vec::new());

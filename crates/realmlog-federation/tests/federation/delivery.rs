@@ -359,3 +359,19 @@ async fn a_lagging_realm_verifies_each_commit_once_however_it_is_repeated() {
     consortium.send_run(0, 1, &realm.take_run(station)).await;
     consortium.wait_for_head(&realm, &[1]).await;
 }
+
+#[tokio::test]
+async fn a_burst_is_copied_to_siblings_without_a_pull() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.connect_all(&[0, 1]).await;
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let follower = &consortium.organizations[1].nodes[1];
+    let page_count = follower.get_counters().history_pages_fetched;
+
+    consortium.commit_posts(&mut realm, 0, 1_000);
+    consortium.wait_for_head(&realm, &[1]).await;
+    assert_eq!(follower.get_counters().history_pages_fetched, page_count);
+}

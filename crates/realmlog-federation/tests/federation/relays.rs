@@ -5,6 +5,8 @@ use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message};
 use realmlog_federation::{FederationConfig, RelayConfig};
 use realmlog_protocol::{Action, CircleId};
 
+use realmlog_transport::{LinkFaults, LinkRule, PeerSelector};
+
 use crate::support::{Consortium, TIMEOUT};
 
 const MEMBERS: [usize; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
@@ -76,6 +78,28 @@ async fn a_withholding_relay_is_bypassed_without_further_traffic() {
     consortium.commit_posts(&mut realm, 0, 1);
     consortium.wait_for_head(&realm, &MEMBERS).await;
     assert_eq!(consortium.get_gateway(relays[0]).get_counters().relayed_events_sent, before);
+}
+
+/// The delay is below the time after which a target reports its relay.
+#[tokio::test]
+async fn a_relay_that_receives_slowly_is_replaced() {
+    let (consortium, mut realm, relays) = start_relayed_realm().await;
+    let peers = PeerSelector::Organizations(vec![consortium.get_keys(relays[0]).id]);
+    let rules = vec![LinkRule { peers, delay_ms: 700.0, ..LinkRule::default() }];
+    consortium.get_gateway(0).transport.set_faults(LinkFaults { rules, ..LinkFaults::default() });
+
+    let is_new_relay = |member: &usize| {
+        !relays.contains(member)
+            && consortium.get_gateway(*member).get_counters().relayed_events_sent > 0
+    };
+    let commit_until_replaced = async {
+        while !MEMBERS.iter().any(is_new_relay) {
+            consortium.commit_posts(&mut realm, 0, 1);
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, commit_until_replaced).await.expect("a member takes over");
+    consortium.wait_for_head(&realm, &MEMBERS).await;
 }
 
 #[tokio::test]

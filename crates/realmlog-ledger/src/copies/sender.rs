@@ -7,8 +7,8 @@ use realmlog_store::Store;
 use super::frame::{FrameWriter, StreamPosition};
 use crate::ledger::Ledger;
 
-/// A longer run is part of a replay. Siblings pull it, at their own speed and at low priority.
-const MAX_RUN_ENTRIES: usize = 512;
+/// Keeps a frame far below the transport's limit. Siblings pull a longer run.
+const MAX_RUN_ENTRIES: usize = 4_096;
 const MAX_RUN_BODY_BYTES: usize = 4 << 20;
 
 /// Returns whether a run may go into the copy stream. A transfer may not, because it names evidence

@@ -136,9 +136,10 @@ fn runs_that_arrive_during_a_pull_are_applied_after_it() {
     let mut siblings = Siblings::new();
     siblings.fixture.commit_posts(2, 5);
     siblings.copy_commits();
-    // This run is too long to be copied. The pull for it ends after the next runs have arrived.
-    siblings.fixture.commit_posts(1, 600);
-    assert!(siblings.take_frame(true).is_empty());
+    // The follower misses this run. The pull for it ends after the next runs have arrived.
+    siblings.fixture.commit_posts(1, 1);
+    siblings.take_frame(true);
+    siblings.gateway.restart_copy_stream();
     let request =
         HistoryRequest { first_number: 4, last_number: 4, max_bytes: 0, include_bodies: true };
     let page = siblings.gateway.read_history_page(&siblings.fixture.realm.id, &request);

@@ -99,6 +99,13 @@ impl CatchUp {
         self.0.lock().realms.get(realm).is_some_and(|tracked| tracked.machine.is_lagging())
     }
 
+    /// Returns the last commit of `realm` that any source claims, or 0.
+    pub fn get_highest_claim(&self, realm: &RealmId) -> u64 {
+        let state = self.0.lock();
+        let claims = state.realms.get(realm).map(|tracked| tracked.machine.list_claims());
+        claims.into_iter().flatten().map(|(_, number)| number).max().unwrap_or(0)
+    }
+
     pub fn list_lagging_realms(&self) -> Vec<RealmId> {
         let state = self.0.lock();
         let lagging = state.realms.iter().filter(|(_, tracked)| tracked.machine.is_lagging());

@@ -70,8 +70,9 @@ struct Member {
 }
 
 impl Member {
+    /// Returns how long the probe in flight has been unanswered.
     fn get_delay(&self, now: Instant) -> Duration {
-        self.probed_at.map_or(Duration::ZERO, |time| now - time).max(self.last_probe_duration)
+        self.probed_at.map_or(Duration::ZERO, |time| now - time)
     }
 }
 
@@ -221,7 +222,10 @@ impl RelayPlan {
 
     /// All relays receive the same runs, so a burst or a busy station delays them alike.
     fn compute_slow_duration(&self, now: Instant) -> Duration {
-        let get_delay = |group: &Group| self.members[&group.members[0]].get_delay(now);
+        let get_delay = |group: &Group| {
+            let relay = &self.members[&group.members[0]];
+            relay.get_delay(now).max(relay.last_probe_duration)
+        };
         let mut delays = Vec::from_iter(self.groups.iter().map(get_delay));
         delays.sort_unstable();
         let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
