@@ -130,7 +130,7 @@ impl Session {
         timeout: Duration,
     ) -> impl Future<Output = Result<Bytes, TransportError>> + Send + use<> {
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let (sender, receiver) = oneshot::channel();
+        let (sender, mut receiver) = oneshot::channel();
         let request = self
             .queue_frame(
                 channel,
@@ -139,10 +139,19 @@ impl Session {
                 Duration::ZERO,
                 Some(sender),
             )
-            .map(|()| PendingRequest { session: self.clone(), request_id });
+            .map(|()| PendingRequest { session: self.clone(), request_id, is_late: false });
         async move {
-            let _request = request?;
-            match tokio::time::timeout(timeout, receiver).await {
+            let (mut request, deadline) = (request?, Instant::now() + timeout);
+            if let Some(duration) = request.session.0.ticker.get_response_deadline() {
+                if let Ok(response) =
+                    tokio::time::timeout(duration.min(timeout), &mut receiver).await
+                {
+                    return response.unwrap_or(Err(TransportError::SessionClosed));
+                }
+                request.is_late = true;
+                request.session.set_reading_promptly(true);
+            }
+            match tokio::time::timeout_at(deadline, receiver).await {
                 Ok(response) => response.unwrap_or(Err(TransportError::SessionClosed)),
                 Err(_) => Err(TransportError::Timeout(timeout)),
             }
@@ -364,10 +373,14 @@ impl fmt::Debug for Session {
 struct PendingRequest {
     session: Session,
     request_id: u64,
+    is_late: bool,
 }
 
 impl Drop for PendingRequest {
     fn drop(&mut self) {
+        if self.is_late {
+            self.session.set_reading_promptly(false);
+        }
         self.session.0.state.lock().pending_requests.remove(&self.request_id);
     }
 }

@@ -141,6 +141,8 @@ impl Handler for NoticeHandler {
             let Some(reservation) = node.notices.budget.try_reserve(peer, 1) else { continue };
             let node = node.clone();
             tokio::spawn(async move {
+                // The evidence of all notices of one tick is then verified in one batch.
+                drop(node.transport.ticker().join_tick().await);
                 if let Err(rejection) = node.accept_notice(notice, responder).await {
                     tracing::debug!(%peer, %rejection, "a revocation notice was not accepted");
                 }

@@ -93,7 +93,7 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         if response.is_ok() && route.class == Class::Content {
             node.send_windows.record_answer(organization, byte_count, start_time.elapsed());
         }
-        handle_response(node, Message { route, jobs }, response).await;
+        handle_response(node, Message { route, jobs }, response, start_time.elapsed()).await;
     });
 }
 

@@ -30,6 +30,7 @@ pub(super) struct IntervalPolicy {
     load: f64,
     updated_at: Instant,
     is_loaded: bool,
+    interval: Duration,
     round_trips: VecDeque<Duration>,
     median_round_trip: Duration,
     next_probe_at: Instant,
@@ -42,6 +43,7 @@ impl IntervalPolicy {
             load: 0.0,
             updated_at: now,
             is_loaded: false,
+            interval: Duration::ZERO,
             round_trips: VecDeque::new(),
             median_round_trip: Duration::ZERO,
             next_probe_at: now,
@@ -55,8 +57,13 @@ impl IntervalPolicy {
             + traffic_bytes as f64 / LOAD_WINDOW.as_secs_f64();
         self.is_loaded = self.load >= MIN_PACED_LOAD / if self.is_loaded { 2.0 } else { 1.0 };
         let by_load = Duration::from_secs_f64(self.load / LOAD_PER_INTERVAL_SECOND);
-        let interval = compute_interval(self.median_round_trip, by_load).min(self.max_interval);
-        (self.is_loaded && interval >= MIN_INTERVAL).then_some(interval)
+        self.interval = compute_interval(self.median_round_trip, by_load).min(self.max_interval);
+        (self.is_loaded && self.interval >= MIN_INTERVAL).then_some(self.interval)
+    }
+
+    /// Returns the time within which a peer at the usual distance has answered and been read.
+    pub fn get_response_deadline(&self) -> Duration {
+        self.median_round_trip + 2 * self.interval
     }
 
     /// Returns whether to measure a round trip now. An idle node needs none.

@@ -95,6 +95,12 @@ impl Ticker {
         !self.is_paced() || self.0.is_open.load(Ordering::SeqCst)
     }
 
+    /// Returns how long after a request its response counts as late, if the node is paced. A late
+    /// response is read on arrival, and should not wait for a tick.
+    pub fn get_response_deadline(&self) -> Option<Duration> {
+        self.is_paced().then(|| self.0.policy.lock().get_response_deadline())
+    }
+
     /// Waits until [`Self::is_due`], and holds that tick.
     pub async fn join_tick(&self) -> TickHold {
         let opened = self.0.opened.notified();
