@@ -3,7 +3,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
@@ -13,13 +13,11 @@ use hyper::body::Body;
 use realmlog_client::{DEFAULT_PAGE_ITEMS, MAX_BATCH_EVENTS, MAX_PAGE_ITEMS, MAX_REQUEST_BYTES};
 use realmlog_protocol::{reject, require};
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 use crate::ApiState;
+use crate::connections::ClientConnection;
 use crate::error::{ApiError, Result};
 
-/// Bytes of all partly received request bodies.
-const MAX_BUFFERED_BYTES: usize = 128 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A page ends with the item that takes its bodies over this size.
 pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
@@ -53,24 +51,16 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
 impl<T: DeserializeOwned> FromRequest<Arc<ApiState>> for JsonBody<T> {
     type Rejection = ApiError;
 
-    async fn from_request(request: Request, state: &Arc<ApiState>) -> Result<Self> {
-        let value =
-            serde_json::from_slice(&state.body_budget.read_body(request.into_body()).await?);
+    async fn from_request(request: Request, _: &Arc<ApiState>) -> Result<Self> {
+        let connection = request.extensions().get::<Arc<ClientConnection>>().cloned();
+        let connection = connection.expect("the server adds its connection to each request");
+        let value = serde_json::from_slice(&connection.read_body(request.into_body()).await?);
         Ok(Self(value.map_err(|error| reject!(InvalidRequest, "invalid JSON body: {error}"))?))
     }
 }
 
-/// Bounds the memory of request bodies that arrive in several pieces.
-pub(crate) struct BodyBudget(Semaphore);
-
-impl Default for BodyBudget {
-    fn default() -> Self {
-        Self(Semaphore::new(MAX_BUFFERED_BYTES))
-    }
-}
-
-impl BodyBudget {
-    pub async fn read_body(
+impl ClientConnection {
+    pub(crate) async fn read_body(
         &self,
         body: impl Body<Data = Bytes, Error: Display> + Unpin,
     ) -> Result<Bytes> {
@@ -82,7 +72,7 @@ impl BodyBudget {
         &self,
         mut body: impl Body<Data = Bytes, Error: Display> + Unpin,
     ) -> Result<Bytes> {
-        let (mut buffer, mut permit) = (Vec::new(), None);
+        let (mut buffer, mut charge) = (Vec::new(), self.create_charge());
         while let Some(frame) = body.frame().await {
             let frame =
                 frame.map_err(|error| reject!(InvalidRequest, "incomplete body: {error}"))?;
@@ -96,13 +86,7 @@ impl BodyBudget {
             if buffer.is_empty() && body.is_end_stream() {
                 return Ok(chunk);
             }
-            let mut reserved = self.0.try_acquire_many(chunk.len() as u32).map_err(|_| {
-                reject!(Overloaded, "{MAX_BUFFERED_BYTES} bytes of request bodies are buffered")
-            })?;
-            if let Some(earlier) = permit.take() {
-                reserved.merge(earlier);
-            }
-            permit = Some(reserved);
+            charge.grow_to(length, Instant::now())?;
             buffer.extend_from_slice(&chunk);
         }
         Ok(buffer.into())

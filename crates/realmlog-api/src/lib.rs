@@ -8,6 +8,7 @@ mod acceptance;
 mod access;
 mod annotations;
 mod body_wait;
+mod connections;
 mod denials;
 mod error;
 mod event_pages;
@@ -31,8 +32,9 @@ use realmlog_ledger::{Ledgers, SearchIndex};
 use realmlog_protocol::{GrantId, OrganizationId, RealmId, Rejection};
 use realmlog_station::Station;
 
+pub use crate::connections::ClientConnection;
+use crate::connections::Connections;
 use crate::denials::DenialLog;
-use crate::extract::BodyBudget;
 use crate::subscriptions::Hub;
 use crate::views::ViewCache;
 
@@ -88,7 +90,7 @@ struct ApiState {
     ledgers: Ledgers,
     node: Arc<dyn NodeView>,
     hub: Arc<Hub>,
-    body_budget: BodyBudget,
+    connections: Arc<Connections>,
     denials: DenialLog,
     views: ViewCache,
     search_index: SearchIndex,
@@ -103,7 +105,7 @@ impl Api {
             station,
             ledgers,
             node,
-            body_budget: BodyBudget::default(),
+            connections: Arc::default(),
             denials: DenialLog::default(),
             views: ViewCache::default(),
             search_index: SearchIndex::default(),

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 
 use axum::http::StatusCode;
@@ -25,6 +25,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::ApiState;
+use crate::connections::ClientConnection;
 use crate::denials::Attempt;
 use crate::outbox::{Answer, Answers, Outbox};
 use crate::routes::decode_batch;
@@ -70,7 +71,7 @@ struct PendingRequest {
 struct Connection<'a, S> {
     state: &'a ApiState,
     socket: PipelineSocket<S>,
-    is_deferrable: &'a AtomicBool,
+    client_connection: &'a ClientConnection,
     submitter: Submitter,
     outbox: Arc<Outbox>,
     /// Taken from `outbox`, and waiting for space in the socket's output.
@@ -91,7 +92,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     state: &ApiState,
     client: ClientId,
     socket: S,
-    is_deferrable: &AtomicBool,
+    client_connection: &ClientConnection,
 ) -> io::Result<Option<(S, Vec<u8>)>> {
     let outbox = Arc::<Outbox>::default();
     let station_outbox = outbox.clone();
@@ -101,7 +102,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     let mut connection = Connection {
         state,
         socket: PipelineSocket::new(socket),
-        is_deferrable,
+        client_connection,
         submitter,
         outbox,
         answers: Answers::default(),
@@ -118,7 +119,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
         ending => ending,
     });
     let ending = ending.await?;
-    is_deferrable.store(false, Ordering::Relaxed);
+    client_connection.is_deferrable.store(false, Ordering::Relaxed);
     Ok((ending == Ending::PassToHyper).then(|| connection.socket.into_parts()))
 }
 
@@ -185,7 +186,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let batch = decode_batch(&self.socket.get_input()[head_length..][..body_length]);
         self.socket.consume_input(head_length + body_length);
         (self.is_ordered, self.has_recent_request) = (id.is_none(), true);
-        self.is_deferrable.store(id.is_some(), Ordering::Relaxed);
+        self.client_connection.record_request();
+        self.client_connection.is_deferrable.store(id.is_some(), Ordering::Relaxed);
         match batch {
             Ok(submissions) => {
                 let attempts = submissions.iter().map(Attempt::from).collect();

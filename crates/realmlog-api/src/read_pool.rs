@@ -1,18 +1,39 @@
-//! Runs reads that can take long on threads that serve no connection.
+//! Runs clients' reads on threads of a lower priority, which serve neither connections nor Raft.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use realmlog_protocol::{RealmId, reject};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 
 use crate::ApiState;
 use crate::error::Result;
 use crate::reader::{Reader, RealmSource};
 
+const REQUEST_THREADS: usize = 2;
 const MAX_READER_THREADS: usize = 4;
+/// Bounds the pages that have been read and wait for a barrier.
+const MAX_UNANSWERED_READS: usize = 32;
 /// A read that is still indexing returns what it has found after this long, and frees its thread.
 pub(crate) const INDEXING_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Runs the handler of a request. Dropping the result cancels it.
+pub(crate) async fn run_read<T: Send + 'static>(
+    read: impl Future<Output = T> + Send + 'static,
+) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(REQUEST_THREADS).thread_name("reads").enable_all();
+        builder.on_thread_start(|| lower_thread_priority(ThreadPriority::Delivery));
+        builder.build().expect("cannot start the threads for reads")
+    });
+    let mut task = JoinSet::new();
+    task.spawn_on(read, RUNTIME.handle());
+    task.join_all().await.swap_remove(0)
+}
 
 impl Reader {
     /// Runs `read` on another thread, after [`Reader::read_realm`] has judged what it may read.
@@ -23,6 +44,8 @@ impl Reader {
         read: impl FnOnce(&RealmSource<'_>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         static PERMITS: Semaphore = Semaphore::const_new(MAX_READER_THREADS);
+        static UNANSWERED: Semaphore = Semaphore::const_new(MAX_UNANSWERED_READS);
+        let _unanswered = UNANSWERED.acquire().await;
         let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
         let api = state.clone();
         let task = tokio::task::spawn_blocking(move || {

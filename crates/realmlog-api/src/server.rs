@@ -1,12 +1,15 @@
 //! Serves one connection: in `pipeline` while it carries only submissions, and then with hyper.
 
 use std::convert::Infallible;
-use std::sync::atomic::AtomicBool;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::http::{HeaderValue, Method, Request};
 use axum::response::{IntoResponse, Response};
-use hyper::body::Incoming;
+use futures::TryStreamExt;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -15,7 +18,9 @@ use realmlog_station::ClientId;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_service::Service;
 
-use crate::{Api, ApiState, pipeline, routes};
+use crate::connections::{ClientConnection, OpenRequest};
+use crate::error::ApiError;
+use crate::{Api, ApiState, pipeline, read_pool, routes};
 
 const MAX_CONCURRENT_STREAMS: u32 = 65_536;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -26,21 +31,32 @@ const MAX_STREAM_BUFFER_BYTES: usize = 64 << 10;
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Api {
+    /// Counts an accepted connection among those that share the node's resources.
+    pub fn register_connection(&self) -> Arc<ClientConnection> {
+        self.state.connections.register()
+    }
+
+    /// Evicts the connection that has been idle for longest, to free its file descriptor.
+    pub fn close_idlest_connection(&self) {
+        self.state.connections.close_idlest_connection();
+    }
+
     /// Serves HTTP/1.1 or HTTP/2 on an accepted TCP or TLS stream until the client closes it.
-    /// Sets `is_deferrable` while the stream carries only submissions, which wait for the tick anyway.
     pub async fn serve_connection(
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        is_deferrable: &AtomicBool,
+        connection: &Arc<ClientConnection>,
     ) {
         let client = ClientId::generate();
         let result = async {
             let Some((socket, input)) =
-                pipeline::serve_submissions(&self.state, client, socket, is_deferrable).await?
+                pipeline::serve_submissions(&self.state, client, socket, connection).await?
             else {
                 return Ok(());
             };
-            let service = service_fn(|request| self.clone().handle_request(client, request));
+            let service = service_fn(|request| {
+                self.clone().handle_request(client, connection.clone(), request)
+            });
             let (socket, flusher) = coalescing::wrap_socket(socket, input.into());
             let connection =
                 create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
@@ -54,19 +70,57 @@ impl Api {
     async fn handle_request(
         mut self,
         client: ClientId,
+        connection: Arc<ClientConnection>,
         mut request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
+        let open_request = connection.open_request();
         let mut response = if request.method() == Method::POST && request.uri().path() == BATCH_PATH
         {
-            routes::submit_batch(&self.state, client, request.into_body()).await.into_response()
+            let body = request.into_body();
+            routes::submit_batch(&self.state, client, &connection, body).await.into_response()
         } else {
             request.extensions_mut().insert(client);
-            Box::pin(self.router.call(request)).await?
+            request.extensions_mut().insert(connection.clone());
+            match is_client_read(&request) {
+                true => {
+                    let response = read_pool::run_read(self.router.call(request)).await?;
+                    charge_response(response, connection, open_request).await
+                }
+                false => Box::pin(self.router.call(request)).await?,
+            }
         };
         if let Some(url) = self.state.get_leader_hint() {
             response.headers_mut().insert(LEADER_HEADER, url);
         }
         Ok(response)
+    }
+}
+
+/// A writer needs its realm's head, which is short and must not wait behind long reads.
+fn is_client_read(request: &Request<Incoming>) -> bool {
+    let path = request.uri().path();
+    request.method() == Method::GET && path.starts_with("/v1/") && !path.ends_with("/head")
+}
+
+/// Counts the body against the memory budget until it is sent. Without room, a whole body becomes a
+/// retryable error, and a stream ends, so that its client resumes later.
+async fn charge_response(
+    response: Response,
+    connection: Arc<ClientConnection>,
+    open_request: OpenRequest,
+) -> Response {
+    let (parts, body) = response.into_parts();
+    if body.size_hint().exact().is_none() {
+        let chunks = body.into_data_stream().and_then(move |chunk| {
+            let _open_request = &open_request;
+            std::future::ready(connection.charge_bytes(chunk).map_err(axum::Error::new))
+        });
+        return Response::from_parts(parts, Body::from_stream(chunks));
+    }
+    let bytes = body.collect().await.expect("a body of known length is in memory").to_bytes();
+    match connection.charge_bytes(bytes) {
+        Ok(bytes) => Response::from_parts(parts, bytes.into()),
+        Err(rejection) => ApiError::from(rejection).into_response(),
     }
 }
 

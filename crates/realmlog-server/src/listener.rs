@@ -2,11 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use realmlog_api::Api;
+use realmlog_api::{Api, ClientConnection};
 use realmlog_transport::{TickSocket, Ticker, Transport};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -57,16 +56,25 @@ impl ClientListener {
         let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let permits =
             Arc::new(Semaphore::new((file_limit / 4 * 3).min(MAX_CLIENT_CONNECTIONS) as usize));
-        while let Ok(permit) = permits.clone().acquire_owned().await {
+        loop {
             match self.listener.accept().await {
                 Ok((socket, _)) => {
+                    if permits.available_permits() == 0 {
+                        api.close_idlest_connection();
+                    }
+                    let (permit, connection) =
+                        (permits.clone().acquire_owned().await, api.register_connection());
                     let (api, acceptor) =
                         (api.clone(), self.tls.as_mut().map(ClientTls::get_acceptor));
                     let ticker = self.ticker.clone();
                     tokio::spawn(async move {
-                        if let Err(error) = serve_client(api, socket, ticker, acceptor).await {
-                            tracing::debug!(%error, "client handshake failed");
+                        tokio::select! {
+                            result = serve_client(api, socket, &connection, ticker, acceptor) => if let Err(error) = result {
+                                tracing::debug!(%error, "client handshake failed");
+                            },
+                            () = connection.wait_until_evicted() => {}
                         }
+                        drop(connection);
                         drop(permit);
                     });
                 }
@@ -82,21 +90,21 @@ impl ClientListener {
 async fn serve_client(
     api: Api,
     socket: TcpStream,
+    connection: &Arc<ClientConnection>,
     ticker: Ticker,
     acceptor: Option<TlsAcceptor>,
 ) -> Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    let is_deferrable = Arc::<AtomicBool>::default();
-    let socket = TickSocket::new(socket, ticker, is_deferrable.clone());
+    let socket = TickSocket::new(socket, ticker, connection.is_deferrable.clone());
     match acceptor {
         Some(acceptor) => {
             let stream =
                 tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-            api.serve_connection(stream, &is_deferrable).await;
+            api.serve_connection(stream, connection).await;
         }
-        None => api.serve_connection(socket, &is_deferrable).await,
+        None => api.serve_connection(socket, connection).await,
     }
     Ok(())
 }

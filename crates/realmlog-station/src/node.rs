@@ -18,7 +18,7 @@ use crate::maintenance::Maintenance;
 use crate::pipeline::ResponsePool;
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
-use crate::scheduling::{Budget, SendWindows, WorkQueue};
+use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
 use crate::workers::Workers;
 use crate::{PeerServices, StationConfig};
 
@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub send_windows: SendWindows,
     /// Bounds the events that wait for each unreachable station, so that it delays no other.
     pub retry_budget: Arc<Budget<OrganizationId>>,
+    /// Bounds the requests that this follower has handed to its leader.
+    pub follower_budget: Arc<Budget<Sender>>,
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,

@@ -94,6 +94,7 @@ impl Station {
             deferred_proposals: Default::default(),
             response_pool: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
+            follower_budget: Budget::new(config.max_queued_bytes),
             retry_budget: Budget::new(config.max_queued_bytes / 2),
             control_limits: Default::default(),
             notices: Default::default(),

@@ -3,6 +3,7 @@
 use foldhash::HashSet;
 use realmlog_protocol::{
     Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject,
+    require,
 };
 use realmlog_transport::{Channel, Frame, Priority, Session, TransportError};
 use std::sync::Arc;
@@ -138,8 +139,17 @@ impl Node {
         submissions: Vec<Submission>,
     ) -> Result<Vec<Outcome>, Rejection> {
         let deadline = Instant::now() + self.config.request_timeout;
-        let payload = encode(&(client, &submissions));
         let has_content = submissions.iter().any(|submission| submission.event.action.is_content());
+        let byte_count =
+            submissions.iter().map(|submission| estimate_event_bytes(&submission.body)).sum();
+        let reservation =
+            self.follower_budget.try_reserve(identify_sender(client, &submissions), byte_count);
+        require!(
+            reservation.is_some() || !has_content,
+            Overloaded,
+            "this follower has no room for {byte_count} more bytes from this sender"
+        );
+        let payload = encode(&(client, &submissions));
         let channel = SUBMISSION_CHANNEL.with_priority(if has_content {
             Priority::Normal
         } else {
@@ -162,9 +172,12 @@ impl Node {
     }
 
     fn queue_submissions(&self, client: ClientId, submissions: Vec<Submission>, reply: Reply) {
-        let signer = submissions.first().map(|submission| submission.event.evidence_id);
-        self.queue.accept_submissions(Sender::Client(client, signer), submissions, reply);
+        self.queue.accept_submissions(identify_sender(client, &submissions), submissions, reply);
     }
+}
+
+fn identify_sender(client: ClientId, submissions: &[Submission]) -> Sender {
+    Sender::Client(client, submissions.first().map(|submission| submission.event.evidence_id))
 }
 
 /// Returns how many of the first `submissions` fit in one request.

@@ -38,6 +38,7 @@ async fn list_realms(
     state.record_earlier_realms().await?;
     let mut views = Vec::new();
     for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
+        tokio::task::coop::consume_budget().await;
         match build_listed_view(&state, realm, &query, &reader.bundle) {
             Ok(view) => views.extend(view.map(|view| state.encode_response(&realm, view).0)),
             Err(error) if error.0.code.is_retryable() => return Err(error),

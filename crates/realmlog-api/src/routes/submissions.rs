@@ -13,6 +13,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use crate::ApiState;
+use crate::connections::ClientConnection;
 use crate::denials::{Attempt, MAX_DENIALS, select_denials};
 use crate::error::Result;
 use crate::extract::{JsonBody, State, check_batch_length};
@@ -31,9 +32,10 @@ pub(super) fn list_routes() -> Routes {
 pub(crate) async fn submit_batch(
     state: &ApiState,
     client: ClientId,
+    connection: &ClientConnection,
     body: Incoming,
 ) -> Result<Response> {
-    let submissions = decode_batch(&state.body_budget.read_body(body).await?)?;
+    let submissions = decode_batch(&connection.read_body(body).await?)?;
     let outcomes = submit_all(state, client, submissions).await;
     Ok(Response::new(Body::from(encode_outcomes(&outcomes))))
 }

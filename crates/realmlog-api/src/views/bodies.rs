@@ -51,8 +51,11 @@ impl RealmSource<'_> {
         let name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
         let descriptor = Arc::new(CircleDescriptor { secret, name });
         let mut cache = cache.lock();
-        if cache.len() >= MAX_CACHE_ENTRIES {
-            cache.clear();
+        // An arbitrary victim keeps most hits when a list cycles through more realms than fit.
+        if cache.len() >= MAX_CACHE_ENTRIES
+            && let Some(&victim) = cache.keys().next()
+        {
+            cache.remove(&victim);
         }
         cache.insert((self.realm, circle), descriptor.clone());
         Ok(Ok(descriptor))
