@@ -45,11 +45,20 @@ pub(crate) fn convert_to_outcome(rejection: Rejection) -> Outcome {
     }
 }
 
+const OVERTAKEN_MESSAGE: &str =
+    "an earlier attempt committed a later event of this request, and did not commit this one";
+
+/// Refuses an event that would commit behind the events that follow it in its batch.
+pub(crate) fn build_overtaken_rejection() -> Rejection {
+    Rejection::new(ErrorCode::VersionConflict, OVERTAKEN_MESSAGE)
+}
+
 /// Returns the outcome of a submission of which an earlier attempt went unanswered. That attempt
 /// may still commit, so a refusal of the later one proves nothing.
 pub(crate) fn weaken_refusal(outcome: Outcome) -> Outcome {
     let rejection = match outcome {
-        Outcome::Refused(rejection) => rejection,
+        // Every copy of an overtaken event's batch gets the same refusal.
+        Outcome::Refused(rejection) if rejection.message != OVERTAKEN_MESSAGE => rejection,
         // This code tells the client that its copy has gone nowhere.
         Outcome::Unknown(rejection) if rejection.code == ErrorCode::UnknownRealm => rejection,
         certain => return certain,

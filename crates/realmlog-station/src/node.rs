@@ -15,7 +15,7 @@ use crate::counters::Counters;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::ResponsePool;
+use crate::pipeline::{ResponsePool, UndecidedEvents};
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
@@ -44,6 +44,7 @@ pub(crate) struct Node {
     pub retry_budget: Arc<Budget<OrganizationId>>,
     /// Bounds the requests that this follower has handed to its leader.
     pub follower_budget: Arc<Budget<Sender>>,
+    pub undecided_events: UndecidedEvents,
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,

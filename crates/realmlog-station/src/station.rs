@@ -96,6 +96,7 @@ impl Station {
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
             follower_budget: Budget::new(config.max_queued_bytes),
             retry_budget: Budget::new(config.max_queued_bytes / 2),
+            undecided_events: Default::default(),
             control_limits: Default::default(),
             notices: Default::default(),
             maintenance: Default::default(),

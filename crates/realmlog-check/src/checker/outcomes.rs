@@ -1,7 +1,7 @@
 //! P1 and P7: each answer to a submission is true of the final log.
 
 use foldhash::HashMap;
-use realmlog_protocol::{Action, Cursor, ErrorCode, EventId, Hash};
+use realmlog_protocol::{Action, ErrorCode, EventId, Hash};
 
 use super::log_model::{LogModel, Logs};
 use super::{HistoryIndex, Report, check_rule};
@@ -39,36 +39,19 @@ pub fn check_requests(history: &HistoryIndex, logs: &Logs, report: &mut Report) 
         );
     }
     for request in history.list_requests() {
-        let receipts = request.answers.iter().filter_map(|(id, answer)| match answer {
-            Answer::Committed(receipt) if attempts[id].len() == 1 => {
-                Some((history.events[id], receipt.cursor))
-            }
+        // Clients repeat only whole requests, so every receipt of each copy is in order.
+        let cursors = request.answers.iter().filter_map(|(_, answer)| match answer {
+            Answer::Committed(receipt) => Some(receipt.cursor),
             _ => None,
         });
         check_rule!(
             report,
             "P2 reordered_batch",
-            is_in_request_order(receipts),
+            cursors.is_sorted(),
             "the request that starts with event {} committed in another order",
             request.answers[0].0
         );
     }
-}
-
-/// A server repeats an attempt that went unanswered. A record write whose precondition failed in
-/// that attempt can then pass, in a later commit than the events behind it.
-fn is_in_request_order<'a>(
-    receipts: impl DoubleEndedIterator<Item = (&'a SentEvent, Cursor)>,
-) -> bool {
-    let mut next = Cursor { commit_number: u64::MAX, entry_index: 0 };
-    receipts.rev().all(|(event, cursor)| {
-        let is_record_write =
-            matches!(event.action, Action::RecordPut { .. } | Action::RecordDelete { .. });
-        let is_in_order =
-            cursor < next || (is_record_write && cursor.commit_number > next.commit_number);
-        next = next.min(cursor);
-        is_in_order
-    })
 }
 
 fn check_receipt(event: &SentEvent, receipt: &ReceiptSummary, log: &LogModel, report: &mut Report) {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::Lookup;
 use super::admission::find_station;
+use super::batch_order::list_batch_lengths;
 use super::foreign_receipts::ExpectedReceipt;
 use super::responses::handle_response;
 use super::wire::{EVENT_CHANNEL, WireItem, encode_with_capacity};
@@ -82,8 +83,9 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         Class::Urgent => EVENT_CHANNEL.with_priority(Priority::High),
         Class::Content | Class::Relay => EVENT_CHANNEL,
     };
-    let (items, byte_count): (Vec<_>, _) =
+    let (mut items, byte_count): (Vec<_>, _) =
         (jobs.iter().map(convert_to_wire_item).collect(), estimate_job_bytes(&jobs));
+    items.extend(build_batch_item(&jobs));
     let payload = encode_with_capacity(&items, byte_count);
     let response = session.call(channel, &payload, node.config.request_timeout);
     node.counters.events_forwarded.add(jobs.len());
@@ -95,6 +97,16 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         }
         handle_response(node, Message { route, jobs }, response, start_time.elapsed()).await;
     });
+}
+
+/// Returns the item that tells the receiver which events belong to one batch, if that matters.
+pub(super) fn build_batch_item(jobs: &[Job<Outbound>]) -> Option<WireItem<'static>> {
+    let lengths = list_batch_lengths(jobs, |item| match item {
+        Outbound::Admitted(entry) => Some(entry.get_event()),
+        Outbound::Bare(event) => Some(event.get_event()),
+        Outbound::Lookup(..) => None,
+    })?;
+    Some(WireItem::Lookup(Cow::Owned(Lookup::from_batch_lengths(&lengths))))
 }
 
 fn convert_to_wire_item(job: &Job<Outbound>) -> WireItem<'_> {

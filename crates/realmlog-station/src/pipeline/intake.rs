@@ -34,7 +34,12 @@ fn accept_frame(node: &Node, session: &Session, Frame { payload, responder }: Fr
     let Some(responder) = responder.filter(|_| payload.len() <= 2 * MAX_REQUEST_BYTES) else {
         return;
     };
-    let Ok(items) = decode::<Vec<WireItem>>(&payload) else { return };
+    let Ok(mut items) = decode::<Vec<WireItem>>(&payload) else { return };
+    let batch_lengths = match items.last() {
+        Some(WireItem::Lookup(lookup)) => lookup.to_batch_lengths(items.len()),
+        _ => None,
+    };
+    items.pop_if(|_| batch_lengths.is_some());
     let items: Vec<_> = items.into_iter().map(WireItem::into_work).collect();
     // Every bound counts estimated bytes, which padded paths and messages must not defeat.
     let estimated_bytes: usize = items.iter().map(|(_, body)| estimate_event_bytes(body)).sum();
@@ -42,6 +47,7 @@ fn accept_frame(node: &Node, session: &Session, Frame { payload, responder }: Fr
         node.queue.accept_request(
             Sender::Peer(session.peer().organization),
             items,
+            &batch_lengths.unwrap_or_default(),
             Reply::Remote(responder),
         );
     }

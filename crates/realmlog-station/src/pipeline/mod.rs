@@ -1,6 +1,7 @@
 //! One cycle on the leader, from queued requests to their outcomes.
 
 mod admission;
+mod batch_order;
 mod foreign_receipts;
 mod forwarding;
 mod intake;
@@ -13,6 +14,7 @@ pub(crate) mod wire;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+pub(crate) use batch_order::UndecidedEvents;
 pub(crate) use intake::register_intake;
 use realmlog_consensus::Priority;
 use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};

@@ -10,6 +10,7 @@ use realmlog_protocol::{
     Timestamp, reject,
 };
 
+use super::batch_order::UndecidedGuard;
 use crate::errors::{convert_ledger_error, convert_to_outcome};
 use crate::machine::{Applied, EntryPosition};
 use crate::node::Node;
@@ -49,6 +50,23 @@ impl Lookup {
     pub fn new(event: &Event, event_id: EventId, rejection: Rejection) -> Self {
         Self { key: EventKey::new(event, event_id), rejection }
     }
+
+    /// Builds the last item of a message, which divides the others into batches. A station of an
+    /// older version answers it as a lookup in an unknown realm.
+    pub(super) fn from_batch_lengths(lengths: &[usize]) -> Self {
+        let (realm, event_id) = (RealmId::ZERO, EventId::ZERO);
+        let text = lengths.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+        Self {
+            key: EventKey { realm, event_id, basis: Basis::ZERO, not_after: None },
+            rejection: Rejection::new(ErrorCode::InvalidRequest, text),
+        }
+    }
+
+    /// Reverses [`Self::from_batch_lengths`], for at most `max_count` batches.
+    pub(super) fn to_batch_lengths(&self, max_count: usize) -> Option<Vec<usize>> {
+        let lengths = self.rejection.message.split(',').map_while(|text| text.parse().ok());
+        (self.key.event_id == EventId::ZERO).then(|| lengths.take(max_count).collect())
+    }
 }
 
 /// The receipts of one cycle, which share signatures.
@@ -66,13 +84,15 @@ pub(super) struct WaitingEvents {
     /// One item for each entry of the proposal.
     pub slots: Vec<(EventKey, Slot)>,
     pub lookups: Vec<Job<Lookup>>,
+    pub undecided: UndecidedGuard,
 }
 
 pub(super) fn answer_events(
     node: &Node,
     result: Result<Applied, Rejection>,
-    WaitingEvents { slots, mut lookups }: WaitingEvents,
+    WaitingEvents { slots, mut lookups, undecided }: WaitingEvents,
 ) {
+    drop(undecided);
     let applied = match result {
         Ok(applied) => applied,
         Err(rejection) => {

@@ -4,6 +4,7 @@ use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, Rejection, reject, require};
 
 use super::Lookup;
+use super::batch_order::refuse_overtaken_events;
 use super::receipts::{EventKey, WaitingEvents};
 use crate::errors::convert_ledger_error;
 use crate::machine::{Proposal, list_entry_evidence};
@@ -22,9 +23,10 @@ pub(super) struct Sequence {
 /// which proves that this node still leads and advances station time.
 pub(super) fn build_sequence(
     node: &Node,
-    jobs: Vec<Job<VerifiedEntry>>,
+    mut jobs: Vec<Job<VerifiedEntry>>,
     mut lookups: Vec<Job<Lookup>>,
 ) -> Option<Sequence> {
+    let undecided = refuse_overtaken_events(node, &mut jobs, &mut lookups);
     if jobs.is_empty() && lookups.is_empty() {
         return None;
     }
@@ -50,7 +52,7 @@ pub(super) fn build_sequence(
     }
     let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
-    Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups } })
+    Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups, undecided } })
 }
 
 /// Refuses a redaction that the rules accept, although it would erase nothing.

@@ -148,8 +148,10 @@ impl Iterator for Slots {
 
     fn next(&mut self) -> Option<Slot> {
         let (index, completion) = self.completions.next()?;
+        let is_client = matches!(completion.sender, Sender::Client(..));
         Some(Slot {
             completion,
+            batch_index: if is_client { 0 } else { index as u32 },
             index: index as u32,
             arrival_time: self.arrival_time,
             is_urgent: self.is_urgent,
@@ -168,6 +170,8 @@ impl Iterator for Slots {
 pub(crate) struct Slot {
     completion: Arc<Completion>,
     index: u32,
+    /// A client's request is one batch, and a peer's holds many.
+    pub(super) batch_index: u32,
     arrival_time: Instant,
     /// Whether the request holds no content, only changes of membership or settings.
     is_urgent: bool,
@@ -188,6 +192,11 @@ impl Slot {
     /// of a request, so that a timeout never separates them.
     pub fn get_age(&self, now: Instant) -> Duration {
         now - self.arrival_time
+    }
+
+    /// Returns whether one client request holds the events of both slots.
+    pub fn is_in_batch_of(&self, other: &Slot) -> bool {
+        Arc::ptr_eq(&self.completion, &other.completion) && self.batch_index == other.batch_index
     }
 
     pub fn is_urgent(&self) -> bool {

@@ -77,7 +77,7 @@ impl WorkQueue {
         if !submissions.iter().all(|submission| submission.event.action.is_content()) {
             let convert = |Submission { event, body }| (Work::Bare(Box::new(event)), body);
             let items = submissions.into_iter().map(convert).collect();
-            return self.accept_request(sender, items, reply);
+            return self.accept_request(sender, items, &[], reply);
         }
         let bodies = submissions.iter().map(|submission| &submission.body);
         let Some((byte_count, slots)) = self.reserve_slots(sender, bodies, false, reply) else {
@@ -100,8 +100,15 @@ impl WorkQueue {
         self.push_request(Request { sender, jobs });
     }
 
-    /// Like [`Self::accept_submissions`], for events at any stage.
-    pub fn accept_request(&self, sender: Sender, items: Vec<(Work, Option<Body>)>, reply: Reply) {
+    /// Like [`Self::accept_submissions`], for events at any stage. `batch_lengths` may divide a
+    /// peer's request into its clients' requests.
+    pub fn accept_request(
+        &self,
+        sender: Sender,
+        items: Vec<(Work, Option<Body>)>,
+        batch_lengths: &[usize],
+        reply: Reply,
+    ) {
         let is_urgent = items.iter().all(|(work, _)| match work {
             Work::Bare(event) => !event.action.is_content(),
             Work::Admitted(entry) => !entry[0].event.action.is_content(),
@@ -110,7 +117,13 @@ impl WorkQueue {
         let bodies = items.iter().map(|(_, body)| body);
         if let Some((_, slots)) = self.reserve_slots(sender, bodies, is_urgent, reply) {
             let build_job = |((item, body), slot)| Job { item, body, slot };
-            let jobs = items.into_iter().zip(slots).map(build_job).collect();
+            let mut jobs: Vec<_> = items.into_iter().zip(slots).map(build_job).collect();
+            let batch_indexes = (0..)
+                .zip(batch_lengths)
+                .flat_map(|(index, length)| std::iter::repeat_n(index, *length));
+            jobs.iter_mut()
+                .zip(batch_indexes)
+                .for_each(|(job, index)| job.slot.batch_index = index);
             self.push_request(Request { sender, jobs });
         }
     }

@@ -1,6 +1,7 @@
 //! Tests of the `realmlog` binary, on federations of real node processes.
 
 mod audit;
+mod batch_order;
 mod bench;
 mod bench_scale;
 mod byzantine;

@@ -49,28 +49,6 @@ fn write_to_a_held_record_violates_p3() {
 }
 
 #[test]
-fn record_write_may_follow_its_batch_only_in_a_later_commit() {
-    for (cursor, expected) in [((5, 0), &[][..]), ((4, 1), &["P2 reordered_batch"])] {
-        assert_violations(expected, |history| {
-            let expected = ExpectedVersion::Any;
-            let action =
-                Action::RecordPut { key: KEY, expected, hold_until: None, override_hold: false };
-            let post = history.sign_post();
-            let put = history.sign_event(MEMBER, ROOT_CIRCLE, action);
-            [post, put].into_iter().for_each(|event| history.commit_event(event));
-            history.records.retain(|record| !matches!(record, Record::Request(_)));
-            let mut receipt = create_receipt(cursor.0);
-            receipt.cursor.entry_index = cursor.1;
-            history.log[5].cursor = receipt.cursor;
-            let receipts = [(5, receipt), (4, create_receipt(4))];
-            let answers = receipts
-                .map(|(index, receipt)| (history.log[index].id, Answer::Committed(receipt)));
-            history.add_request(answers.to_vec());
-        });
-    }
-}
-
-#[test]
 fn listing_that_differs_from_its_commit_violates_p2() {
     let holder = Actor { identity: get_identity(MEMBER), agent: AgentId::ZERO };
     let (version, hold) = ((POST as u64 + 1) * 4096, Some(Hold { holder, until: 11 }));

@@ -1,0 +1,55 @@
+//! The order of a request's events when the same request is submitted again.
+
+use bytes::Bytes;
+use realmlog_client::Client;
+use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, RealmId, Submission};
+
+use crate::support::*;
+
+/// Signs a deletion of the absent record `key`, and a put that would let that deletion pass.
+async fn sign_deletion_and_put(signer: &Client, realm: RealmId, key: &str) -> [Submission; 2] {
+    let (circle, expected) = (realm.get_root_circle(), ExpectedVersion::Any);
+    let key = signer.hash_record_key(realm, circle, key).await.unwrap();
+    let basis = signer.get_head(realm).await.unwrap().get_basis();
+    let deletion = Action::RecordDelete { key, expected, override_hold: false };
+    let put = Action::RecordPut { key, expected, hold_until: None, override_hold: false };
+    let sign =
+        |action| signer.credential().sign_event(realm, circle, basis, action, Bytes::from("x"));
+    [deletion, put].map(sign)
+}
+
+#[tokio::test]
+async fn refused_event_of_a_repeated_request_does_not_commit_behind_its_successor() {
+    let federation = start_federation(2, 1).await;
+    let owner = federation.organization(0).enroll_person("owner").await.unwrap();
+    let member = federation.organization(1).enroll_person("member").await.unwrap();
+    let realm = create_shared_realm(&owner, &member).await;
+
+    // Own station, a foreign station, and a relay through the station's organization.
+    for (route, (signer, entry)) in
+        [(&owner, &owner), (&member, &member), (&member, &owner)].into_iter().enumerate()
+    {
+        let batch = sign_deletion_and_put(signer, realm, &format!("repeated {route}")).await;
+        let first = entry.connection().submit(&batch).await;
+        let second = entry.connection().submit(&batch).await;
+        for (outcomes, code) in
+            [(first, ErrorCode::UnknownRecord), (second, ErrorCode::VersionConflict)]
+        {
+            let is_expected = matches!(&outcomes[..], [Outcome::Refused(reason), Outcome::Committed(_)] if reason.code == code);
+            assert!(is_expected, "route {route}: {outcomes:?}");
+        }
+        // Alone, it is another request, even beside a repetition of its successor.
+        let (deletion, put) = batch.split_at(1);
+        let (outcomes, _) = tokio::join!(
+            entry.connection().submit_once(deletion),
+            entry.connection().submit_once(put)
+        );
+        assert!(matches!(outcomes.unwrap()[..], [Outcome::Committed(_)]), "route {route}");
+
+        let batch = sign_deletion_and_put(signer, realm, &format!("concurrent {route}")).await;
+        let copies = (0..8).map(|_| entry.connection().submit_once(&batch));
+        for outcomes in futures::future::try_join_all(copies).await.unwrap() {
+            assert!(!matches!(outcomes[0], Outcome::Committed(_)), "route {route}: {outcomes:?}");
+        }
+    }
+}
