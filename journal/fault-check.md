@@ -161,4 +161,46 @@ In seed 300073 on `634a77f`, no node of one organization got a realm back after 
 serve them, probably because their certificate was lost. Its claim outranked the station's, which counts as authoritative only once the genesis is known,
 and an unknown realm has no fallback sources. A claim on an unknown realm now loses its preference after one failure. A test sends such a claim, and times out without the fix.
 
-In seed 300075, a node exited on an injected fsync failure after that fault was removed, and the check reported the exit. No promise was violated. By reading, the likely cause is that the failed fsync of a log segment that is prepared in the background is reported only at the next rotation. That segment is never used. This is not changed.
+In seed 300075, a node exited on an injected fsync failure after that fault was removed, and the check reported the exit. No promise was violated. By reading, the failed fsync of a log segment that is prepared in the background was reported only at the next rotation. That segment holds no entry, so the writer now allocates it again. A failed deletion still stops the node, but at the next batch.
+
+## Procedures that overlap
+
+Independent checks of 747dab0 found faults where transfer, restore, rotation and retention meet. This check had passed hundreds of seeds there, because each procedure ran alone
+on a healthy federation, realms fitted one history page, and no rule compared a node's answers over time.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a procedure survive faults? | It is a concurrent task that repeats each CLI step, and fails 60 s after the heal | A fixed timeout per step: it would depend on the length of the episode |
+| How does a station change size with a fixed list of nodes? | Its last nodes leave and join again at their addresses | Spare nodes: every rule about catching up would need a membership history |
+| What may overlap a restore? | Everything but damage to that station, changes of nodes, and the end of one follower at each peer | No limit: mirrors are not durable, so the promise itself would be exceeded |
+| How is erasure judged in 30 s? | Each body has a serial number. The run scans the files until the due bodies are gone, for at most 80 s | A fixed wait of 80 s in every run |
+| How often do procedures meet? | 40% of the episodes weight them six times | A uniform draw, which had rarely given two on one realm |
+
+### Every run
+
+"Dense" has only transfers, restores, rotations, resizes, leader kills, power losses, wiped and stale disks, and partitions of organizations. Most runs used an optimized build
+with debug assertions, seven at a time on 8 cores. The two sets of 3 and 10 seeds used a development build on a shared machine.
+
+| Build | Schedule | Seeds | Passed | Failed |
+|---|---|---|---|---|
+| 64b4bac, before the read gate | Default | 400001 to 400015, 400022 to 400034 | 1 of 28 | Nearly all on a missing rule for `invalid_request`. Also the known faults: older states, a member told `unknown_realm`, a redacted body served, redacted bodies on a former station's disk (400014, 400023), and no status for expired bodies. In 400015 a repeated join took the next index, which the procedure now handles |
+| ec74872 | Default, 8 s | 1 to 3 | 3 of 3 | |
+| ec74872 | Default | 400101 to 400156 | 44 of 56 | 400112, 400117, 400126, 400141, and eight with retention, before the status `gone` |
+| 1baefc3 | Default | 400201 to 400270 | 65 of 70 | 400221, 400226, 400228, 400243, 400257 |
+| 1baefc3 | Dense | 400301 to 400342 | 38 of 42 | 400308, 400322, 400328, 400339 |
+| 7fbf4f1 | The planted bugs' control runs | 2 | 4 of 5 | `in_flight_revocation` |
+| 05e8f92 with the next three fixes | Dense | 400401 to 400456 | 55 of 56 | 400437 |
+| The same | Default | 400501 to 400570 | 70 of 70 | |
+| aa44b16 | Default | 400601 to 400610, 400701 to 400798 | 108 of 108 | |
+| aa44b16 | Up to 24 faults in an episode | 400801 to 400856 | 56 of 56 | |
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 400112, 400126, 400221, 400243 | **Product.** Subscriptions did not raise the read gate's floor | dc5b06a |
+| 400257, 400308, 400322, 400328, 400339 | **Product.** A restored former station replayed its own tenure from a peer outside a circle. It took its siblings' mirrors for the realm's station, because they serve stored certificates, and marked the bodies gone. The first guess, a denial by the real station, came from record values that only looked gone because their circle's secret was. 400339 has the same symptom and was not examined | A denial needs a node that governs the commit and can sign |
+| The control run | **Product.** By reading, since its history was not kept: revoking an agent through an expired grant did not log that grant, so 20 events on a slow link committed after `--wait` | The named grant is logged too |
+| 400117 | **Product.** A misdirected redaction was the new station's first commit. By reading, intake looked for the post before the import was applied | It looks in the mirror too. Only the check's rule tests this |
+| 400437 | **Product.** A repeated `station recover` halted the station just after the first one's key had committed | The declaration names its key epoch. If the whole recovery ends between the command's status read and its declaration, it still asks for a new key |
+| 400228 | **Product.** A resent batch committed a deletion that the first attempt had refused, behind the batch's later events | [batch-order.md](batch-order.md) |
+| 400141 | **Rule.** The station accepts a redaction in the wrong circle if an edit is there too, since nothing else erases that edit | The rule exempts it |
+| 400226 | **Rule.** A station that has applied a redaction denies the body, so a lagging member rightly says `gone` | The rule allows `gone` for a redacted message |
