@@ -105,3 +105,19 @@ Pings were a third of the leader's time, and Raft heartbeats most of the rest. P
 and 0.67 and 0.79% against 1.19% on another, with 69 MiB. Slower heartbeats would delay failover.
 
 Commit 70cfd27 on the 32-CPU VM used 0.53% and 79 MiB in one run.
+
+## Pulls during a large fetch
+
+`bench evidence` with 300 servers, traced, on idle 32-core VMs; one run each. Relays were dismissed after 2 quiet seconds while they still waited for evidence, and targets
+pulled from the station after 1 s without a run. A relay now forwards what it has received, and a target waits up to 3 s for a relay that needs the same evidence.
+
+| First source | Station's evidence egress, GB: before | After | All applied, s: before | After | Servers' CPU-seconds, after | Other realm's p99, after |
+|---|---|---|---|---|---|---|
+| Healthy | 0.44 | 0.18 | 8.0 | **8.0** | 176 | 1.17x |
+| Dead | | 0.18 | | **7.0** | 152 | **1.35x**, failover in 0.8 s |
+| Slow | | 0.17 | | **6.9** | 147 | 1.18x |
+| Lying | 1.75 | 0.39 | 10.6 | **8.5** | 156 | **1.53x** |
+
+**The 5 s are missed in all four.** Each run takes its CPU time over 24 cores plus 0.7 to 2 s, so the source's behaviour now matters little and the CPU time per bundle decides. That time is 50% above the third round's,
+which is probably the machine: with 36 servers on one 8-core VM, alternating, the released build took 15.5, 16.6 and 15.9 CPU-seconds, and this one 16.9, 16.4 and 16.5. Its profile is flat: signatures 14%,
+page faults 11%, writing evidence 9%, serving as a relay 7%. The fetch logic was not rewritten as a state machine, because no measurement pointed to it.

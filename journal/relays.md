@@ -46,3 +46,7 @@ an equal share, **every** relay is too slow, because it needs several times a ta
 A relayed commit waited for the publish interval, a flush tick and two intake ticks. Relayed realms are now published twice per interval, and a relay handles its station's frames first and at once.
 `bench wide` at full size went from a delivery p99 of 173 ms to 150 ms, one run each, with both changes together; a withholding relay was bypassed in 1.6 s. Each member receives twice as many frames of such a realm.
 Preferring nearby members as relays was calculated to gain 3 ms of the consortium's p99, and was not built.
+
+## Slow relays
+
+One member's report no longer replaces a relay, and the station probes its relays itself. See [incident.md](incident.md).

@@ -43,3 +43,5 @@ pages behind it, a mirror's page extends to its next certificate, and a push arr
 | Ranges of hashes per lagging realm, kept until they are applied (built) | All three, unless both copies are being checked at once | The pages are still fetched, decoded and hashed again |
 
 A node with no lagging realm pays one lock per batch. The first two options were rejected by reading, not measured.
+
+With 1.5 million queued events on an 8-core VM, three runs of three then verified no signature again. The full 5 million were not run, and the released build also had clean runs.
