@@ -4,9 +4,9 @@ use std::io::Read;
 use std::thread;
 
 use realmlog_core::{
-    EvidenceCache, RealmState, SignaturePolicy, VerifiedRun, Verifier, WindowHistory,
+    EvidenceCache, RealmState, SignaturePolicy, VerifiedEntry, VerifiedRun, Verifier, WindowHistory,
 };
-use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{Body, Cursor, Hash, KeyEpoch, OrganizationId, RealmId, Timestamp};
 use serde::Serialize;
 
 use crate::container::{FileKind, FrameReader};
@@ -41,6 +41,18 @@ pub struct ExportReport {
 
 /// Verifies every signature, rule, state digest and body of the export of `realm` in `input`.
 pub fn verify_export(realm: RealmId, input: impl Read) -> Result<ExportReport, AuditError> {
+    verify_and_visit(realm, input, |_, _, _, _| Ok(()))
+}
+
+/// A page whose signatures and bodies are verified.
+type VerifiedPage = (VerifiedRun, Vec<Option<Body>>);
+
+/// Calls `visit` with each entry of a commit that has passed every rule, and its body if present.
+pub(crate) fn verify_and_visit<E: From<AuditError>>(
+    realm: RealmId,
+    input: impl Read,
+    mut visit: impl FnMut(Cursor, Timestamp, &VerifiedEntry, Option<&Body>) -> Result<(), E>,
+) -> Result<ExportReport, E> {
     let mut reader = FrameReader::open(input, FileKind::Export)?;
     let mut verifier = ExportVerifier {
         evidence: EvidenceCache::with_capacity(usize::MAX),
@@ -53,13 +65,30 @@ pub fn verify_export(realm: RealmId, input: impl Read) -> Result<ExportReport, A
         let offset = reader.offset;
         let frame = reader.read_frame()?;
         if frame.is_empty() || pages.len() == PARALLEL_PAGE_COUNT {
-            verifier.verify_pages(std::mem::take(&mut pages))?;
+            for (offset, page) in verifier.verify_pages(std::mem::take(&mut pages)) {
+                let locate_error = |reason| AuditError::invalid(offset, reason);
+                let (run, bodies) = page.map_err(locate_error)?;
+                verifier.apply_run(&run).map_err(locate_error)?;
+                let mut bodies = bodies.iter();
+                for commit in &run.commits {
+                    let header = commit.get_header();
+                    for (entry_index, entry) in (0..).zip(commit.get_entries()) {
+                        let position = Cursor { commit_number: header.number, entry_index };
+                        visit(
+                            position,
+                            header.timestamp,
+                            entry,
+                            bodies.next().and_then(Option::as_ref),
+                        )?;
+                    }
+                }
+            }
         }
         if frame.is_empty() {
             if verifier.report.event_count == 0 {
-                return Err(AuditError::invalid(offset, "the export has no commit"));
+                return Err(AuditError::invalid(offset, "the export has no commit").into());
             }
-            return reader.expect_end().map(|()| verifier.report);
+            return Ok(reader.expect_end().map(|()| verifier.report)?);
         }
         let page = verifier.accept_page(&frame);
         pages.push((offset, page.map_err(|reason| AuditError::invalid(offset, reason))?));
@@ -91,20 +120,19 @@ impl ExportVerifier {
         Ok(page)
     }
 
-    /// Verifies consecutive pages, each given with its offset.
-    fn verify_pages(&mut self, pages: Vec<(u64, AuditPage)>) -> Result<(), AuditError> {
+    /// Verifies the signatures of pages in parallel, each given with its offset.
+    fn verify_pages(
+        &self,
+        pages: Vec<(u64, AuditPage)>,
+    ) -> Vec<(u64, Result<VerifiedPage, String>)> {
         let evidence = &self.evidence;
-        let results: Vec<_> = thread::scope(|scope| {
+        thread::scope(|scope| {
             let spawn = |(offset, page)| scope.spawn(move || (offset, verify_page(evidence, page)));
             let threads: Vec<_> = pages.into_iter().map(spawn).collect();
             threads
                 .into_iter()
                 .map(|thread| thread.join().expect("the check does not panic"))
                 .collect()
-        });
-        results.into_iter().try_for_each(|(offset, run)| {
-            run.and_then(|run| self.apply_run(&run))
-                .map_err(|reason| AuditError::invalid(offset, reason))
         })
     }
 
@@ -130,7 +158,7 @@ impl ExportVerifier {
 }
 
 /// Runs stage 1 of the check on a page, and checks its bodies.
-fn verify_page(evidence: &EvidenceCache, page: AuditPage) -> Result<VerifiedRun, String> {
+fn verify_page(evidence: &EvidenceCache, page: AuditPage) -> Result<VerifiedPage, String> {
     let (first, last) = (page.commits.run.first_number, page.get_next_number().saturating_sub(1));
     let mut bodies = page.bodies.iter();
     for (number, commit) in (first..=last).zip(&page.commits.run.commits) {
@@ -146,5 +174,7 @@ fn verify_page(evidence: &EvidenceCache, page: AuditPage) -> Result<VerifiedRun,
     }
     let verifier = Verifier::new(evidence, SignaturePolicy::Verify);
     let result = verifier.verify_runs(vec![page.commits]).swap_remove(0);
-    result.map_err(|unverified| format!("commits {first} to {last}: {}", unverified.error))
+    let run =
+        result.map_err(|unverified| format!("commits {first} to {last}: {}", unverified.error))?;
+    Ok((run, page.bodies))
 }

@@ -6,6 +6,7 @@
 mod container;
 mod encoded;
 mod error;
+mod events;
 mod export;
 mod export_verifier;
 mod proof;
@@ -14,6 +15,7 @@ mod source;
 pub use container::FileKind;
 pub use encoded::Encoded;
 pub use error::AuditError;
+pub use events::{ExportedBodyStatus, ExportedEvent, read_export_events};
 pub use export::{AuditPage, AuditPageRequest, ExportWriter};
 pub use export_verifier::{ExportReport, verify_export};
 pub use proof::{EventProof, GrantLink, ProofReport, ProofRequest};

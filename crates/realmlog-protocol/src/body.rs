@@ -60,6 +60,14 @@ impl CircleSecret {
     pub fn hash_record_key(&self, key: &str) -> RecordKey {
         RecordKey(Domain::RecordKey.hash(&(self, key)))
     }
+
+    /// Returns `None` unless `content` is a record body whose key hashes to `hashed_key`. A writer
+    /// could otherwise show its value under the plaintext key of a record that it cannot write.
+    pub fn decode_record_body(&self, content: &[u8], hashed_key: &RecordKey) -> Option<RecordBody> {
+        crate::decode(content)
+            .ok()
+            .filter(|body: &RecordBody| self.hash_record_key(&body.key) == *hashed_key)
+    }
 }
 
 impl fmt::Debug for CircleSecret {

@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
+use crate::audit_events;
 use crate::output::{Output, create_progress_bar, format_content, format_fields, format_time};
 use crate::runtime::run_until_interrupted;
 use crate::user::{Session, SessionArguments};
@@ -44,6 +45,8 @@ pub enum Command {
         #[command(flatten)]
         download: DownloadArguments,
     },
+    /// Verify an export offline, and print its events
+    Events(audit_events::Arguments),
     /// Verify an export or a proof offline
     Verify {
         /// The export or proof
@@ -78,6 +81,7 @@ pub fn run(command: Command, json: bool) -> Result<()> {
         Command::Prove { event, body, download } => {
             run_until_interrupted(prove_event(download, event, body, output))
         }
+        Command::Events(arguments) => audit_events::print_events(&arguments, output),
         Command::Verify { file, realm } => verify_file(&file, realm, output)
             .with_context(|| format!("cannot verify {}", file.display())),
     }

@@ -1,6 +1,7 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
 mod audit;
+mod audit_events;
 mod check;
 mod demo;
 mod dev;

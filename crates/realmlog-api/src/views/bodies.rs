@@ -120,16 +120,15 @@ fn get_body(entry: Option<&StoredEntry>) -> Result<&Body, BodyStatus> {
     }
 }
 
-/// A writer could otherwise show its value under the plaintext key of a record that it cannot write.
 fn decode_record_body(
     content: &[u8],
     hashed_key: &RecordKey,
     descriptor: &CircleDescriptor,
 ) -> DecodedBody {
-    match decode(content) {
-        Ok(RecordBody { key, value }) if descriptor.secret.hash_record_key(&key) == *hashed_key => {
+    match descriptor.secret.decode_record_body(content, hashed_key) {
+        Some(RecordBody { key, value }) => {
             DecodedBody { key: Some(key), ..DecodedBody::from_content(value) }
         }
-        _ => DecodedBody::from_status(BodyStatus::Malformed),
+        None => DecodedBody::from_status(BodyStatus::Malformed),
     }
 }

@@ -239,9 +239,9 @@ impl StaleReasons {
     }
 }
 
-fn format_columns(event: &EventView) -> [String; 5] {
-    let content = format_content(&event.content, event.body_status);
-    let detail = match &event.action {
+/// `content` is the event's formatted content, and `key_text` a record's plaintext key.
+pub fn describe_action(action: &Action, key_text: &Option<String>, content: String) -> String {
+    match action {
         Action::MemberAdd { member, role } | Action::MemberSetRole { member, role } => {
             format!("{} as {role}", shorten_id(member.person))
         }
@@ -249,10 +249,15 @@ fn format_columns(event: &EventView) -> [String; 5] {
         Action::OrganizationRemove { organization } => shorten_id(organization),
         Action::RealmTransfer(transfer) => format!("to {}", shorten_id(transfer.station)),
         Action::RealmUpgrade { rules_version } => format!("to rules version {rules_version}"),
-        Action::RecordPut { key, .. } => format!("{} = {content}", format_name(&event.key, key)),
-        Action::RecordDelete { key, .. } => format_name(&event.key, key),
+        Action::RecordPut { key, .. } => format!("{} = {content}", format_name(key_text, key)),
+        Action::RecordDelete { key, .. } => format_name(key_text, key),
         _ => content,
-    };
+    }
+}
+
+fn format_columns(event: &EventView) -> [String; 5] {
+    let content = format_content(&event.content, event.body_status);
+    let detail = describe_action(&event.action, &event.key, content);
     [
         event.cursor.to_string(),
         format_time(event.timestamp),

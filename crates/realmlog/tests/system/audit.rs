@@ -26,6 +26,10 @@ async fn exports_and_proofs_verify_after_the_federation_is_gone() {
     for _ in 0..3 {
         private_posts.push(owner.post_message(realm, circle, vec![b'x'; 700_000]).await.unwrap());
     }
+    owner
+        .put_record(realm, root, "key", "a\nb", realmlog_protocol::ExpectedVersion::Any)
+        .await
+        .unwrap();
     let public_post = member.post_message(realm, root, "approved").await.unwrap();
     member.wait_for_commit(realm, public_post.commit_number).await.unwrap();
     let as_owner = save_session(&cli, "alice", &owner, &station);
@@ -83,6 +87,35 @@ async fn exports_and_proofs_verify_after_the_federation_is_gone() {
     assert!(verify("outsider.audit").await["commit_number"].as_u64() >= Some(head.commit_number));
     assert_eq!(verify("outsider.audit").await["omitted_body_count"], 4);
     assert_eq!(verify("station.audit").await["omitted_body_count"], 0);
+    let list_events = async |options: &str| {
+        let mut command = cli.build_command(&format!("audit events --realm {realm} {options}"));
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        Vec::from_iter(String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned))
+    };
+    let lines = list_events("outsider.audit --json").await;
+    assert_eq!(verify("outsider.audit").await["event_count"], lines.len());
+    let bob = member.credential().identity();
+    let lines = list_events(&format!("station.audit --author {bob} --since 1h --json")).await;
+    let first: serde_json::Value = serde_json::from_str(&lines[0]).unwrap();
+    assert_eq!(
+        (&first["content"]["text"], &first["circle_path"]),
+        (&"approved".into(), &"shared".into())
+    );
+    for (options, expected_count, expected_end) in [
+        ("station.audit --circle shared/private --action message.post".to_owned(), 3, "xxx"),
+        (format!("outsider.audit --circle {circle}"), 4, "[omitted]"),
+        ("station.audit --action record.put".to_owned(), 1, "key = a\\nb"),
+        ("station.audit --until 1h".to_owned(), 0, ""),
+    ] {
+        let lines = list_events(&options).await;
+        assert!(
+            lines.len() == expected_count && lines.iter().all(|line| line.ends_with(expected_end)),
+            "{options}"
+        );
+    }
+    let command = format!("audit events outsider.audit --realm {realm} --circle shared/private");
+    cli.assert_failure(&command, "has no circle").await;
     let report = verify("public.proof").await;
     assert_eq!(report["commit_number"], public_post.commit_number);
     assert_eq!(report["content"]["text"], "approved");
@@ -99,4 +132,6 @@ async fn exports_and_proofs_verify_after_the_federation_is_gone() {
         )
         .await;
     }
+    cli.assert_failure(&format!("audit events station.audit --realm {realm}"), "offset 1500000 ")
+        .await;
 }

@@ -1,0 +1,117 @@
+//! `realmlog audit events`: prints the events of an export offline.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use realmlog_audit::{ExportedBodyStatus, ExportedEvent, read_export_events};
+use realmlog_client::{BodyStatus, Content, is_id_prefix};
+use realmlog_protocol::{Actor, AgentId, Permission, RealmId, Timestamp, require};
+use serde_json::json;
+
+use crate::output::{Output, escape_text, format_content, format_time, shorten_id};
+use crate::user::{describe_action, parse_time};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The export
+    file: PathBuf,
+    /// The realm's full id, which is the only input that is trusted
+    #[arg(long, value_name = "ID")]
+    realm: RealmId,
+    /// Only this circle: its id or id prefix, or REALM/CIRCLE/CHILD if the file has the bodies
+    #[arg(long)]
+    circle: Option<String>,
+    /// Only events of this person and their agents: PERSON_ID, or a prefix of it
+    #[arg(long, value_name = "PERSON")]
+    author: Option<String>,
+    /// Only this type of action, such as message.post
+    #[arg(long)]
+    action: Option<Permission>,
+    /// Only events from this time on: 2027-01-31T09:00:00Z, 2027-01-31 (UTC), or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Timestamp>,
+    /// Only events before this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Timestamp>,
+}
+
+pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
+    let Arguments { file, realm, circle, author, action, since, until } = arguments;
+    let input = File::open(file).with_context(|| format!("cannot open {}", file.display()))?;
+    let (mut has_circle, mut has_author) = (false, false);
+    read_export_events(*realm, BufReader::new(input), |event| {
+        let is_in_circle = circle.as_ref().is_none_or(|reference| {
+            reference.trim_end_matches('/') == event.circle_path
+                || is_id_prefix(reference, event.circle)
+        });
+        // A person's id is derived from their organization's, so the suffix adds nothing.
+        let is_by_author = author.as_ref().is_none_or(|reference| {
+            is_id_prefix(
+                reference.split('@').next().unwrap_or_default(),
+                event.author.identity.person,
+            )
+        });
+        (has_circle, has_author) = (has_circle || is_in_circle, has_author || is_by_author);
+        let is_selected = is_in_circle
+            && is_by_author
+            && action.is_none_or(|action| action == event.action.get_permission())
+            && since.is_none_or(|time| event.timestamp >= time)
+            && until.is_none_or(|time| event.timestamp < time);
+        if is_selected { print_event(event, output) } else { Ok(()) }
+    })?;
+    require!(
+        has_circle,
+        NotFound,
+        "the export has no circle {:?}",
+        circle.as_deref().unwrap_or_default()
+    );
+    require!(
+        has_author,
+        NotFound,
+        "the export has no event by {:?}",
+        author.as_deref().unwrap_or_default()
+    );
+    Ok(())
+}
+
+fn print_event(event: ExportedEvent, output: Output) -> Result<()> {
+    let Actor { identity, agent } = event.author;
+    let (agent, content) = (
+        Some(agent).filter(|agent| *agent != AgentId::ZERO),
+        event.content.map(|bytes| Content(bytes.into())),
+    );
+    let text = match event.body_status {
+        ExportedBodyStatus::Omitted => "[omitted]".to_owned(),
+        ExportedBodyStatus::Malformed => format_content(&content, BodyStatus::Malformed),
+        _ => format_content(&content, BodyStatus::None),
+    };
+    let agent_suffix = agent.map(|agent| format!("/{}", shorten_id(agent))).unwrap_or_default();
+    let columns = [
+        event.position.to_string(),
+        format_time(event.timestamp),
+        event.circle_path.to_owned(),
+        format!(
+            "{}@{}{agent_suffix}",
+            shorten_id(identity.person),
+            shorten_id(identity.organization)
+        ),
+        event.action.get_permission().to_string(),
+        describe_action(event.action, &event.key, text),
+    ];
+    let value = json!({
+        "position": columns[0],
+        "event_id": event.event_id,
+        "timestamp": event.timestamp,
+        "circle": event.circle,
+        "circle_path": event.circle_path,
+        "author": { "organization": identity.organization, "person": identity.person, "agent": agent },
+        "action": event.action,
+        "body_status": event.body_status,
+        "key": event.key,
+        "content": content,
+    });
+    output.print(&value, escape_text(&columns.join("  ")))
+}
