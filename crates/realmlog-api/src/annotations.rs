@@ -1,4 +1,4 @@
-//! Typed access to the station's replicated, write-once map, which holds names, enrolments and
+//! Typed access to the station's replicated, write-once map, which holds names, labels, enrolments and
 //! accepted realms.
 
 use borsh::BorshSerialize;
@@ -29,6 +29,8 @@ pub(crate) enum AnnotationKey {
     EarlierRealmHead(RealmId),
     /// Every `EarlierRealmHead` is stored.
     EarlierRealmsRecorded,
+    /// The person's change of a label with this index.
+    LabelChange(PersonId, u32),
 }
 
 impl AnnotationKey {

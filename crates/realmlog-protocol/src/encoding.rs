@@ -47,6 +47,7 @@ pub enum Domain {
     Annotation = 0x45,
     DirectoryRoot = 0x46,
     RealmAcceptance = 0x48,
+    PersonLabel = 0x49,
 }
 
 impl Domain {

@@ -111,6 +111,9 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
             let realm: RealmId = arguments.parse("realm")?;
             json!(client.list_realms().await?.iter().find(|view| view.id == realm))
         }
+        "label_person" => json!(
+            client.label_person(arguments.parse("person")?, &arguments.get_text("text")?).await?
+        ),
         "get_current_cursors" => {
             let cursors = client.get_current_cursors().await?.into_iter();
             Value::from_iter(cursors.map(|(realm, cursor)| (realm.to_string(), cursor.to_string())))

@@ -16,6 +16,7 @@ import {
   computeHash,
   type Identity,
   NAME,
+  PERSON_LABEL,
   type Permission,
   RULES_VERSION,
   ZERO_HASH,
@@ -25,7 +26,7 @@ import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
 import { Signer } from "./signer.js";
 import { signDraft, submitEvents } from "./submission.js";
-import type { Realm, RealmEvent } from "./types.js";
+import type { Author, Realm, RealmEvent } from "./types.js";
 import { Writer } from "./writer.js";
 
 const DEFAULT_LIFETIME_MS = 3_600_000;
@@ -106,6 +107,18 @@ export class Client {
       await acceptInvitation(this.connection, this.#signer, reference),
       [],
     );
+  }
+
+  /**
+   * Names a person of another organization, for this person and their agents only. The label
+   * becomes their `person_name` in later reads. An empty `text` removes it.
+   */
+  async labelPerson({ organization, person }: Identity, text: string): Promise<Author> {
+    encodeText("the label", text);
+    const label = { person: { organization, person }, text };
+    const { signature } = this.credential.key.signObject(PERSON_LABEL, label);
+    const request = { path: "/v1/labels", body: { ...label, signature } };
+    return this.#signer.fetchJson(this.connection, request);
   }
 
   /** Creates a realm at the signer's organization and returns its root circle. */

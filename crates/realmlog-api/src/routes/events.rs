@@ -52,7 +52,11 @@ async fn list_events(
         let request = PageRequest::new(state.decode_query(&realm, query)?)?;
         let read = move |source: &RealmSource<'_>| source.read_event_page(&request, &circles, head);
         match reader.read_in_pool(&state, realm, read).await? {
-            Some(page) => return Ok(state.encode_response(&realm, page)),
+            Some(mut page) => {
+                let authors = page.events.iter_mut().map(|event| &mut event.author);
+                reader.load_labels(&state)?.name_authors(authors);
+                return Ok(state.encode_response(&realm, page));
+            }
             None => wait.wait_or_fail(&realm).await?,
         }
     }
@@ -93,9 +97,10 @@ async fn get_event(
     };
     let wait = BodyWait::start();
     loop {
-        let detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
+        let mut detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
         // The header alone tells a writer its outcome, and is enough to redact a message.
         if detail.event.body_status != BodyStatus::Unavailable || !wait.wait().await {
+            reader.load_labels(&state)?.name_authors([&mut detail.event.author]);
             return Ok(state.encode_response(&realm, detail));
         }
     }

@@ -6,6 +6,7 @@ mod control;
 mod enrolment;
 mod events;
 mod explain;
+mod labels;
 mod node;
 mod realms;
 mod records;
@@ -49,6 +50,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(enrolment::list_routes())
         .merge(events::list_routes())
         .merge(explain::list_routes())
+        .merge(labels::list_routes())
         .merge(node::list_routes())
         .merge(realms::list_routes())
         .merge(records::list_routes())

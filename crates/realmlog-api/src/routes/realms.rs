@@ -251,6 +251,7 @@ async fn list_members(
             since: held_since[Role::Reader as usize],
         })
     };
-    let members = members.into_iter().map(build_view).collect::<Result<_>>()?;
+    let mut members: Vec<_> = members.into_iter().map(build_view).collect::<Result<_>>()?;
+    reader.load_labels(&state)?.name_authors(members.iter_mut().map(|view| &mut view.member));
     Ok(state.encode_response(&realm, MemberList { head, members }))
 }

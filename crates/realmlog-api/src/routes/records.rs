@@ -33,7 +33,9 @@ async fn get_record(
     let wait = BodyWait::start();
     loop {
         match reader.read_realm(&state, realm, query.min_commit, read).await? {
-            Some(response) if !response.record.as_ref().is_some_and(is_in_transit) => {
+            Some(mut response) if !response.record.as_ref().is_some_and(is_in_transit) => {
+                let holder = response.record.as_mut().and_then(|record| record.holder.as_mut());
+                reader.load_labels(&state)?.name_authors(holder);
                 return Ok(state.encode_response(&realm, response));
             }
             _ => wait.wait_or_fail(&realm).await?,
@@ -131,7 +133,11 @@ async fn list_records(
         let request = request.clone();
         let read = move |source: &RealmSource<'_>| source.read_record_page(&request);
         match reader.read_in_pool(&state, realm, read).await? {
-            Some(page) => return Ok(state.encode_response(&realm, page)),
+            Some(mut page) => {
+                let holders = page.records.iter_mut().flat_map(|record| &mut record.holder);
+                reader.load_labels(&state)?.name_authors(holders);
+                return Ok(state.encode_response(&realm, page));
+            }
             None => wait.wait_or_fail(&realm).await?,
         }
     }

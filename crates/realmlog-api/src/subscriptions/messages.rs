@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::error::Result;
 use crate::reader::RealmSource;
 use crate::scan::ScanRequest;
+use crate::views::Labels;
 
 /// A chunk ends with the event that takes it over this size.
 pub(super) const MAX_CHUNK_BYTES: usize = 64 << 10;
@@ -67,10 +68,12 @@ pub(super) fn render_chunk(
     source: &RealmSource<'_>,
     start: Cursor,
     end_commit: u64,
+    labels: &Labels,
     is_selected: impl Fn(&CircleId) -> bool,
 ) -> Result<Chunk> {
     let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
+    labels.name_authors(scan.events.iter_mut().map(|event| &mut event.author));
     let has_redacted_body = scan.events.iter().any(is_redacted);
     let generation = source.api.station.get_generation(&source.realm);
     let messages = scan.events.into_iter().map(|event| render_event(event, generation)).collect();

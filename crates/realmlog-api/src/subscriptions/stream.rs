@@ -18,6 +18,7 @@ use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::scan::{find_cursor_before, find_start};
+use crate::views::Labels;
 use crate::{ApiState, access};
 
 /// A stream that has been behind for longer takes turns with the others that catch up.
@@ -29,6 +30,8 @@ pub(super) struct Subscriber {
     pub realm: RealmId,
     /// The generation in which the stream has opened.
     generation: Generation,
+    /// A reader with labels shares no rendering with others.
+    labels: Arc<Labels>,
     only_circle: Option<CircleId>,
     handle: FeedHandle,
     releases: watch::Receiver<Option<Release>>,
@@ -102,6 +105,7 @@ impl Subscriber {
         let heartbeat_count = handle.feed.get_heartbeat_count();
         let mut subscriber = Box::new(Self {
             generation: api.station.get_generation(&realm),
+            labels: reader.load_labels(&api)?,
             api,
             reader,
             realm,
@@ -244,13 +248,14 @@ impl Subscriber {
         let (start, end_commit) = (self.position, self.release.end_commit);
         let is_selected = |circle: &CircleId| self.readable_circles.contains(circle);
         if feed.release.receiver_count() > 1
+            && self.labels.texts.is_empty()
             && start.commit_number >= self.first_live_commit
             && let Some(chunk) =
                 feed.recent_messages.lock().copy_chunk(&source, start, end_commit, is_selected)?
         {
             return Ok(chunk);
         }
-        render_chunk(&source, start, end_commit, is_selected)
+        render_chunk(&source, start, end_commit, &self.labels, is_selected)
     }
 
     /// Returns the tokens with which another stream continues this one.

@@ -2,6 +2,7 @@
 //! pass the result through `ApiState::encode_response`.
 
 mod bodies;
+mod labels;
 mod names;
 mod record_pages;
 mod tokens;
@@ -17,6 +18,8 @@ use realmlog_protocol::{
     Action, CircleDescriptor, CircleId, Generation, MessageReference, RealmId,
 };
 
+use self::labels::LabelCache;
+pub(crate) use self::labels::Labels;
 use self::names::NameCache;
 use self::record_pages::RecordIndexes;
 pub(crate) use self::record_pages::RecordPageRequest;
@@ -30,6 +33,7 @@ const MAX_CACHE_ENTRIES: usize = 16_384;
 pub(crate) struct ViewCache {
     names: Mutex<Option<NameCache>>,
     descriptors: Mutex<HashMap<(RealmId, CircleId), Arc<CircleDescriptor>>>,
+    labels: LabelCache,
     record_indexes: RecordIndexes,
 }
 

@@ -4,9 +4,10 @@ use realmlog_protocol::{Action, CircleId, EventId, GrantKind, Identity, Organiza
 
 use crate::transport::Request;
 use crate::{
-    CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery, ExplainRequest,
-    Explanation, GrantQuery, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView, ReadQuery,
-    RealmAcceptance, RealmQuery, RealmView, Result, Subscription, select_by_name,
+    Author, CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery,
+    ExplainRequest, Explanation, GrantQuery, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView,
+    PersonLabel, ReadQuery, RealmAcceptance, RealmQuery, RealmView, Result, Subscription,
+    select_by_name,
 };
 
 impl Client {
@@ -129,6 +130,18 @@ impl Client {
         self.get_json("/v1/denials", &()).await
     }
 
+    /// Gives `person`, of another organization, a name that only this person and their agents see.
+    /// An empty `text` removes it.
+    pub async fn label_person(&self, person: Identity, text: &str) -> Result<Author> {
+        self.post_query("/v1/labels", &PersonLabel::new(person, text, self.credential().key()))
+            .await
+    }
+
+    /// Returns the persons that this person has labelled.
+    pub async fn list_labels(&self) -> Result<Vec<Author>> {
+        self.get_json("/v1/labels", &()).await
+    }
+
     /// Returns the consortium's directory.
     pub async fn list_organizations(&self) -> Result<Vec<OrganizationView>> {
         self.get_json("/v1/organizations", &()).await
@@ -191,7 +204,7 @@ impl Client {
     }
 
     /// Resolves `PERSON@ORGANIZATION`, or `PERSON` in this client's organization. A person of
-    /// another organization needs their whole id, because names never leave an organization.
+    /// another organization needs their whole id or this person's label, because names never leave an organization.
     pub async fn resolve_person(&self, reference: &str) -> Result<Identity> {
         let own_organization = self.credential().organization_id();
         let (person, organization) = match reference.rsplit_once('@') {
@@ -206,10 +219,19 @@ impl Client {
             return Ok(Identity { organization, person });
         }
         if organization != own_organization {
-            return Err(ClientError::NotFound(format!(
-                "{reference:?} is in another organization, whose names are private; \
-                 use the identity that `realmlog whoami` prints for that person"
-            )));
+            let is_person = self.credential().grant().kind == GrantKind::Person;
+            let mut views = if is_person { self.list_labels().await? } else { Vec::new() };
+            views.retain(|view| view.organization == organization);
+            let result = select_by_name("person", person, views, |view| {
+                (view.person, view.person_name.as_deref())
+            });
+            return result.map(|view| view.get_identity()).map_err(|error| match error {
+                ClientError::NotFound(_) => ClientError::NotFound(format!(
+                    "{reference:?} is in another organization, whose names are private; use the \
+                     identity that `realmlog whoami` prints for that person, or your label for them"
+                )),
+                other => other,
+            });
         }
         let query = GrantQuery { kind: Some(GrantKind::Person), ..GrantQuery::default() };
         let views = self.list_grants(query).await?;

@@ -1,8 +1,9 @@
 //! The node, the directory and the control realm.
 
 use realmlog_protocol::{
-    AgentId, EventId, EvidenceBundle, Grant, GrantId, GrantKind, Hash, Identity, OrganizationId,
-    PersonId, Rejection, SignedControlEvent, Timestamp, hash_name,
+    AgentId, Domain, EventId, EvidenceBundle, Grant, GrantId, GrantKind, Hash, Identity,
+    OrganizationId, PersonId, Rejection, Signature, SignedControlEvent, SigningKey, Timestamp,
+    VerifyingKey, hash_name,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -42,6 +43,7 @@ pub struct Author {
     #[schema(value_type = Option<String>)]
     pub agent: Option<AgentId>,
     pub organization_name: Option<String>,
+    /// In another organization, the reader's label for the person.
     pub person_name: Option<String>,
     pub agent_name: Option<String>,
 }
@@ -50,6 +52,33 @@ impl Author {
     /// Returns the person, as realms name members.
     pub fn get_identity(&self) -> Identity {
         Identity { organization: self.organization, person: self.person }
+    }
+}
+
+/// A person's private name for another. It is signed because a read token only allows reads.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PersonLabel {
+    /// The `organization` and `person` to name.
+    #[schema(value_type = Object)]
+    pub person: Identity,
+    /// Empty to remove the label.
+    pub text: String,
+    /// By the token's key, over the hash of `person` and `text` in the domain `PersonLabel`.
+    #[schema(value_type = String)]
+    pub signature: Signature,
+}
+
+impl PersonLabel {
+    /// Signs the label with a person's `key`.
+    pub fn new(person: Identity, text: &str, key: &SigningKey) -> Self {
+        let signature = key.sign(&Domain::PersonLabel.hash(&(person, text)));
+        Self { person, text: text.to_owned(), signature }
+    }
+
+    /// Returns whether the signature holds under `key`.
+    pub fn is_signed_by(&self, key: &VerifyingKey) -> bool {
+        key.verify(&Domain::PersonLabel.hash(&(self.person, &self.text)), &self.signature)
     }
 }
 

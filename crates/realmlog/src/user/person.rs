@@ -13,12 +13,25 @@ use serde_json::json;
 use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
 use super::input::check_new_file;
 use super::{Session, offboarding};
-use crate::output::format_table;
+use crate::output::{format_author, format_table};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// List your organization's persons with the identities that other organizations invite
     List,
+    /// Name a person of another organization, for you and your agents only
+    Label {
+        /// The PERSON_ID@ORGANIZATION that their `realmlog whoami` prints, or LABEL@ORGANIZATION
+        person: String,
+        /// The name to show
+        #[arg(required_unless_present = "remove")]
+        label: Option<String>,
+        /// Remove the label
+        #[arg(long, conflicts_with = "label")]
+        remove: bool,
+    },
+    /// List your labels
+    Labels,
     /// Revoke all keys of a person and of their agents, and remove the person from every realm
     Offboard(offboarding::Arguments),
     /// Bind a new key to a person, who keeps every membership, and revoke the old keys
@@ -50,6 +63,21 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     match command {
         Command::List => list_persons(&client, session).await,
+        Command::Label { person, label, .. } => {
+            let identity = client.resolve_person(&person).await?;
+            let view = client.label_person(identity, &label.unwrap_or_default()).await?;
+            session
+                .output
+                .print(&view, format!("you now see this person as {}", format_author(&view)))
+        }
+        Command::Labels => {
+            let views = client.list_labels().await?;
+            let rows =
+                views.iter().map(|view| [format_author(view), view.get_identity().to_string()]);
+            session
+                .output
+                .print(&json!({ "persons": views }), format_table(["LABEL", "IDENTITY"], rows))
+        }
         Command::Offboard(arguments) => {
             offboarding::offboard_person(arguments, &client, session).await
         }

@@ -10,19 +10,19 @@ from typing import NoReturn, Self
 from .all_realms import RealmStaleHandler, follow_all_realms
 from .circle import Circle, create_descriptor
 from .connection import Connection, Request
-from .credential import Credential
+from .credential import Credential, sign_object
 from .errors import RealmlogError
 from .generation import compute_cursor, compute_min_commit
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .invitations import invite_member
 from .names import encode_text, parse_id, select_circle
-from .protocol import RULES_VERSION, ZERO_HASH, Fields, hash_name
+from .protocol import PERSON_LABEL, RULES_VERSION, ZERO_HASH, Domain, Fields, hash_name
 from .realms import accept_invitation, resolve_realm
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
 from .signer import Signer
 from .submission import Draft, sign_draft, submit_events
-from .types import Event, Identity, Realm, Role
+from .types import Author, Event, Identity, Realm, Role
 from .writer import Writer
 
 DEFAULT_LIFETIME_SECONDS = 3600
@@ -93,6 +93,20 @@ class Client:
         """Accept an invitation by id, id prefix or unique pending name. Return the root circle."""
         realm = await accept_invitation(self.connection, self._signer, reference)
         return await self._open_listed_circle(realm, [])
+
+    async def label_person(self, person: Identity, text: str) -> Author:
+        """Name `person`, of another organization, for this person and their agents only.
+
+        The label becomes their `person_name` in later reads. An empty `text` removes it.
+        """
+        encode_text("the label", text)
+        identity = {"organization": person["organization"], "person": person["person"]}
+        label = {"person": identity, "text": text}
+        key = self.credential.key
+        _, signature = sign_object(key, Domain.PERSON_LABEL, PERSON_LABEL.encode(label))
+        request = Request("/v1/labels", body={**label, "signature": signature.hex()})
+        author: Author = await self._signer.fetch_json(self.connection, request)
+        return author
 
     async def create_realm(self, name: str) -> Circle:
         """Create a realm at the signer's organization and return its root circle."""

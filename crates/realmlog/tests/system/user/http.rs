@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use realmlog_client::{
     Content, ControlSubmission, Credential, EnrolmentCode, EnrolmentOffer, MAX_REQUEST_BYTES,
-    RealmAcceptance, SubmitRequest, SubmittedBody, get_time_after,
+    PersonLabel, RealmAcceptance, SubmitRequest, SubmittedBody, get_time_after,
 };
 use realmlog_protocol::{
     Action, ControlAction, ControlEvent, ExpectedVersion, Permission, Signable,
@@ -59,6 +59,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/control/events": [ControlSubmission::from(revocation.sign(organization.root_key()))],
         "/v1/acceptances": RealmAcceptance::new(*realm, credential.key()),
         "/v1/subscription": { "realms": { realm.to_string(): { "after": "0.0" } } },
+        "/v1/labels": PersonLabel::new(project.bob.credential().identity(), "Bob", credential.key()),
         "/v1/explain": { "realm": realm, "circle": realm, "action": { "type": "member.leave" } },
         "/v1/audit/pages": { "realm": realm, "first_commit": 0, "include_bodies": true },
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },
@@ -86,8 +87,10 @@ async fn every_operation_matches_the_openapi_document() {
     let (parameters, bodies) = create_examples(&project).await;
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.len() > 20);
-    for (template, methods) in paths {
-        let (method, operation) = methods.as_object().unwrap().iter().next().unwrap();
+    let operations = paths.iter().flat_map(|(template, methods)| {
+        methods.as_object().unwrap().iter().map(move |item| (template, item))
+    });
+    for (template, (method, operation)) in operations {
         let path = parameters
             .iter()
             .fold(template.clone(), |path, (name, value)| path.replace(name, value));
@@ -95,7 +98,7 @@ async fn every_operation_matches_the_openapi_document() {
             if path.ends_with("/record") { format!("{path}?key=key&proof=true") } else { path };
         let client = if path.contains("enrolments") { &administrator } else { &project.alice };
         let mut request = project.build_request(client, &method.to_uppercase(), &path);
-        if let Some(body) = bodies.get(template) {
+        if let Some(body) = bodies.get(template).filter(|_| method == "post") {
             assert_matches_schema(
                 &document,
                 &operation["requestBody"]["content"]["application/json"]["schema"],

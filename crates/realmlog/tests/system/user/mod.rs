@@ -10,6 +10,7 @@ mod console;
 mod enrolment;
 mod example;
 mod http;
+mod labels;
 mod mcp;
 mod mirror_policy;
 mod names;

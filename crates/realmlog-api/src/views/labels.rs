@@ -1,0 +1,103 @@
+//! The private names that a person gives to people of other organizations.
+//!
+//! Annotations are write-once, so a person's labels are a log of changes, of which the last counts.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use realmlog_client::{Author, MAX_NAME_BYTES};
+use realmlog_ledger::SizedCache;
+use realmlog_protocol::{Identity, PersonId, require};
+
+use crate::ApiState;
+use crate::annotations::AnnotationKey;
+use crate::error::Result;
+use crate::reader::Reader;
+
+const MAX_CHANGES_PER_PERSON: u32 = 10_000;
+const MAX_CACHE_BYTES: usize = 16 << 20;
+
+/// A person and their new label, which is empty for a removal.
+type Change = (Identity, String);
+
+/// One person's labels after their first `change_count` changes.
+#[derive(Clone, Default)]
+pub(crate) struct Labels {
+    change_count: u32,
+    pub texts: HashMap<Identity, String>,
+}
+
+pub(super) struct LabelCache(SizedCache<PersonId, Labels>);
+
+impl Default for LabelCache {
+    fn default() -> Self {
+        Self(SizedCache::new(MAX_CACHE_BYTES))
+    }
+}
+
+impl Labels {
+    pub fn name_authors<'a>(&self, authors: impl IntoIterator<Item = &'a mut Author>) {
+        for author in authors {
+            if let Some(text) = self.texts.get(&author.get_identity()) {
+                author.person_name = Some(text.clone());
+            }
+        }
+    }
+}
+
+impl Reader {
+    /// Returns the labels of the reader's person. They are current after a read barrier.
+    pub fn load_labels(&self, api: &ApiState) -> Result<Arc<Labels>> {
+        let person = self.bundle.grant.person;
+        let mut labels = api.views.labels.0.get(&person).unwrap_or_default();
+        let cached_count = labels.change_count;
+        while let Some((identity, text)) =
+            api.read_annotation::<Change>(AnnotationKey::LabelChange(person, labels.change_count))?
+        {
+            let labels = Arc::make_mut(&mut labels);
+            labels.change_count += 1;
+            match text.is_empty() {
+                true => labels.texts.remove(&identity),
+                false => labels.texts.insert(identity, text),
+            };
+        }
+        if labels.change_count > cached_count {
+            let heap_bytes =
+                labels.texts.values().map(|text| text.len() + 2 * size_of::<Change>()).sum();
+            api.views.labels.0.insert(person, labels.clone(), heap_bytes);
+        }
+        Ok(labels)
+    }
+
+    /// Returns once the label of `identity` is `text`, or is absent if that is empty.
+    pub async fn store_label(&self, api: &ApiState, identity: Identity, text: &str) -> Result<()> {
+        require!(
+            identity.organization != api.organization,
+            InvalidRequest,
+            "person {identity} is in your own organization, which names its people"
+        );
+        require!(
+            text.len() <= MAX_NAME_BYTES && !text.contains(char::is_control),
+            InvalidRequest,
+            "a label must have at most {MAX_NAME_BYTES} bytes and no control character"
+        );
+        // A concurrent change can take the index, in which case this one takes the next.
+        loop {
+            let labels = self.load_labels(api)?;
+            if labels.texts.get(&identity).map_or("", String::as_str) == text {
+                return Ok(());
+            }
+            require!(
+                labels.change_count < MAX_CHANGES_PER_PERSON,
+                LimitExceeded,
+                "a person can change labels {MAX_CHANGES_PER_PERSON} times"
+            );
+            let key = AnnotationKey::LabelChange(self.bundle.grant.person, labels.change_count);
+            let change: Change = (identity, text.to_owned());
+            api.write_annotations(vec![key.with_value(&change)]).await?;
+            if api.read_annotation(key)? == Some(change) {
+                return Ok(());
+            }
+        }
+    }
+}

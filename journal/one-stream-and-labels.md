@@ -1,0 +1,31 @@
+# One stream for all realms, and labels
+
+## One stream
+
+An agent in 300 realms needed 300 streams, and had to poll to learn of a new realm.
+
+| Position | Result |
+|---|---|
+| One sequence number per node | Rejected. Nodes apply realms in different orders, so it would not resume elsewhere |
+| Stored on the server per reader | Rejected. Every delivered event would become a write |
+| **A cursor per realm, kept by the client** | Chosen. It is about 100 bytes per realm, so the request is a POST |
+
+The stream runs the existing subscriber once per realm, so it inherits the rules for revocation, bodies and lost history instead of repeating them.
+
+Merging the finished streams would have been shorter, and is wrong. A paused client stops polling while one of its streams waits for a catch-up permit,
+and that stream then holds one of the node's two permits for as long as the client likes. A task per realm avoids that, but renders a chunk per realm for a client that does not read.
+The subscriber is therefore split into a wait that holds nothing and a read that runs only when the connection has room.
+
+Pending invitations are left out, since anybody can create one and an agent would read whatever it holds.
+
+## Labels
+
+People of other organizations appeared as `db1bbeb0e584@alpha`.
+
+| Option | Result |
+|---|---|
+| A self-declared name in a record of the realm | Rejected. An invited person is only a reader in the root circle and cannot write it, and anybody can declare any name |
+| Labels in a file of the client | Rejected. The console, MCP and a second machine would not have them |
+| **Labels stored by the reader's organization, and put into `person_name`** | Chosen. Every client shows them without a change, released ones too |
+
+The cost is that a subscriber with labels cannot share rendered events with other subscribers of the realm. This was not measured.

@@ -1,0 +1,46 @@
+# Indexes for reading
+
+## Problem
+
+There was no way to get the newest events. A circle of 3 events in a realm of a million took 1.6 s, and one record prefix among a million records 25 s.
+The target is a p99 of 10 ms at 3 million events and a million records, with no cost on the path that applies commits.
+
+## Events
+
+| Option | Result |
+|---|---|
+| Keys in the ledger's own index, written with each commit | Rejected without building it. It adds work to every delivery, also on nodes that nobody reads |
+| One set of posting lists per realm, built on first use | Rejected. The first read waits for the whole log, and a realm that exceeds the memory bound needs a second code path |
+| **Blocks of 4,096 events with a row each and tables of their circles and signers** | Chosen. The newest page needs one block, a request can stop after any block, and eviction affects only speed |
+
+A search still visits each block's table, 732 of them at 3 million events. That term does not show in the figures below.
+
+A row holds its chunk's location and not a position. Finding a position walks the chunks of its commit, up to 256 of them.
+
+A page without filters still scans the log, because at a random position it would have to build a block first.
+
+**What a page may reveal.** The first design ended a page where its time filter ended. A reader could then have found the time of a hidden event by binary search.
+A page now ends at its last event, at the end of the requested cursors, or at a block boundary, and `skipped_count` is computed from its cursors alone.
+A page that stops at a block boundary because it ran out of time still shows in which block of 4,096 a time falls.
+
+## Records
+
+The state has only hashed keys, so key order needs every record's body once. Reading them in the state's order is a random read each, which was the 25 s.
+Sorting the versions first lets neighbours share a decoded chunk: 4.1 to 4.5 s for a million.
+
+The index holds keys only, and each page looks them up in the state under one lock, so a page is exact as of its head. Keys of deleted records are removed when a listing meets them.
+`next` is the event id of a put and not the key, which a hostile writer can make too long for a URL. It also parses as the hashed key that released clients expect.
+
+While the index is incomplete a page is empty and repeats its token. A retryable error would have sent the SDKs to the next node, which would have started indexing too.
+
+## Figures
+
+`bench reads` on 8 AMD EPYC cores, 3 nodes and the client on one machine, without link-time optimization. Each cell is the range of p99 over the runs, in ms.
+
+| Events (runs) | Newest | Circle | Author | Prefix | Indexing all events, all keys |
+|---|---|---|---|---|---|
+| 30,000 (3) | 6.0 to 6.2 | 6.0 to 7.4 | 5.0 to 6.6 | 4.7 to 6.4 | 43 ms, 68 ms |
+| 3,000,000 (2) | 4.8 to 5.3 | 5.3 to 6.8 | 5.2 to 6.5 | 4.4 to 4.5 | 3.2 s, 4.5 s |
+
+**What it cost.** Pages moved off the node's loop, which takes a second read barrier. The median of a plain page of 100 events rose from 2.0 to 2.6 ms on the previous release to 3.0 to 3.5 ms,
+in alternating runs on slightly different data. Not measured: the effect of a running index build on commit latency, and realms whose commits hold one event each.
