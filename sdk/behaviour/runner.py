@@ -7,6 +7,7 @@ import secrets
 import signal
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 from functools import cache
@@ -158,7 +159,11 @@ class CaseRun:
         if step["call"] == "cli":
             endpoints = ",".join(client["endpoints"])
             options = ["--endpoint", endpoints, "--credential", client["credential_path"]]
-            return run_cli([*map(str, step["arguments"]), *options])
+            command = [*map(str, step["arguments"]), *options]
+            if "delay" not in step:
+                return run_cli(command)
+            threading.Timer(step["delay"], run_cli, [command]).start()
+            return {"result": None}
         if "endpoint" in step:
             client |= {"id": secrets.token_hex(), "endpoints": [step["endpoint"]]}
         arguments = {name: value for name, value in step.items() if name not in CONTROL_FIELDS}

@@ -23,13 +23,13 @@ export function isGrantError(error: unknown): error is RealmlogError {
 /** A credential, and the state that is discarded with it. */
 interface CredentialState {
   credential: Credential;
-  wasValidWhenSet: boolean;
+  wasExpiredAtStart: boolean;
   renewalDeadline?: number;
   token?: { authorization: string; renewalTime: number };
 }
 
 function createState(credential: Credential): CredentialState {
-  return { credential, wasValidWhenSet: !credential.isExpired() };
+  return { credential, wasExpiredAtStart: false };
 }
 
 /** Holds the credential in use, and follows renewals of a credential file. */
@@ -40,7 +40,8 @@ export class Signer {
   #loadedAt = performance.now();
 
   constructor(source: Credential | string) {
-    this.#state = createState(typeof source === "string" ? Credential.load(source) : source);
+    const credential = typeof source === "string" ? Credential.load(source) : source;
+    this.#state = { credential, wasExpiredAtStart: credential.isExpired() };
     // A pipe can be read only once.
     if (typeof source === "string" && statSync(source).isFile()) this.#path = resolve(source);
   }
@@ -114,10 +115,10 @@ export class Signer {
     return hasTokenExpired || isGrantError(error);
   }
 
-  /** A file that had already expired when it was loaded shows that nothing renews it. */
+  /** Nothing renews a file that was expired at the start and has not changed since. */
   #expectsRenewal(): boolean {
     const state = this.#state;
-    if (!(this.renewerCount > 0 || (this.#path && state.wasValidWhenSet))) return false;
+    if (!(this.renewerCount > 0 || (this.#path && !state.wasExpiredAtStart))) return false;
     state.renewalDeadline ??= performance.now() + RENEWAL_TIMEOUT_MS;
     return performance.now() < state.renewalDeadline;
   }

@@ -23,7 +23,8 @@ pub(super) struct Signer {
     token: Option<(HeaderValue, Timestamp)>,
     /// Each running [`Client::run_renewal`] holds a clone.
     pub renewer_handle: Arc<()>,
-    was_valid_when_set: bool,
+    /// Set while the first credential is in use, if it was loaded expired: nothing renews its file.
+    was_expired_at_start: bool,
     /// Set by the first request that waits for the renewal of `credential`.
     renewal_deadline: Option<Instant>,
 }
@@ -31,7 +32,7 @@ pub(super) struct Signer {
 impl Signer {
     pub fn new(credential: Credential) -> Self {
         Self {
-            was_valid_when_set: !credential.is_expired(),
+            was_expired_at_start: credential.is_expired(),
             credential,
             file: None,
             token: None,
@@ -66,14 +67,14 @@ impl Signer {
     fn replace_credential(&mut self, credential: Credential) {
         if credential.evidence_id() != self.credential.evidence_id() {
             let (file, renewer_handle) = (self.file.take(), self.renewer_handle.clone());
-            *self = Self { file, renewer_handle, ..Self::new(credential) };
+            *self =
+                Self { file, renewer_handle, was_expired_at_start: false, ..Self::new(credential) };
         }
     }
 
-    /// A file that had already expired when it was loaded shows that nothing renews it.
     fn expects_renewal(&mut self) -> bool {
         let (now, has_renewer) = (Instant::now(), Arc::strong_count(&self.renewer_handle) > 1);
-        (has_renewer || (self.file.is_some() && self.was_valid_when_set))
+        (has_renewer || (self.file.is_some() && !self.was_expired_at_start))
             && now < *self.renewal_deadline.get_or_insert(now + RENEWAL_TIMEOUT)
     }
 }

@@ -34,6 +34,7 @@ class Signer:
             self._path = Path(source).absolute() if Path(source).is_file() else None
             source = Credential.load(source)
         self._use_credential(source)
+        self._was_expired_at_start = source.is_expired()
 
     def get_credential(self) -> Credential:
         if time.monotonic() - self._loaded_at >= RELOAD_INTERVAL_SECONDS:
@@ -94,13 +95,13 @@ class Signer:
 
     def _use_credential(self, credential: Credential) -> None:
         self._credential = credential
-        self._was_valid_when_set = not credential.is_expired()
+        self._was_expired_at_start = False
         self._renewal_deadline: float | None = None
         self._token_renewal_time = 0.0
 
     def _expects_renewal(self) -> bool:
-        """A file that had already expired when it was loaded shows that nothing renews it."""
-        if not (self.renewer_count or (self._path and self._was_valid_when_set)):
+        """Nothing renews a file that was expired at the start and has not changed since."""
+        if not (self.renewer_count or (self._path and not self._was_expired_at_start)):
             return False
         if self._renewal_deadline is None:
             self._renewal_deadline = time.monotonic() + RENEWAL_TIMEOUT_SECONDS
