@@ -249,6 +249,11 @@ async def extend_hold(_: Client, circle: Circle, record: Fields, seconds: float)
 
 
 @register_operation
+async def update_record(_: Client, circle: Circle, record: Fields, value: str) -> Any:
+    return describe_record(await circle.update_record(parse_record(record), value))
+
+
+@register_operation
 async def get_record(_: Client, circle: Circle, key: str) -> Any:
     return describe_record(await circle.get_record(key))
 

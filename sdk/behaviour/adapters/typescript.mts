@@ -171,6 +171,9 @@ const OPERATIONS: Record<string, Operation> = {
   extend_hold: async ({ circle, record, seconds }) =>
     describeRecord(await circle.extendHold(record, { holdMs: seconds * 1000 })),
 
+  update_record: async ({ circle, record, value }) =>
+    describeRecord(await circle.updateRecord(record, value)),
+
   get_record: async ({ circle, key }) => describeRecord(await circle.getRecord(key)),
 };
 

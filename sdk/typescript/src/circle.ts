@@ -206,11 +206,24 @@ export class Circle {
     return this.#writeRecord(key, null, options);
   }
 
-  /** Compares and sets. Returns null if `record` is outdated or another actor holds it. */
+  /**
+   * Compares and sets. Returns null if `record` is outdated or another actor holds it.
+   * This client's own `extendHold` does not outdate `record`.
+   */
   async updateRecord(
-    { key, version: expected }: RealmRecord,
+    { key, version }: RealmRecord,
     value: Content,
     { holdMs }: { holdMs?: number } = {},
+  ): Promise<RealmRecord | null> {
+    const expected = this.#session.seenVersions.getExtendedVersion(this.id + key, version);
+    return this.#replaceRecord(key, expected, value, holdMs);
+  }
+
+  async #replaceRecord(
+    key: string,
+    expected: number,
+    value: Content,
+    holdMs?: number,
   ): Promise<RealmRecord | null> {
     const holdUntil =
       holdMs === undefined ? null : this.#session.getRealmTime() + Math.round(holdMs);
@@ -228,12 +241,23 @@ export class Circle {
   async claimRecord(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
     // The station lets a holder write, so it cannot separate workers that share a credential.
     if ((record.hold_until ?? 0) > this.#session.getRealmTime()) return null;
-    return this.extendHold(record, options);
+    return this.#replaceRecord(
+      record.key,
+      record.version,
+      record.value ?? record.text,
+      options.holdMs,
+    );
   }
 
   /** Holds a claimed `record` for `holdMs` from now. Returns null if it is outdated. */
-  extendHold(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
-    return this.updateRecord(record, record.value ?? record.text, options);
+  async extendHold(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
+    const { seenVersions } = this.#session;
+    const recordId = this.id + record.key;
+    const version = seenVersions.getExtendedVersion(recordId, record.version);
+    const value = record.value ?? record.text;
+    const extended = await this.#replaceRecord(record.key, version, value, options.holdMs);
+    if (extended) seenVersions.observeExtension(recordId, version, extended.version);
+    return extended;
   }
 
   /**

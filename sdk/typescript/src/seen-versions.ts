@@ -10,9 +10,9 @@ const EVICTION_COUNT = 4096;
 type RecordId = string;
 type Entries = Map<RecordId, ExpectedVersion>;
 
-function storeEntry(entries: Entries, record: RecordId, version: ExpectedVersion): void {
+function storeEntry<Entry>(entries: Map<RecordId, Entry>, record: RecordId, entry: Entry): void {
   entries.delete(record);
-  entries.set(record, version);
+  entries.set(record, entry);
   if (entries.size < MAX_ENTRIES + EVICTION_COUNT) return;
   for (const oldest of entries.keys()) {
     if (entries.size <= MAX_ENTRIES) return;
@@ -24,6 +24,19 @@ function storeEntry(entries: Entries, record: RecordId, version: ExpectedVersion
 export class SeenVersions {
   readonly #claims: Entries = new Map();
   readonly #reads: Entries = new Map();
+  /** The first and last version of a claim that only this client's extensions have changed. */
+  readonly #extensions = new Map<RecordId, [first: number, last: number]>();
+
+  /** Returns the version to which this client has extended the claim with `version`. */
+  getExtendedVersion(record: RecordId, version: number): number {
+    const [first, last] = this.#extensions.get(record) ?? [version, version];
+    return first <= version && version <= last ? last : version;
+  }
+
+  observeExtension(record: RecordId, previous: number, version: number): void {
+    const [first, last] = this.#extensions.get(record) ?? [previous, previous];
+    storeEntry(this.#extensions, record, [last === previous ? first : previous, version]);
+  }
 
   getExpected(record: RecordId): ExpectedVersion {
     return this.#claims.get(record) ?? this.#reads.get(record) ?? "any";
@@ -35,8 +48,12 @@ export class SeenVersions {
 
   /** A record that was never read or claimed stays unconditional. */
   observeWrite(record: RecordId, version: ExpectedVersion, isHeld: boolean): void {
-    if (isHeld) storeEntry(this.#claims, record, version);
-    else if (this.#claims.delete(record) || this.#reads.has(record)) {
+    if (isHeld) {
+      storeEntry(this.#claims, record, version);
+      return;
+    }
+    this.#extensions.delete(record);
+    if (this.#claims.delete(record) || this.#reads.has(record)) {
       storeEntry(this.#reads, record, version);
     }
   }

@@ -217,28 +217,42 @@ class Circle:
     async def update_record(
         self, record: Record, value: Content, *, hold: float | None = None
     ) -> Record | None:
-        """Compare and set. Return `None` if `record` is outdated or another actor holds it."""
+        """Compare and set. Return `None` if `record` is outdated or another actor holds it.
+
+        This client's own `extend_hold` does not outdate `record`.
+        """
+        version = self._session.seen_versions.get_extended_version(
+            (self.id, record.key), record.version
+        )
+        return await self._replace_record(record.key, version, value, hold)
+
+    async def _replace_record(
+        self, key: str, version: int, value: Content, hold: float | None
+    ) -> Record | None:
         hold_until = None if hold is None else self._session.get_realm_time() + round(hold * 1000)
         try:
-            committed = await self.put_record(
-                record.key, value, expected=record.version, hold_until=hold_until
-            )
+            committed = await self.put_record(key, value, expected=version, hold_until=hold_until)
         except RealmlogError as error:
             if error.code in ("version_conflict", "record_held"):
                 return None
             raise
-        return Record(record.key, encode_content(value), committed.version, hold_until)
+        return Record(key, encode_content(value), committed.version, hold_until)
 
     async def claim_record(self, record: Record, *, hold: float) -> Record | None:
         """Hold `record` for `hold` seconds. Return `None` if it is outdated or anyone holds it."""
         # The station lets a holder write, so it cannot separate workers that share a credential.
         if (record.hold_until or 0) > self._session.get_realm_time():
             return None
-        return await self.extend_hold(record, hold=hold)
+        return await self._replace_record(record.key, record.version, record.get_bytes(), hold)
 
     async def extend_hold(self, record: Record, *, hold: float) -> Record | None:
         """Hold a claimed `record` for `hold` seconds from now. Return `None` if it is outdated."""
-        return await self.update_record(record, record.get_bytes(), hold=hold)
+        seen_versions, record_id = self._session.seen_versions, (self.id, record.key)
+        version = seen_versions.get_extended_version(record_id, record.version)
+        extended = await self._replace_record(record.key, version, record.get_bytes(), hold)
+        if extended is not None:
+            seen_versions.observe_extension(record_id, version, extended.version)
+        return extended
 
     def claim_records(
         self, is_pending: Callable[[Record], bool], *, hold: float, prefix: str = ""
