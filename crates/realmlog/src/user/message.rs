@@ -4,6 +4,7 @@ use std::io::{self, BufRead};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use encoding_rs::{Encoding, UTF_8};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use realmlog_client::{Client, Draft};
 use realmlog_protocol::{Action, CircleId, EventId, MessageReference, RealmId, require};
@@ -15,7 +16,6 @@ use super::input::{CirclePath, ContentSource};
 
 /// Lines in one request of `post --lines`.
 const LINES_PER_REQUEST: usize = 1_024;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Args)]
 pub struct PostArguments {
@@ -43,7 +43,7 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct PostReference {
-    /// The realm's name, id or id prefix
+    /// The realm's name, id or id prefix, or the path of one of its circles
     realm: String,
     /// The event id of the post
     event_id: EventId,
@@ -52,7 +52,7 @@ pub struct PostReference {
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let (Command::Edit { post, .. } | Command::Redact(post)) = &command;
-    let realm = client.resolve_realm(&post.realm).await?;
+    let (realm, _) = client.resolve_circle(&post.realm).await?;
     let event = client.get_event(realm, post.event_id).await?.event;
     require!(
         event.action == Action::MessagePost,
@@ -87,24 +87,35 @@ pub async fn post_messages(arguments: PostArguments, session: &Session) -> Resul
 }
 
 /// A line's number, and its content without the line break.
-type Line = (usize, io::Result<Vec<u8>>);
+type Line = (usize, Result<Vec<u8>>);
 
-/// Sends the non-empty lines, without a byte order mark, until the input or the receiver ends. Blocks.
+/// Sends the non-empty lines until the input or the receiver ends. Blocks.
 fn read_lines(reader: impl BufRead, sender: &mpsc::Sender<Line>) {
-    for (line_number, mut line) in (1..).zip(reader.split(b'\n')) {
-        if let Ok(line) = &mut line {
-            line.pop_if(|byte| *byte == b'\r');
-            if line_number == 1 && line.starts_with(BYTE_ORDER_MARK) {
-                line.drain(..BYTE_ORDER_MARK.len());
-            }
-            if line.is_empty() {
-                continue;
-            }
+    for (line_number, line) in (1..).zip(reader.split(b'\n')) {
+        let line = trim_line(line_number, line);
+        if line.as_ref().is_ok_and(Vec::is_empty) {
+            continue;
         }
         if sender.blocking_send((line_number, line)).is_err() {
             return;
         }
     }
+}
+
+/// Removes the carriage return and the first line's byte order mark, which must be that of UTF-8.
+fn trim_line(line_number: usize, line: io::Result<Vec<u8>>) -> Result<Vec<u8>> {
+    let mut line = line?;
+    line.pop_if(|byte| *byte == b'\r');
+    if let (1, Some((encoding, mark_length))) = (line_number, Encoding::for_bom(&line)) {
+        require!(
+            encoding == UTF_8,
+            InvalidRequest,
+            "the input is {} text; save it as UTF-8",
+            encoding.name()
+        );
+        line.drain(..mark_length);
+    }
+    Ok(line)
 }
 
 /// Posts the lines as they arrive, so that the input can be an open pipe, and returns their number.
@@ -124,7 +135,7 @@ async fn post_lines(
         let describe_failure = || format!("nothing was sent from line {first_line} on");
         let drafts =
             contents.into_iter().map(|line| Ok(Draft::new(circle, Action::MessagePost, line?)));
-        let drafts = drafts.collect::<io::Result<_>>().with_context(describe_failure)?;
+        let drafts = drafts.collect::<Result<_>>().with_context(describe_failure)?;
         let results = client.send_all(realm, drafts).await.with_context(describe_failure)?;
         for (line_number, result) in line_numbers.iter().zip(results) {
             result.with_context(|| format!("line {line_number} is the first that failed, and nothing was sent after line {last_line}"))?;

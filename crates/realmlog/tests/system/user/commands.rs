@@ -151,7 +151,7 @@ async fn members_messages_and_realms_are_managed_by_name() {
         (&edit["content"]["text"], &edit["author"]["person_name"]),
         (&json!("second"), &json!("carol@example.org"))
     );
-    cli.run_json(&format!("message redact shared {event_id}")).await;
+    cli.run_json(&format!("message redact shared/private/inner {event_id}")).await;
     assert_eq!(
         cli.run_json(&format!("events shared --id {event_id}")).await["event"]["body_status"],
         "redacted"
@@ -218,6 +218,18 @@ async fn completion_offers_contexts_and_safe_circle_names() {
     }
     let script = read_stdout(&mut cli.build_command("completions bash")).await;
     assert!(String::from_utf8(script).unwrap().contains("REALMLOG_COMPLETE"));
+}
+
+#[tokio::test]
+async fn lines_in_utf16_are_refused_and_nothing_is_posted() {
+    let project = Project::start(1).await;
+    let cli = project.create_cli();
+    let bytes = "\u{feff}first\r\nsecond\r\n".encode_utf16().flat_map(u16::to_le_bytes);
+    fs::write(cli.directory().join("lines"), Vec::from_iter(bytes)).unwrap();
+
+    assert_exit_status(&cli, "post shared --lines --file lines", 2, "invalid_request").await;
+
+    assert_eq!(cli.run_json("events shared --action message.post").await["events"], json!([]));
 }
 
 #[tokio::test]
