@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand};
 use encoding_rs::Encoding;
 use realmlog_client::files::{load_key, save_key, write_private_file};
@@ -63,6 +64,9 @@ pub struct ImportArguments {
     /// The encoding of a file without a byte order mark
     #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
     encoding: &'static Encoding,
+    /// The header of the column that holds the address [default: `email` or a similar one]
+    #[arg(long, value_name = "HEADER", value_parser = NonEmptyStringValueParser::new())]
+    email_column: Option<String>,
 }
 
 #[derive(Args)]
@@ -105,8 +109,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 async fn import_people(arguments: ImportArguments, session: &Session) -> Result<()> {
     let (path, mut bytes) = (&arguments.file, Vec::new());
     open_file(path)?.read_to_end(&mut bytes)?;
-    let people =
-        parse_people(&bytes, arguments.encoding).with_context(|| path.display().to_string())?;
+    let people = parse_people(&bytes, arguments.encoding, arguments.email_column.as_deref())
+        .with_context(|| path.display().to_string())?;
     let Some(output_path) = arguments.output else {
         let rows = people.iter().map(|person| [person.email.clone(), person.name.clone()]);
         return session

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// Rows at the top of a file that can be the header. Title rows come before it.
 const MAX_HEADER_ROW: usize = 20;
-/// Header spellings, in lower case and without punctuation.
+/// Header spellings, in the form of [`normalize_header`].
 const EMAIL_HEADERS: &[&str] = &["email", "emailaddress", "mail", "workemail"];
 const NAME_HEADERS: &[&str] = &["name", "fullname", "displayname"];
 const FIRST_NAME_HEADERS: &[&str] = &["firstname", "givenname"];
@@ -45,8 +45,13 @@ fn is_invisible(character: char) -> bool {
     matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
-/// Returns each person once, in file order. A byte order mark overrides `encoding`.
-pub fn parse_people(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<Person>> {
+/// Returns each person once, in file order. A byte order mark overrides `encoding`, and
+/// `email_header` replaces the known spellings of that header.
+pub fn parse_people(
+    bytes: &[u8],
+    encoding: &'static Encoding,
+    email_header: Option<&str>,
+) -> Result<Vec<Person>> {
     let (text, encoding, has_errors) = encoding.decode(bytes);
     require!(
         !has_errors && !text.contains('\0'),
@@ -60,40 +65,55 @@ pub fn parse_people(bytes: &[u8], encoding: &'static Encoding) -> Result<Vec<Per
         let rows =
             builder.from_reader(text.as_bytes()).into_records().collect::<Result<Vec<_>, _>>()?;
         let mut candidates = rows.iter().take(MAX_HEADER_ROW).enumerate();
-        if let Some((index, columns)) =
-            candidates.find_map(|(index, row)| Some((index, find_columns(row, delimiter)?)))
+        if let Some((index, columns)) = candidates
+            .find_map(|(index, row)| Some((index, find_columns(row, delimiter, email_header)?)))
         {
             return parse_rows(&rows[index + 1..], &columns?);
         }
     }
     Err(reject!(
         InvalidRequest,
-        "the first {MAX_HEADER_ROW} rows have no header with an `email` column"
+        "the first {MAX_HEADER_ROW} rows have no header with the column {:?}; pass the header of the address column as --email-column",
+        email_header.unwrap_or("email")
     )
     .into())
 }
 
+/// Returns `cell` in lower case, without punctuation and without the suffix `[Required]`.
+fn normalize_header(cell: &str) -> String {
+    let cell = cell.to_lowercase();
+    cell.trim_end_matches("[required]").replace(|character: char| !character.is_alphanumeric(), "")
+}
+
 /// Returns `None` if `row` is not a header.
-fn find_columns(row: &StringRecord, delimiter: u8) -> Option<Result<Columns>> {
+fn find_columns(
+    row: &StringRecord,
+    delimiter: u8,
+    email_header: Option<&str>,
+) -> Option<Result<Columns>> {
+    let find_matches = |is_match: &dyn Fn(&str) -> bool| {
+        Vec::from_iter((0..row.len()).filter(|index| is_match(&row[*index])))
+    };
     let find_all = |spellings: &[&str]| {
-        let normalize = |cell: &str| {
-            cell.replace(|character: char| !character.is_alphanumeric(), "").to_lowercase()
-        };
-        Vec::from_iter(
-            (0..row.len()).filter(|index| spellings.contains(&normalize(&row[*index]).as_str())),
-        )
+        find_matches(&|cell| spellings.contains(&normalize_header(cell).as_str()))
     };
     let mut name_parts = find_all(NAME_HEADERS);
     name_parts.truncate(1);
     if name_parts.is_empty() {
         name_parts = [find_all(FIRST_NAME_HEADERS), find_all(LAST_NAME_HEADERS)].concat();
     }
-    match find_all(EMAIL_HEADERS)[..] {
+    let email_indexes = match email_header {
+        Some(header) => find_matches(&|cell| cell.to_lowercase() == header.trim().to_lowercase()),
+        None => find_all(EMAIL_HEADERS),
+    };
+    match email_indexes[..] {
         [] => None,
         [email] => Some(Ok(Columns { email, name_parts, count: row.len(), delimiter })),
-        _ => Some(Err(
-            reject!(InvalidRequest, "the header has several email columns; keep one").into()
-        )),
+        _ => Some(Err(reject!(
+            InvalidRequest,
+            "the header has several email columns; keep one, or select one with --email-column"
+        )
+        .into())),
     }
 }
 
@@ -198,7 +218,7 @@ mod tests {
         ];
         let expected = [Person { email: "zoe@example.org".into(), name: "Zoë Ito".into() }];
         for (bytes, encoding) in files {
-            assert_eq!(parse_people(&bytes, encoding).unwrap(), expected);
+            assert_eq!(parse_people(&bytes, encoding, None).unwrap(), expected);
         }
     }
 
@@ -213,9 +233,24 @@ mod tests {
             (b"email,name\nzoe@example.org,Ito, Zoe\n", "line 2: \"Zoe\" is beyond"),
             (b"name,email\nZoe,a@example.org\nMax,a@example.org\n", "lines 2 and 3"),
         ] {
-            let message = parse_people(bytes, UTF_8).unwrap_err().to_string();
+            let message = parse_people(bytes, UTF_8, None).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");
         }
+    }
+
+    #[test]
+    fn email_column_is_selected_by_its_header() {
+        let expected = [Person { email: "zoe@example.org".into(), name: "Zoe Ito".into() }];
+        for (header, email_header) in [
+            ("Name;Privat;E-Mail-Adresse", Some("e-mail-adresse")),
+            ("Name;Email;Work email", Some("Work email")),
+            ("Full Name [Required];Recovery Email;Email Address [Required]", None),
+        ] {
+            let text = format!("{header}\nZoe Ito;home@example.org;zoe@example.org\n");
+            assert_eq!(parse_people(text.as_bytes(), UTF_8, email_header).unwrap(), expected);
+        }
+        let error = parse_people(b"email\nzoe@example.org\n", UTF_8, Some("login")).unwrap_err();
+        assert!(error.to_string().contains("column \"login\""), "{error}");
     }
 
     #[test]
