@@ -137,6 +137,8 @@ fn create_builder() -> Builder<TokioExecutor> {
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
+        // Otherwise hyper copies a whole body, and the copy escapes the memory budget.
+        .writev(true)
         .max_buf_size(MAX_STREAM_BUFFER_BYTES)
         .auto_date_header(false);
     builder
