@@ -47,6 +47,18 @@ impl FaultInjector<'_> {
         Ok(Some(description))
     }
 
+    /// Replaces the disks of `target` that have latent damage, and waits until those nodes vote. A
+    /// scenario that stops an intact node needs that: a node that finds damage stops voting too.
+    pub(super) async fn repair_latent_damage(&mut self, target: &Target) -> Result<()> {
+        for node in &target.nodes {
+            if self.damaged_nodes.get(&node.to_string()) == Some(&Damage::Latent) {
+                self.replace_disk(node, false)?;
+                self.start_node(node)?;
+            }
+        }
+        target.organization.start().await
+    }
+
     pub(super) fn find_intact_node<'n>(
         &self,
         mut nodes: impl Iterator<Item = &'n Arc<Node>>,

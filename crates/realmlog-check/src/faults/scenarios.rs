@@ -92,6 +92,7 @@ impl FaultInjector<'_> {
         kind: FaultKind,
         target: &Target,
     ) -> Result<String> {
+        self.repair_latent_damage(target).await?;
         let voter = select_within_minority(target, |name| self.damaged_nodes.contains_key(name));
         let mut others: Vec<_> =
             target.nodes.iter().filter(|node| node.id() != voter.id()).cloned().collect();
@@ -143,10 +144,11 @@ impl FaultInjector<'_> {
     /// The leader is paused, its successor commits a revocation, and it wakes with requests of the
     /// revoked key in its socket. In most runs it cannot hear from its siblings then.
     pub(super) async fn wake_stale_leader(
-        &self,
+        &mut self,
         target: &Target,
         rng: &mut StdRng,
     ) -> Result<String> {
+        self.repair_latent_damage(target).await?;
         let agent = self.workload.require_agent(target.organization_index).await?;
         let leader = target.organization.wait_for_leader().await?;
         let leader_index = self.api.find_node_index(&leader)?;
