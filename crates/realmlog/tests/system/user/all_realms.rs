@@ -113,9 +113,13 @@ async fn stream_follows_acceptance_removal_scope_and_revocation() {
 
     let cursor = Cursor { commit_number: 1, entry_index: 9_999 };
     let mut invalid = bob.subscribe_to_all_realms([(offer, cursor)]);
-    while let Ok(event) = invalid.next_event().await {
-        assert_eq!(event.realm, *realm);
-    }
+    let error = loop {
+        match invalid.next_event().await {
+            Ok(event) => assert_eq!(event.realm, *realm),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error.code(), ErrorCode::InvalidCursor);
     assert_eq!(read_post(&mut subscription).await, (*realm, "later".to_owned()));
     project.federation.organization(0).node(0).kill().unwrap();
     wait_for_reason(&mut subscription, offer, StaleReason::StationUnreachable).await;
