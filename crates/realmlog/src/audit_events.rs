@@ -8,11 +8,11 @@ use anyhow::{Context, Result};
 use clap::Args;
 use realmlog_audit::{ExportedBodyStatus, ExportedEvent, read_export_events};
 use realmlog_client::{BodyStatus, Content, is_id_prefix};
-use realmlog_protocol::{Actor, AgentId, Permission, RealmId, Timestamp, require};
+use realmlog_protocol::{Actor, AgentId, RealmId, require};
 use serde_json::json;
 
 use crate::output::{Output, escape_text, format_content, format_time, shorten_id};
-use crate::user::{describe_action, parse_time};
+use crate::user::{ActionAndTimeFilter, describe_action};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -27,19 +27,13 @@ pub struct Arguments {
     /// Only events of this person and their agents: PERSON_ID, or a prefix of it
     #[arg(long, value_name = "PERSON")]
     author: Option<String>,
-    /// Only this type of action, such as message.post
-    #[arg(long)]
-    action: Option<Permission>,
-    /// Only events from this time on: 2027-01-31T09:00:00Z, 2027-01-31 (UTC), or an age such as 2h
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<Timestamp>,
-    /// Only events before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<Timestamp>,
+    #[command(flatten)]
+    filter: ActionAndTimeFilter,
 }
 
 pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
-    let Arguments { file, realm, circle, author, action, since, until } = arguments;
+    let Arguments { file, realm, circle, author, filter } = arguments;
+    let ActionAndTimeFilter { action, since, until } = filter;
     let input = File::open(file).with_context(|| format!("cannot open {}", file.display()))?;
     let (mut has_circle, mut has_author) = (false, false);
     read_export_events(*realm, BufReader::new(input), |event| {

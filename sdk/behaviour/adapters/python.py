@@ -180,6 +180,11 @@ async def find_listed_realm(client: Client, realm: str) -> Any:
 
 
 @register_operation
+async def label_person(client: Client, person: Any, text: str) -> Any:
+    return await client.label_person(person, text)
+
+
+@register_operation
 async def get_current_cursors(client: Client) -> Any:
     return await client.get_current_cursors()
 

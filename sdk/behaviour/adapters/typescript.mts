@@ -122,6 +122,8 @@ const OPERATIONS: Record<string, Operation> = {
   find_listed_realm: async ({ client, realm }) =>
     (await client.listRealms()).find(({ id }) => id === realm),
 
+  label_person: ({ client, person, text }) => client.labelPerson(person, text),
+
   get_current_cursors: ({ client }) => client.getCurrentCursors(),
 
   read_all_realms: async ({ client, cursors, count }) => {

@@ -29,8 +29,10 @@ pub struct ListArguments {
     path: String,
     #[command(flatten)]
     selection: Selection,
+    #[command(flatten)]
+    filter: ActionAndTimeFilter,
     /// Show only this event, with its delegation chain
-    #[arg(long, value_name = "EVENT_ID", conflicts_with = "Selection")]
+    #[arg(long, value_name = "EVENT_ID", conflicts_with_all = ["Selection", "ActionAndTimeFilter"])]
     id: Option<EventId>,
 }
 
@@ -51,18 +53,23 @@ struct Selection {
     /// Only events of this person and their agents: PERSON, or PERSON_ID@ORGANIZATION
     #[arg(long, value_name = "PERSON")]
     author: Option<String>,
+    /// Only this post, its edits and its redaction
+    #[arg(long, value_name = "EVENT_ID", conflicts_with_all = ["author", "ActionAndTimeFilter"])]
+    message: Option<EventId>,
+}
+
+// The options that `events` and `audit events` share.
+#[derive(Args)]
+pub struct ActionAndTimeFilter {
     /// Only this type of action, such as message.post
     #[arg(long)]
-    action: Option<Permission>,
+    pub action: Option<Permission>,
     /// Only events from this time on: 2027-01-31T09:00:00Z, 2027-01-31 (UTC), or an age such as 2h
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<Timestamp>,
+    pub since: Option<Timestamp>,
     /// Only events before this time
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    until: Option<Timestamp>,
-    /// Only this post, its edits and its redaction
-    #[arg(long, value_name = "EVENT_ID", conflicts_with_all = ["author", "action", "since", "until"])]
-    message: Option<EventId>,
+    pub until: Option<Timestamp>,
 }
 
 #[derive(Args)]
@@ -113,8 +120,8 @@ pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
 
 pub async fn list_events(arguments: ListArguments, session: &Session) -> Result<()> {
     let client = session.create_client()?;
-    let Selection { newest, limit, after, before, author, action, since, until, message } =
-        arguments.selection;
+    let Selection { newest, limit, after, before, author, message } = arguments.selection;
+    let ActionAndTimeFilter { action, since, until } = arguments.filter;
     let (realm, query) = resolve_query(&client, &arguments.path, after).await?;
     if let Some(event_id) = arguments.id {
         let detail = client.get_event(realm, event_id).await?;

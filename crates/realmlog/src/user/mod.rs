@@ -25,7 +25,7 @@ mod status;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-pub use self::events::{describe_action, parse_time};
+pub use self::events::{ActionAndTimeFilter, describe_action};
 pub use self::session::{Session, SessionArguments};
 
 #[derive(Subcommand)]
