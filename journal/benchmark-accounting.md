@@ -34,3 +34,24 @@ The catch-up time after a real partition was read from the timeline, with the ti
 | Datagrams between the server hosts, five a second | Chosen. The observed faults replace the scheduled ones, and the same accounting applies. The error is at most 0.2 s, against the product |
 
 A lost machine could not be a `leader_crash` that lasts to the end: the last fault to end decides a path's catch-up, so it would have hidden the partition's. `node_loss` has no duration.
+
+Between ten network namespaces, the loss, the cut and the healing were each observed within 0.35 s of the commands that caused them.
+
+## Peers at equal settings
+
+realmlog had 4,096 or 16,384 events in flight and a second of warm-up, the peers at most 2,048 and 200 writes. JetStream had no batches. Now each runs at its best of the same settings.
+One run of 2 s each on `2f64fb5`, without IFMA, in thousands of events per second:
+
+| In flight | 512 | 2,048 | 4,096 | 16,384 |
+|---|---|---|---|---|
+| realmlog, single | 57 | 114 | 153 | 209 |
+| etcd | 38 | 42 | 41 | failed |
+| realmlog, batches | 71 | 129 | 159 | 212 |
+| realmlog, batches to one realm | 85 | 147 | 210 | 239 |
+| JetStream, single | 156 | 143 | 151 | 158 |
+| JetStream, asynchronous batches | 136 | 136 | 174 | 170 |
+| JetStream, atomic batches | 143 | 172 | 171 | failed |
+| JetStream, fast-ingest batches | 68 | 140 | 172 | 150 |
+
+The guess was that batches would multiply JetStream's rate; they add 10%. The real flattery was concurrency: realmlog is still rising at 16,384, and below 4,096 it is behind JetStream.
+The ratios fell from 4.8 to 4.1 (etcd), 1.6 to 1.3 (JetStream) and 5.7 to 4.7 (ruma, AVX2), and the p99 ratio rose from about 0.5 to 0.83. The machine and the node changed too, so the method's share is not known.
