@@ -33,7 +33,7 @@ impl Drop for UndecidedGuard {
 }
 
 /// Returns whether the action can be refused at one position and pass at a later one.
-fn has_precondition(action: &Action) -> bool {
+pub(super) fn has_precondition(action: &Action) -> bool {
     !matches!(action, Action::MessagePost | Action::MessageEdit(_) | Action::RealmCreate(_))
 }
 

@@ -10,7 +10,7 @@ use realmlog_protocol::{
     Timestamp, reject,
 };
 
-use super::batch_order::UndecidedGuard;
+use super::batch_order::{UndecidedGuard, has_precondition};
 use crate::errors::{convert_ledger_error, convert_to_outcome};
 use crate::machine::{Applied, EntryPosition};
 use crate::node::Node;
@@ -26,6 +26,9 @@ pub(super) struct EventKey {
     event_id: EventId,
     basis: Basis,
     not_after: Option<Timestamp>,
+    /// False in a peer's lookup, whose event can no longer commit.
+    #[borsh(skip)]
+    has_precondition: bool,
 }
 
 impl EventKey {
@@ -35,6 +38,7 @@ impl EventKey {
             event_id,
             basis: event.basis,
             not_after: event.not_after,
+            has_precondition: has_precondition(&event.action),
         }
     }
 }
@@ -57,7 +61,13 @@ impl Lookup {
         let (realm, event_id) = (RealmId::ZERO, EventId::ZERO);
         let text = lengths.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
         Self {
-            key: EventKey { realm, event_id, basis: Basis::ZERO, not_after: None },
+            key: EventKey {
+                realm,
+                event_id,
+                basis: Basis::ZERO,
+                not_after: None,
+                has_precondition: false,
+            },
             rejection: Rejection::new(ErrorCode::InvalidRequest, text),
         }
     }
@@ -115,16 +125,36 @@ pub(super) fn answer_events(
             }
         }
     }
+    let mut repeated_events = Vec::<(Slot, Rejection)>::new();
     for Job { item: Lookup { key, rejection }, slot, .. } in lookups {
         // Expiry is judged before the search, so that no copy can commit between the two.
         let outcome_if_absent = judge_absent_event(node, &key, rejection, applied.time);
-        match receipts.find_original(node, &key) {
-            Ok(Some(position)) => receipts.slots.push((position, slot)),
-            Ok(None) => slot.send_outcome(
-                node.require_intact_ledger().map_or_else(Outcome::Unknown, |()| outcome_if_absent),
-            ),
-            Err(rejection) => slot.send_rejection(rejection),
+        let outcome = match receipts.find_original(node, &key) {
+            Ok(Some(position)) => {
+                receipts.slots.push((position, slot));
+                continue;
+            }
+            Ok(None) => {
+                node.require_intact_ledger().map_or_else(Outcome::Unknown, |()| outcome_if_absent)
+            }
+            Err(rejection) => convert_to_outcome(rejection),
+        };
+        let is_covered =
+            repeated_events.last().is_some_and(|(last, _)| slot.follows_in_batch(last));
+        match outcome {
+            Outcome::Unknown(rejection) if key.has_precondition && !is_covered => {
+                repeated_events.push((slot, rejection))
+            }
+            outcome => slot.send_outcome(outcome),
         }
+    }
+    // Only events without a receipt are sent again, and such an event needs its successors with it.
+    for (repeated, rejection) in repeated_events {
+        for (_, slot) in receipts.slots.extract_if(.., |(_, slot)| slot.follows_in_batch(&repeated))
+        {
+            slot.send_outcome(Outcome::Unknown(rejection.clone()));
+        }
+        repeated.send_outcome(Outcome::Unknown(rejection));
     }
     receipts.send_receipts(node);
 }

@@ -199,6 +199,10 @@ impl Slot {
         Arc::ptr_eq(&self.completion, &other.completion) && self.batch_index == other.batch_index
     }
 
+    pub fn follows_in_batch(&self, other: &Slot) -> bool {
+        self.is_in_batch_of(other) && self.index > other.index
+    }
+
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
     }

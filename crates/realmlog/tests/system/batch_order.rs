@@ -4,6 +4,7 @@ use bytes::Bytes;
 use realmlog_client::Client;
 use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, RealmId, Submission};
 
+use crate::partners::Partners;
 use crate::support::*;
 
 /// Signs a deletion of the absent record `key`, and a put that would let that deletion pass.
@@ -52,4 +53,23 @@ async fn refused_event_of_a_repeated_request_does_not_commit_behind_its_successo
             assert!(!matches!(outcomes[0], Outcome::Committed(_)), "route {route}: {outcomes:?}");
         }
     }
+}
+
+/// The former station answers the deletion `unknown`, because the realm has moved.
+#[tokio::test]
+async fn refused_event_does_not_commit_behind_its_successor_at_the_next_station() {
+    let partners = Partners::start(1).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let arguments = format!("accept-transfer {realm} --output acceptance.json");
+    let transfer = partners.run_station_command(1, &arguments).await["transfer"].take();
+    let action = Action::RealmTransfer(serde_json::from_value(transfer).unwrap());
+    let [deletion, put] = sign_deletion_and_put(owner, realm, "key").await;
+    let (circle, basis) = (realm.get_root_circle(), put.event.basis);
+    let transfer = owner.credential().sign_event(realm, circle, basis, action, Bytes::new());
+
+    let outcomes = owner.connection().submit(&[deletion, put, transfer]).await;
+
+    let is_committed: Vec<_> =
+        outcomes.iter().map(|outcome| matches!(outcome, Outcome::Committed(_))).collect();
+    assert_eq!(is_committed, [false, true, true], "{outcomes:?}");
 }
