@@ -162,9 +162,13 @@ impl Federation {
 
     /// Asks `peer` for its heads of the realms that this organization governs, and copies what is
     /// beyond the governed ledger into the mirror ledger: commits, evidence and bodies.
-    /// Only the gateway can call it.
-    pub async fn recover_from_peer(&self, peer: OrganizationId) -> Result<()> {
-        self.0.recover_from_peer(peer).await
+    /// Own keys below `min_key_epoch` count as retired. Only the gateway can call it.
+    pub async fn recover_from_peer(
+        &self,
+        peer: OrganizationId,
+        min_key_epoch: KeyEpoch,
+    ) -> Result<()> {
+        self.0.recover_from_peer(peer, min_key_epoch).await
     }
 
     /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the

@@ -91,7 +91,11 @@ impl Context {
     }
 
     /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified.
-    pub async fn recover_from_peer(self: &Arc<Self>, peer: OrganizationId) -> Result<()> {
+    pub async fn recover_from_peer(
+        self: &Arc<Self>,
+        peer: OrganizationId,
+        min_key_epoch: KeyEpoch,
+    ) -> Result<()> {
         let _recovering = self.recovery_lock.read().await;
         let link = Link::Organization(peer);
         self.transport.connect(link, HEADS_TIMEOUT).await?;
@@ -101,7 +105,7 @@ impl Context {
             return Err(build_variant_error());
         };
         let recoveries = stream::iter(heads)
-            .map(|(realm, number)| self.clone().recover_realm(link, realm, number));
+            .map(|(realm, number)| self.clone().recover_realm(link, realm, number, min_key_epoch));
         recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect().await
     }
 
@@ -122,11 +126,17 @@ impl Context {
         key.map_or_else(KeyEpoch::default, |key| key.key_epoch)
     }
 
-    async fn recover_realm(self: Arc<Self>, link: Link, realm: RealmId, number: u64) -> Result<()> {
+    async fn recover_realm(
+        self: Arc<Self>,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+        min_key_epoch: KeyEpoch,
+    ) -> Result<()> {
         if self.ledgers.governed.get_head(&realm).is_some_and(|head| head.number >= number) {
             return Ok(());
         }
-        let min_key_epoch = self.find_min_key_epoch(&realm);
+        let min_key_epoch = min_key_epoch.max(self.find_min_key_epoch(&realm));
         let origin = Origin { link, route: Route::Recovery { min_key_epoch } };
         loop {
             match self.pull_commits(realm, origin, number).await {

@@ -85,10 +85,14 @@ impl PeerServices for FederationAdapter {
         probe_commit_count(transport, head).boxed()
     }
 
-    fn recover_from_peer(&self, peer: OrganizationId) -> BoxFuture<'static, bool> {
+    fn recover_from_peer(
+        &self,
+        peer: OrganizationId,
+        min_key_epoch: KeyEpoch,
+    ) -> BoxFuture<'static, bool> {
         let federation = self.0.clone();
         async move {
-            let recovered = federation.recover_from_peer(peer).await;
+            let recovered = federation.recover_from_peer(peer, min_key_epoch).await;
             recovered
                 .inspect_err(|error| tracing::warn!(%peer, %error, "cannot recover from a peer"))
                 .is_ok()

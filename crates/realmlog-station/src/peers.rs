@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{Body, Cursor, EvidenceId, OrganizationId, RealmId, Rejection};
+use realmlog_protocol::{Body, Cursor, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection};
 use realmlog_transport::Transport;
 
 /// Exchanges with other organizations. Only the leader calls the methods that send data.
@@ -52,5 +52,10 @@ pub trait PeerServices: Send + Sync + 'static {
 
     /// Copies the commits of this station's realms that `peer` holds and the governed ledger lacks
     /// into the mirror ledger, with their evidence and bodies. Returns true once all are there.
-    fn recover_from_peer(&self, peer: OrganizationId) -> BoxFuture<'static, bool>;
+    /// Own keys below `min_key_epoch` have certified none of them.
+    fn recover_from_peer(
+        &self,
+        peer: OrganizationId,
+        min_key_epoch: KeyEpoch,
+    ) -> BoxFuture<'static, bool>;
 }

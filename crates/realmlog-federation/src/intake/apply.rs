@@ -163,7 +163,8 @@ impl Context {
         }
     }
 
-    /// Returns whether `delivery` would extend the mirror on the word of a retired key.
+    /// Returns whether `delivery` would extend the mirror on the word of a retired key. A recovery
+    /// is exempt from a quarantine, so in a stopped realm every other station's key counts as retired.
     pub fn relies_on_retired_key(&self, delivery: &VerifiedDelivery) -> bool {
         if matches!(delivery.origin.route, Route::CoveredHistory { .. })
             || self.select_signature_policy(delivery.origin) == SignaturePolicy::Trusted
@@ -181,7 +182,9 @@ impl Context {
         certifiers.any(|certifier| {
             !self.covers_history(delivery.origin.route, certifier)
                 && (certifier.organization == self.organization
-                    || self.key_epochs.is_retired(certifier))
+                    || self.key_epochs.is_retired(certifier)
+                    || (delivery.origin.route.is_recovery()
+                        && self.incidents.get_condition(&delivery.get_realm()).is_some()))
         })
     }
 

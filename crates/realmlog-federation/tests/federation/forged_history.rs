@@ -6,7 +6,7 @@ use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceId, GrantKind, Hash, Transfer};
 
 use crate::support::{Consortium, Node, wait_until};
-use crate::tenures::{import_runs, rotate_key};
+use crate::tenures::{append_transfer, import_runs, rotate_key};
 
 const STATION: usize = 0;
 const MEMBER: usize = 1;
@@ -165,7 +165,11 @@ async fn recovery_takes_no_commit_of_a_key_that_its_own_log_has_retired() {
 
     let station = consortium.get_gateway(STATION);
     for peer in [FORGER, MEMBER] {
-        station.federation.recover_from_peer(consortium.get_keys(peer).id).await.unwrap();
+        station
+            .federation
+            .recover_from_peer(consortium.get_keys(peer).id, Default::default())
+            .await
+            .unwrap();
     }
 
     let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
@@ -182,7 +186,75 @@ async fn recovery_takes_no_commit_of_another_stations_retired_key() {
     consortium.connect_all(&[MEMBER, FORGER]).await;
 
     let member = fixture.get_member();
-    member.federation.recover_from_peer(consortium.get_keys(FORGER).id).await.unwrap();
+    member
+        .federation
+        .recover_from_peer(consortium.get_keys(FORGER).id, Default::default())
+        .await
+        .unwrap();
 
     assert_eq!(member.get_head_hash(realm), Some(realm.get_head().hash));
+}
+
+#[tokio::test]
+async fn recovery_takes_no_commit_of_a_key_retired_before_the_loss_in_an_idle_realm() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let min_key_epoch = consortium.get_keys(STATION).identity.certificate.key_epoch;
+    consortium.block_links(MEMBER, &[FORGER]);
+    let (forger, mut forged) = (consortium.get_gateway(FORGER), realm.clone());
+    consortium.append_posts(&mut forged, FORGER, 1);
+    forger.store_evidence(&retired_keys.evidence);
+    forger.store_evidence(&consortium.get_keys(FORGER).evidence);
+    append_to_mirror(forger, forged.take_run(retired_keys));
+    consortium.append_posts(realm, STATION, 1);
+    let (member, keys) = (consortium.get_gateway(MEMBER), consortium.get_keys(STATION));
+    member.store_evidence(&keys.evidence);
+    append_to_mirror(member, realm.take_run(keys));
+    rotate_key(consortium, STATION, MEMBER).await;
+    consortium.connect_all(&[STATION, MEMBER]).await;
+    consortium.connect_all(&[STATION, FORGER]).await;
+
+    let station = consortium.get_gateway(STATION);
+    for peer in [FORGER, MEMBER].map(|index| consortium.get_keys(index).id) {
+        station.federation.recover_from_peer(peer, min_key_epoch).await.unwrap();
+    }
+
+    let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
+    assert_eq!(recovered.commit_hash, realm.get_head().hash);
+}
+
+#[tokio::test]
+async fn recovery_extends_a_quarantined_realm_only_up_to_an_own_commit() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(STATION, &[MEMBER, FORGER]);
+    consortium.wait_for_head(&realm, &[MEMBER, FORGER]).await;
+    let (last_good_hash, mut invalid) = (realm.get_head().hash, realm.clone());
+    let (member, forger) = (consortium.get_gateway(MEMBER), consortium.get_gateway(FORGER));
+    let (station_keys, member_keys) = (consortium.get_keys(STATION), consortium.get_keys(MEMBER));
+    consortium.append_posts(&mut invalid, STATION, 1);
+    invalid.run.commits[0].entries.clear();
+    consortium.connect_all(&[STATION, MEMBER, FORGER]).await;
+    consortium.send_run(STATION, MEMBER, &station_keys.certify_run(invalid.run)).await;
+    consortium
+        .wait_for_nodes(&[MEMBER, FORGER], "quarantines the realm", |node| {
+            node.federation.check_realm(&realm.id).is_err()
+        })
+        .await;
+    append_transfer(&consortium, &mut realm, MEMBER, 1);
+    let transfer_run = realm.take_run(station_keys);
+    realm.handoff = Some(transfer_run.certificate.clone());
+    forger.store_evidence(&member_keys.evidence);
+    append_to_mirror(forger, transfer_run);
+    let recover_head_hash = async || {
+        let peer = consortium.get_keys(FORGER).id;
+        member.federation.recover_from_peer(peer, Default::default()).await.unwrap();
+        member.ledgers.mirror.get_head(&invalid.id).unwrap().commit_hash
+    };
+
+    assert_eq!(recover_head_hash().await, last_good_hash);
+
+    consortium.append_posts(&mut realm, STATION, 1);
+    append_to_mirror(forger, realm.take_run(member_keys));
+    assert_eq!(recover_head_hash().await, realm.get_head().hash);
 }

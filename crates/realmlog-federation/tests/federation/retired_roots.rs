@@ -140,7 +140,11 @@ async fn recovery_takes_no_commit_of_a_conflicting_lineage() {
     consortium.connect_all(&[0, 1]).await;
 
     let station = consortium.get_gateway(0);
-    let error = station.federation.recover_from_peer(consortium.get_keys(1).id).await.unwrap_err();
+    let error = station
+        .federation
+        .recover_from_peer(consortium.get_keys(1).id, Default::default())
+        .await
+        .unwrap_err();
 
     assert!(error.to_string().contains("retired"), "{error}");
     assert_ne!(

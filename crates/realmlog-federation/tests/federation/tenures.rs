@@ -179,7 +179,7 @@ async fn a_restored_station_is_warned_and_recovers_from_a_member() {
     wait_until("the station is warned", || commits_ahead.lock().contains(&(realm.id, 11))).await;
     consortium.connect_all(&[0, 1]).await;
     let node = consortium.get_gateway(0);
-    node.federation.recover_from_peer(consortium.get_keys(1).id).await.unwrap();
+    node.federation.recover_from_peer(consortium.get_keys(1).id, Default::default()).await.unwrap();
     let revocation_hash = consortium.get_keys(0).control.get_checkpoint().revocation_hash;
 
     assert_eq!(node.get_head_hash(&realm), Some(realm.get_head().hash));

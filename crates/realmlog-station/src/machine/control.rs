@@ -7,7 +7,7 @@ use realmlog_core::{
 };
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    AuthorityCheckpoint, EvidenceObject, GrantId, PublicKey, Rejection, RevocationEntry,
+    AuthorityCheckpoint, EvidenceObject, GrantId, KeyEpoch, PublicKey, Rejection, RevocationEntry,
     SignedControlEvent, StationIdentity, Timestamp, encode,
 };
 
@@ -92,6 +92,22 @@ impl Machine {
             &commit,
             ControlContent::Identity(identity),
         )?)
+    }
+
+    pub(super) fn halt_station(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        max_key_epoch: Option<KeyEpoch>,
+    ) -> Result<(), LedgerError> {
+        let mut state = self.shared.state.write();
+        // An unfinished recovery still lacks what earlier keys have signed.
+        let was_complete = !state.is_halted && state.recovery.is_none();
+        state.halt(max_key_epoch);
+        if was_complete && state.is_halted {
+            let key_epoch = state.get_key_epoch().unwrap_or_default();
+            RecordKey::HaltKeyEpoch.write_value(batch, &encode(&key_epoch))?;
+        }
+        Ok(())
     }
 
     pub(super) fn recover_revocations(

@@ -280,7 +280,7 @@ impl Machine {
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)
             }
-            Command::Halt { max_key_epoch } => self.shared.state.write().halt(max_key_epoch),
+            Command::Halt { max_key_epoch } => self.halt_station(batch, max_key_epoch)?,
             Command::AdvanceRecovery(progress) => {
                 self.shared.state.write().advance_recovery(progress)
             }

@@ -1,4 +1,4 @@
-//! Write-once records in the governed ledger's control log. They use no memory.
+//! Records in the governed ledger's control log. They use no memory.
 
 use std::sync::Weak;
 
@@ -22,6 +22,9 @@ pub(crate) enum RecordKey {
     Revocation(GrantId),
     /// Empty. From here on, proposals are applied by the rules of this version.
     MachineVersion(u32),
+    /// The key epoch in which the station last halted without an unfinished recovery. It is the only
+    /// record that is written again. A replica that an earlier build halted has a lower value or none.
+    HaltKeyEpoch,
 }
 
 impl RecordKey {

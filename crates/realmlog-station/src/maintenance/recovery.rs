@@ -16,7 +16,7 @@ use crate::Station;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
-    Command, Proposal, RecoveryProgress, SignedCheckpoint, StationState, read_generation,
+    Command, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint, StationState, read_generation,
 };
 use crate::node::Node;
 
@@ -107,6 +107,13 @@ impl Node {
         self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await.map(drop)
     }
 
+    /// Returns the lowest key epoch that can have signed lost data. The station had retired the
+    /// earlier keys before the loss, so it holds everything that it signed with them.
+    fn read_halt_key_epoch(&self) -> Result<KeyEpoch, Rejection> {
+        let value = RecordKey::HaltKeyEpoch.read_value(&self.ledgers.governed);
+        value.map_err(convert_ledger_error)?.map_or(Ok(KeyEpoch::default()), |value| decode(&value))
+    }
+
     async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
         let response = self
             .transport
@@ -121,7 +128,7 @@ impl Node {
         }
         let peers = self.peers.get().expect("recovery starts once peer services are set");
         require!(
-            peers.recover_from_peer(peer).await,
+            peers.recover_from_peer(peer, self.read_halt_key_epoch()?).await,
             StationUnavailable,
             "organization {peer} has not returned this station's commits"
         );
@@ -177,13 +184,16 @@ impl Node {
     }
 
     /// Revokes the grants of the log of `checkpoint`, back to the common prefix. An honest peer may
-    /// hold a checkpoint of a conflicting lineage, which revokes nothing.
+    /// hold a checkpoint of a conflicting lineage or of a key retired before the loss, which revokes
+    /// nothing.
     async fn recover_checkpoint(&self, checkpoint: &AuthorityCheckpoint) -> Result<(), Rejection> {
         let AuthorityCheckpoint { station_certificate, mut revocation_hash, .. } = *checkpoint;
         self.load_evidence(&station_certificate)?;
         let station =
             self.evidence.get_station(&station_certificate).map_err(convert_check_error)?;
-        if self.judge_key(&station) == KeyStanding::Conflicting {
+        if self.judge_key(&station) == KeyStanding::Conflicting
+            || station.key_epoch < self.read_halt_key_epoch()?
+        {
             return Ok(());
         }
         let current = self.read_state().control.get_checkpoint();

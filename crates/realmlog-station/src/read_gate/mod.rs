@@ -18,7 +18,7 @@ use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use realmlog_consensus::ConsensusConfig;
 use realmlog_ledger::{Ledger, LedgerKind, RealmHead};
-use realmlog_protocol::{ErrorCode, OrganizationId, RealmId, Rejection, reject, require};
+use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject, require};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
@@ -157,12 +157,6 @@ impl Node {
                 Some(head) => state.reports.get_commit_count(&head),
                 None => state.reports.excludes_realm(realm).then_some(0),
             });
-        drop(state);
-        // A station that has misbehaved proves nothing, and its realm has no later valid state.
-        let floor = floor.or_else(|| {
-            let code = self.peers.get()?.check_realm(realm).err()?.code;
-            matches!(code, ErrorCode::Quarantined | ErrorCode::Diverged).then_some(0)
-        });
         floor.ok_or_else(|| {
             reject!(
                 ReplicaBehind,

@@ -5,4 +5,5 @@ mod failures;
 mod harness;
 mod lineages;
 mod notices;
+mod recovery;
 mod submissions;

@@ -7,8 +7,10 @@ use anyhow::ensure;
 use realmlog_byzantine::MockPeer;
 use realmlog_client::files::save_key;
 use realmlog_federation::{FederationStatus, RealmCondition};
-use realmlog_protocol::{CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun};
-use realmlog_testkit::{Organization, retry_until_ok};
+use realmlog_protocol::{
+    CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun, ErrorCode,
+};
+use realmlog_testkit::{Organization, partition_nodes, retry_until_ok};
 use serde_json::json;
 
 use crate::partners::*;
@@ -178,4 +180,50 @@ async fn rotation_with_resume_lifts_the_quarantine_that_a_stolen_key_caused() {
     partners.wait_for_equal_heads().await;
     assert_eq!(post(1).await.unwrap().commit_number, head.number + 2);
     partners.wait_for_equal_heads().await;
+}
+
+#[tokio::test]
+async fn restored_node_serves_no_older_state_of_a_quarantined_realm() {
+    let partners = Partners::start(1).await;
+    let Partners { federation, organizations, persons, realm, cli } = &partners;
+    let post = || persons[0].post_message(*realm, realm.get_root_circle(), "text");
+    let head = post().await.unwrap().receipt.header;
+    partners.wait_for_equal_heads().await;
+    let consortium_key = federation.derive_consortium_key();
+    let relay =
+        MockPeer::start(federation, &consortium_key, Ipv4Addr::LOCALHOST.into(), 1).await.unwrap();
+    let (member, copy) = (&organizations[1], cli.directory().join("copy"));
+    relay.push_run(member.id(), &certify_invalid_commit(&organizations[0], &head)).await.unwrap();
+    wait_for_quarantine(&partners, true).await;
+    let node = member.node(0);
+    node.stop().await.unwrap();
+    node.copy_disk(&copy).unwrap();
+    member.start().await.unwrap();
+    post().await.unwrap();
+    partners
+        .run_station_command(0, &format!("request-key --output request.json --resume {realm}"))
+        .await;
+    cli.run_json("station certify request.json --root-key root0.key --output resume.json").await;
+    partners.run_station_command(0, "install-key resume.json").await;
+    wait_for_quarantine(&partners, false).await;
+    persons[1].wait_for_commit(*realm, head.number + 1).await.unwrap();
+
+    node.restore_disk(&copy).unwrap();
+    let others = [0, 2].map(|index| organizations[index].node(0).clone());
+    partition_nodes(member.nodes(), &others).await.unwrap();
+    node.start().unwrap();
+    retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+    partners.certify_key(1, "key.json").await;
+    partners.run_station_command(1, "recover key.json --wait 0 --skip-unreachable").await;
+
+    let reader = create_reader(&persons[1], node);
+    let read_head = || async {
+        let result = reader.get_head(*realm).await;
+        let result = result.map(|head| head.commit_number).map_err(|error| error.code());
+        ensure!(result != Err(ErrorCode::AuthorityUnavailable), "{node} answers {result:?}");
+        Ok(result)
+    };
+    assert_eq!(retry_until_ok(TIMEOUT, read_head).await.unwrap(), Err(ErrorCode::ReplicaBehind));
+    partners.run_station_command(1, &format!("accept-state {realm}")).await;
+    assert_eq!(retry_until_ok(TIMEOUT, read_head).await.unwrap(), Ok(head.number));
 }

@@ -1,0 +1,94 @@
+//! Which of its own keys a recovering station trusts.
+
+use std::sync::Arc;
+
+use realmlog_core::testing::TestOrganization;
+use realmlog_protocol::*;
+use realmlog_station::StationKeys;
+use realmlog_transport::{Channel, Frame, Priority, Session};
+
+use crate::harness::*;
+use crate::notices::UnreachablePeers;
+
+const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
+
+/// Commits key `counter`, which starts a recovery if `declares_loss`.
+async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) -> StationKeys {
+    let (station, mut identity) = (&cluster.nodes[0].station, cluster.keys.identity.clone());
+    let (signing_key, key_epoch) =
+        (SigningKey::generate(), KeyEpoch { root_generation: 0, counter });
+    let checkpoint = station.read_control_state(|control| control.get_checkpoint());
+    identity.certificate = StationCertificate {
+        station_key: signing_key.public_key(),
+        key_epoch,
+        revocation_count: checkpoint.revocation_count,
+        revocation_hash: checkpoint.revocation_hash,
+        ..identity.certificate.content
+    }
+    .sign(&cluster.root_key);
+    if declares_loss {
+        station.declare_data_loss(&[0], key_epoch).await.unwrap();
+    }
+    let keys = StationKeys { signing_key, identity };
+    station.install_keys(keys.clone()).unwrap();
+    let is_committed = || station.get_status().key_epoch == Some(key_epoch);
+    wait_for("the new key epoch", async || is_committed().then_some(())).await;
+    keys
+}
+
+/// Signs a revocation log that holds only `grant`, and gives `node` its evidence.
+fn sign_revocation(node: &TestNode, keys: &StationKeys, grant: GrantId) -> (EventId, Admission) {
+    let StationAuthority { organization, certificate_id, .. } = keys.identity.verify().unwrap();
+    let entry = RevocationEntry { organization, count: 1, previous: EvidenceId::ZERO, grant };
+    let evidence = [EvidenceObject::Revocation(entry)];
+    node.ledgers.mirror.get_evidence_cache().verify_and_insert(&evidence);
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.put_evidence(&evidence).unwrap();
+    batch.finish().unwrap();
+    let checkpoint = AuthorityCheckpoint {
+        organization,
+        station_certificate: certificate_id,
+        revocation_count: 1,
+        revocation_hash: evidence[0].compute_id(),
+    };
+    let mut admissions = Admission::sign_batch(&keys.signing_key, checkpoint, 0, &[EventId::ZERO]);
+    (EventId::ZERO, admissions.remove(0))
+}
+
+#[tokio::test]
+async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
+    let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
+    let node = cluster.wait_for_leader().await;
+    let (victim, leaver) = (cluster.add_signer(None).await, cluster.add_signer(None).await);
+    let lost_keys = commit_key(&cluster, 1, false).await;
+    let response = encode(&vec![
+        sign_revocation(node, &cluster.keys, victim.grant_id),
+        sign_revocation(node, &lost_keys, leaver.grant_id),
+    ]);
+    let TestOrganization { identity, station_key, .. } = TestOrganization::new(1, &Arc::default());
+    let partner = cluster.network.add_organization("partner", identity, station_key, 1).remove(0);
+    let return_checkpoints = move |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            responder.respond(&response);
+        }
+    };
+    partner.register(CHECKPOINT_CHANNEL, Arc::new(return_checkpoints));
+    node.transport.set_gateway(Some(0), 1);
+    partner.set_gateway(Some(0), 1);
+    cluster.network.start(&partner);
+
+    // Neither recovery can ask a peer before the station has its peer services.
+    for counter in [2, 3] {
+        commit_key(&cluster, counter, true).await;
+    }
+    node.station.set_peer_services(peers.clone());
+
+    let get_min_key_epoch = async || peers.min_key_epochs.lock().unwrap().first().copied();
+    let min_key_epoch = wait_for("a request for lost commits", get_min_key_epoch).await;
+    let find_revocation =
+        |grant| node.station.read_control_state(|control| control.find_revocation_commit(grant));
+    let revoked =
+        [&victim.grant_id, &leaver.grant_id].map(|grant| find_revocation(grant).unwrap().is_some());
+    assert_eq!(revoked, [false, true]);
+    assert_eq!(min_key_epoch, lost_keys.identity.certificate.key_epoch);
+}
