@@ -142,6 +142,16 @@ fn append_to_mirror(node: &Node, certified: CertifiedRun) {
     batch.finish().unwrap();
 }
 
+/// Gives only the forger's mirror a commit after the head of `realm`, certified by `retired_keys`.
+fn forge_post(consortium: &Consortium, realm: &TestRealm, retired_keys: &TestOrganization) {
+    consortium.block_links(MEMBER, &[FORGER]);
+    let (forger, mut forged) = (consortium.get_gateway(FORGER), realm.clone());
+    consortium.append_posts(&mut forged, FORGER, 1);
+    forger.store_evidence(&retired_keys.evidence);
+    forger.store_evidence(&consortium.get_keys(FORGER).evidence);
+    append_to_mirror(forger, forged.take_run(retired_keys));
+}
+
 #[tokio::test]
 async fn recovery_takes_no_commit_of_a_key_that_its_own_log_has_retired() {
     let mut fixture = Fixture::start().await;
@@ -149,12 +159,7 @@ async fn recovery_takes_no_commit_of_a_key_that_its_own_log_has_retired() {
     let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
     consortium.commit_posts(realm, STATION, 1);
     consortium.wait_for_head(realm, &[MEMBER, FORGER]).await;
-    consortium.block_links(MEMBER, &[FORGER]);
-    let (forger, mut forged) = (consortium.get_gateway(FORGER), realm.clone());
-    consortium.append_posts(&mut forged, FORGER, 1);
-    forger.store_evidence(&retired_keys.evidence);
-    forger.store_evidence(&consortium.get_keys(FORGER).evidence);
-    append_to_mirror(forger, forged.take_run(retired_keys));
+    forge_post(consortium, realm, retired_keys);
     // The station has lost a commit of the key that it had before the recovery.
     consortium.append_posts(realm, STATION, 1);
     let lost_run = realm.take_run(consortium.get_keys(STATION));
@@ -201,12 +206,7 @@ async fn recovery_takes_no_commit_of_a_key_retired_before_the_loss_in_an_idle_re
     fixture.commit_key();
     let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
     let min_key_epoch = consortium.get_keys(STATION).identity.certificate.key_epoch;
-    consortium.block_links(MEMBER, &[FORGER]);
-    let (forger, mut forged) = (consortium.get_gateway(FORGER), realm.clone());
-    consortium.append_posts(&mut forged, FORGER, 1);
-    forger.store_evidence(&retired_keys.evidence);
-    forger.store_evidence(&consortium.get_keys(FORGER).evidence);
-    append_to_mirror(forger, forged.take_run(retired_keys));
+    forge_post(consortium, realm, retired_keys);
     consortium.append_posts(realm, STATION, 1);
     let (member, keys) = (consortium.get_gateway(MEMBER), consortium.get_keys(STATION));
     member.store_evidence(&keys.evidence);
