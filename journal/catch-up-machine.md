@@ -28,4 +28,4 @@ A member's claim no longer sends requests to four other members, so a false clai
 ## A leader change
 
 After the largest of 9 organizations lost its leader, the other nodes made 630 pulls for 377 events, and 356 of them failed. The new leader's first sessions were replaced
-within milliseconds, and each pull on them went on to four members, which mostly lacked the commits too. Members are now asked only after 1 s.
+within milliseconds, and each pull on them went on to four members, which mostly lacked the commits too. Members are now asked only after 1 s. Two later runs, on a build with other changes too, had 298 and 138 pulls, and none failed.

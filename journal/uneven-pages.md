@@ -28,3 +28,15 @@ Each row includes those above it. The mixed history of `bench replay` alternates
 - A mirror can end a page only at a stored certificate, so pages from it overlap. The simulation keeps that below twice the bytes.
 
 The serial stage takes 6 µs per event on that VM: the reducer 2.7, the store 2.3 and prefetching 0.5. Its profile is flat.
+
+## Result
+
+The reduced join took 2.9, 2.7 and 2.8 s, against 27.0 s for 0.1.0. **Both targets were missed on an idle 32-vCPU machine** (steal below 0.01 cores during the joins):
+
+| | Three runs | Target |
+|---|---|---|
+| `join.toml`, small | 5.7, 5.2, 5.2 s | 4 s |
+| 3 million mixed events | 172,000, 168,000, 167,000/s | 250,000/s |
+
+Those runs were not traced, and 0.1.0 was not run beside them. For the join, I suspect the source: one follower serves every page, at about 4 µs per event, on the
+few cores of its organization. Spreading pages over all followers is untried. The replay needs a faster serial stage. At this rate 30 million events would take 180 s; that was not run.
