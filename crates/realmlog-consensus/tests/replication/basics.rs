@@ -244,6 +244,23 @@ async fn log_size_is_bounded() {
 }
 
 #[tokio::test]
+async fn dead_follower_does_not_extend_the_log_and_catches_up_from_a_snapshot() {
+    let station = Station::start_with(3, |config| config.checkpoint_log_bytes = 1 << 20).await;
+    let [_, _, follower] = station.wait_for_roles().await;
+    station.kill_node(follower).await;
+
+    // 24 MB is below the 32 MiB that a leader keeps for a follower that is catching up.
+    for _ in 0..120 {
+        station.commit_payload(vec![1; 200_000]).await;
+    }
+
+    let is_short = || station.list_statuses().iter().all(|status| status.log_bytes <= 10 << 20);
+    station.wait_until("short logs", is_short).await;
+    station.start_node(follower).await;
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
 async fn payloads_leave_an_idle_log_by_age() {
     let station =
         Station::start_with(3, |config| config.checkpoint_interval = Duration::from_secs(2)).await;
