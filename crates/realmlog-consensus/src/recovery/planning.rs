@@ -71,7 +71,7 @@ impl<'a> StationView<'a> {
             return Decision::Wait;
         }
         if self.reports.values().any(|report| report.has_data) {
-            return if is_settled { self.decide_majority_recovery() } else { Decision::Wait };
+            return if is_settled { self.decide_majority_recovery(siblings) } else { Decision::Wait };
         }
         let is_first_attempt =
             self.are_present(siblings) && self.reports.values().all(|report| report.is_recovering);
@@ -139,13 +139,14 @@ impl<'a> StationView<'a> {
 
     /// The seed holds every commit if it could win an election: a quorum is certain to have
     /// acknowledged nothing beyond the seed's log.
-    fn decide_majority_recovery(&self) -> Decision {
+    fn decide_majority_recovery(&self, siblings: &[NodeIndex]) -> Decision {
         let Some((seed_index, seed)) = self.find_longest_history(|_| true) else {
             return Decision::Wait;
         };
         let voters: BTreeSet<NodeIndex> =
             seed.membership.voter_sets.iter().flatten().map(|id| get_node_index(*id)).collect();
-        if !self.are_present(&voters) {
+        // A disk that has lost its membership does not know the voters: any sibling may be one.
+        if !self.are_present(&voters) || (voters.is_empty() && !self.are_present(siblings)) {
             return Decision::Wait;
         }
         let is_covered = |voter| {
@@ -224,5 +225,22 @@ impl<'a> StationView<'a> {
             required_last: self.own.usable_last,
             first_payload: None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn corrupt_node_asks_for_an_operator_only_after_all_siblings_have_reported() {
+        let corrupt = Report { is_recovering: true, has_data: true, ..Report::default() };
+        for (node_count, expected) in
+            [(1, Decision::Wait), (2, Decision::Wait), (3, Decision::WaitForOperator)]
+        {
+            let reports = (0..node_count).map(|index| (index, corrupt.clone())).collect();
+            let view = StationView::new(0, &reports).unwrap();
+            assert_eq!(view.decide(None, &[1, 2], true), expected, "{node_count} reports");
+        }
     }
 }
