@@ -46,7 +46,8 @@ async fn list_events(
     };
     let wait = BodyWait::start();
     loop {
-        let access = reader.read_realm(&state, realm, query.get_required_commit(), judge_access);
+        let required_token = state.find_required_token(&realm, query);
+        let access = reader.read_realm(&state, realm, required_token, judge_access);
         let (circles, head) =
             access.await.map_err(|error| state.adjust_for_cursor(realm, query, error))?;
         let request = PageRequest::new(state.decode_query(&realm, query)?)?;

@@ -108,6 +108,16 @@ impl ApiState {
         self.hub.wait_for_commit(realm, number.map_err(error)?).await
     }
 
+    /// Returns the token of the last commit that `query` needs.
+    pub(crate) fn find_required_token(&self, realm: &RealmId, query: EventQuery) -> Option<u64> {
+        let generation = self.station.get_generation(realm);
+        // The commit before a generation's first one has a token without the offset.
+        let start = Cursor { commit_number: generation.first_commit, entry_index: 0 };
+        let is_start = query.before == Some(generation.encode_cursor(start));
+        EventQuery { before: if is_start { Some(start) } else { query.before }, ..query }
+            .get_required_commit()
+    }
+
     /// Like [`Self::decode_commit`], for each token of `query`.
     pub(crate) fn decode_query(&self, realm: &RealmId, query: EventQuery) -> Result<EventQuery> {
         let decode_cursor = |token: Option<Cursor>| -> Result<_> {

@@ -71,7 +71,11 @@ impl<'a> StationView<'a> {
             return Decision::Wait;
         }
         if self.reports.values().any(|report| report.has_data) {
-            return if is_settled { self.decide_majority_recovery(siblings) } else { Decision::Wait };
+            return if is_settled {
+                self.decide_majority_recovery(siblings)
+            } else {
+                Decision::Wait
+            };
         }
         let is_first_attempt =
             self.are_present(siblings) && self.reports.values().all(|report| report.is_recovering);
