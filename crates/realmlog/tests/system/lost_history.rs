@@ -66,10 +66,10 @@ async fn tokens_of_a_lost_history_name_no_other_event_in_any_interface() {
     let query = EventQuery { after: Some(kept.get_cursor()), ..EventQuery::default() };
     let page = client.list_events(realm, &query).await.unwrap();
     assert_eq!(page.events[0].cursor, reused.get_cursor());
+    assert_eq!(page.cursor, page.head.get_cursor());
     let earlier = EventQuery { before: Some(reused.get_cursor()), ..EventQuery::default() };
     let page = client.list_events(realm, &earlier).await.unwrap();
     assert_eq!(page.events.iter().map(|event| event.cursor).max(), Some(kept.get_cursor()));
-    assert_eq!(page.cursor, page.head.get_cursor());
     let (records, mut changes) =
         client.list_then_watch(realm, realm.get_root_circle()).await.unwrap();
     let next = put_record(&client, realm, ExpectedVersion::Exact(records[0].version)).await;
