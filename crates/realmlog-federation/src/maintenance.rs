@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use realmlog_ledger::RealmHead;
 use realmlog_transport::{Link, Session};
 use tokio::time::sleep;
 
@@ -43,8 +42,8 @@ impl Context {
             self.announce_commits_from_siblings();
             self.enforce_byte_quota();
             self.refresh_retired_certificates(&mut refreshed_epochs);
-            if let Err(error) = self.drop_unused_mirrors() {
-                tracing::warn!(%error, "cannot drop the mirror of a governed or denied realm");
+            if let Err(error) = self.drop_imported_mirrors() {
+                tracing::warn!(%error, "cannot drop the mirror of a governed realm");
             }
         }
     }
@@ -94,30 +93,19 @@ impl Context {
     }
 
     /// A copy that gets no more commits would keep bodies that are redacted later.
-    fn drop_unused_mirrors(&self) -> Result<()> {
+    fn drop_imported_mirrors(&self) -> Result<()> {
         let Ok(_no_recovery) = self.recovery_lock.try_write() else { return Ok(()) };
         for mirrored in self.ledgers.mirror.list_heads() {
-            if self.is_mirror_unused(&mirrored) {
-                tracing::info!(realm = %mirrored.realm, "dropping the mirror of a realm");
+            let governed = self.ledgers.governed.get_head(&mirrored.realm);
+            if governed.is_some_and(|head| {
+                head.station == self.organization && head.number > mirrored.number
+            }) {
                 let mut batch = self.ledgers.mirror.begin_batch();
                 batch.drop_realm(&mirrored.realm)?;
                 batch.finish()?;
             }
         }
         Ok(())
-    }
-
-    /// Returns whether the governed ledger supersedes `mirrored`, or `denied_realms` names it.
-    /// A denied realm stays if a transfer or a recovery needs it, or if it is evidence of misbehaviour.
-    fn is_mirror_unused(&self, mirrored: &RealmHead) -> bool {
-        match self.ledgers.governed.get_head(&mirrored.realm) {
-            Some(head) => head.station == self.organization && head.number > mirrored.number,
-            None => {
-                self.config.mirror_policy.denied_realms.contains(&mirrored.realm)
-                    && mirrored.station != self.organization
-                    && !self.incidents.has_record(&mirrored.realm)
-            }
-        }
     }
 
     fn handle_mirror_reset(self: &Arc<Self>) {

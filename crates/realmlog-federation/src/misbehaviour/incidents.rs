@@ -65,11 +65,6 @@ impl Incidents {
         self.records.read().get(realm).cloned().unwrap_or_default()
     }
 
-    /// Returns whether `realm` has an incident, or had one that a `Resume` lifted.
-    pub fn has_record(&self, realm: &RealmId) -> bool {
-        self.records.read().contains_key(realm)
-    }
-
     pub(super) fn list_realms(&self) -> Vec<RealmId> {
         self.records.read().keys().copied().collect()
     }

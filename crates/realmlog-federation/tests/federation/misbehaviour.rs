@@ -83,29 +83,6 @@ async fn an_invalid_commit_quarantines_one_realm_at_every_member() {
 }
 
 #[tokio::test]
-async fn a_denied_realm_is_dropped_unless_it_has_an_incident() {
-    let (mut consortium, realm) = start_realm(&[1, 1, 1]).await;
-    let run = certify_invalid_run(&consortium, &realm, |commit| commit.entries.clear());
-    consortium.send_run(0, 1, &run).await;
-    wait_for_quarantine(&consortium, &realm, 4).await;
-    let other_realm = consortium.create_realm(0, &[1]);
-    consortium.wait_for_head(&other_realm, &[1]).await;
-
-    consortium.organizations[1].config.mirror_policy.denied_realms =
-        [realm.id, other_realm.id].into();
-    consortium.restart_node(1, 0, true).await;
-
-    consortium
-        .wait_for_nodes(&[1], "drops the realm", |node| {
-            node.get_head_number(&other_realm).is_none()
-        })
-        .await;
-    let node = consortium.get_gateway(1);
-    assert_eq!(node.get_head_number(&realm), Some(3));
-    assert_eq!(node.federation.list_proofs().len(), 1);
-}
-
-#[tokio::test]
 async fn a_proof_carries_the_invalid_bundle_that_its_commit_names() {
     let (consortium, mut realm) = start_realm(&[1, 1, 1]).await;
     let (keys, person) = (consortium.get_keys(0), &consortium.organizations[0].person);

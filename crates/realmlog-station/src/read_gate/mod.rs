@@ -18,7 +18,7 @@ use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use realmlog_consensus::ConsensusConfig;
 use realmlog_ledger::{Ledger, LedgerKind, RealmHead};
-use realmlog_protocol::{ErrorCode, OrganizationId, RealmId, Rejection, reject, require};
+use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject, require};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
@@ -110,9 +110,6 @@ impl Node {
     fn check_readable(&self, realm: &RealmId) -> Result<Option<ReadableState<'_>>, Rejection> {
         let ledger = self.ledgers.select_ledger(realm);
         let head = ledger.and_then(|ledger| ledger.get_head(realm));
-        if head.is_none() {
-            self.check_mirror_policy(realm)?;
-        }
         let commit_count = head.map_or(0, |head| head.number + 1);
         let is_own = head.is_some_and(|head| head.station == self.organization);
         // Read after the head, because a release sets its floor before it drops the realm.
@@ -139,13 +136,6 @@ impl Node {
         );
         let ledger = ledger.filter(|_| head.is_some());
         Ok(ledger.map(|ledger| ReadableState { ledger, floor: Some(commit_count) }))
-    }
-
-    /// Fails with `forbidden` if the mirror policy excludes `realm`. Such a realm is not fetched,
-    /// so no read waits for it. Its floor stays, for the case that the policy is lifted.
-    fn check_mirror_policy(&self, realm: &RealmId) -> Result<(), Rejection> {
-        let rejection = self.peers.get().and_then(|peers| peers.check_realm(realm).err());
-        rejection.filter(|rejection| rejection.code == ErrorCode::Forbidden).map_or(Ok(()), Err)
     }
 
     /// Fails with `replica_behind` if this node may have had `realm` and lost it.
@@ -190,7 +180,6 @@ impl Node {
         }
         let is_reached = |(realm, commit_count): FloorRecord| {
             self.ledgers.get_head(&realm).is_some_and(|head| head.number + 1 >= commit_count)
-                || self.check_mirror_policy(&realm).is_err()
         };
         require!(
             (state.floors.get_header().is_complete || state.reports.are_resolved())
@@ -208,9 +197,7 @@ async fn wait_until_ok(check: impl Fn() -> Result<(), Rejection>) -> Result<(), 
     let deadline = Instant::now() + READ_TIMEOUT;
     loop {
         match check() {
-            Err(rejection) if rejection.code.is_retryable() && Instant::now() < deadline => {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
             result => return result,
         }
     }
