@@ -47,15 +47,20 @@ impl FaultInjector<'_> {
         Ok(Some(description))
     }
 
-    /// Replaces the disks of `target` that have latent damage, and waits until those nodes vote. A
-    /// scenario that stops an intact node needs that: a node that finds damage stops voting too.
-    pub(super) async fn repair_latent_damage(&mut self, target: &Target) -> Result<()> {
-        for node in &target.nodes {
-            if self.damaged_nodes.get(&node.to_string()) == Some(&Damage::Latent) {
-                self.replace_disk(node, false)?;
-                self.start_node(node)?;
-            }
+    /// Replaces the disk of `voter` if it has latent damage, and waits until it votes again. A node
+    /// that finds damage stops voting, so a scenario cannot require commits that depend on its vote.
+    pub(super) async fn repair_required_voter(
+        &mut self,
+        target: &Target,
+        voter: &Node,
+    ) -> Result<()> {
+        if self.damaged_nodes.get(&voter.to_string()) != Some(&Damage::Latent) {
+            return Ok(());
         }
+        self.replace_disk(voter, false)?;
+        self.start_node(voter)?;
+        // `start` would restart a node that has exited without reporting it.
+        target.nodes.iter().for_each(|node| self.check_exit(node));
         target.organization.start().await
     }
 

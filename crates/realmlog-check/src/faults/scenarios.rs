@@ -92,8 +92,8 @@ impl FaultInjector<'_> {
         kind: FaultKind,
         target: &Target,
     ) -> Result<String> {
-        self.repair_latent_damage(target).await?;
         let voter = select_within_minority(target, |name| self.damaged_nodes.contains_key(name));
+        self.repair_required_voter(target, voter).await?;
         let mut others: Vec<_> =
             target.nodes.iter().filter(|node| node.id() != voter.id()).cloned().collect();
         others.sort_by_key(|node| !self.damaged_nodes.contains_key(&node.to_string()));
@@ -148,9 +148,16 @@ impl FaultInjector<'_> {
         target: &Target,
         rng: &mut StdRng,
     ) -> Result<String> {
-        self.repair_latent_damage(target).await?;
         let agent = self.workload.require_agent(target.organization_index).await?;
-        let leader = target.organization.wait_for_leader().await?;
+        let mut leader = target.organization.wait_for_leader().await?;
+        let is_damaged_follower = |node: &&Arc<Node>| {
+            node.id() != leader.id() && self.damaged_nodes.contains_key(&node.to_string())
+        };
+        let damaged_followers = Vec::from_iter(target.nodes.iter().filter(is_damaged_follower));
+        if damaged_followers.len() >= target.get_minority_size() {
+            self.repair_required_voter(target, damaged_followers[0]).await?;
+            leader = target.organization.wait_for_leader().await?;
+        }
         let leader_index = self.api.find_node_index(&leader)?;
         self.workload.probe_nodes(&agent, [leader_index]).await;
         if rng.random_bool(0.75) {
