@@ -157,6 +157,26 @@ fn runs_that_arrive_during_a_pull_are_applied_after_it() {
 }
 
 #[test]
+fn a_run_of_more_entries_than_one_commit_can_hold_is_not_copied() {
+    let mut siblings = Siblings::new();
+    siblings.copy_commits();
+    siblings.fixture.commit_posts(2, limits::MAX_ENTRIES_PER_COMMIT / 2 + 1);
+    let request = HistoryRequest {
+        first_number: 2,
+        last_number: 3,
+        max_bytes: usize::MAX,
+        include_bodies: true,
+    };
+    let page = siblings.fixture.governed.read_history_page(&siblings.fixture.realm.id, &request);
+    let page = page.unwrap().unwrap();
+    assert_eq!(page.run.commits.len(), 2);
+
+    siblings.fixture.apply_run(&siblings.gateway, page.run, page.bodies);
+
+    assert!(siblings.take_frame(true).is_empty());
+}
+
+#[test]
 fn a_run_is_applied_only_with_its_evidence() {
     let mut siblings = Siblings::new();
     siblings.follower.reset().unwrap();

@@ -142,9 +142,23 @@ fn only_most_of_a_group_replaces_its_relay() {
 }
 
 #[test]
+fn reports_about_one_relay_leave_other_groups_unchanged() {
+    let mut simulation = Simulation::start(1, 299);
+    let (before, (relay, targets)) = (simulation.assignments.clone(), simulation.get_first_group());
+    simulation.send_report(relay, 1_000);
+    assert_eq!(simulation.assignments, before);
+
+    targets[1..].iter().for_each(|target| simulation.send_report(*target, 1_000));
+    simulation.send_members();
+
+    assert_eq!(simulation.count_changed_groups(&before), 1);
+    assert_eq!(simulation.assignments[&targets[0]], [relay]);
+}
+
+#[test]
 fn fan_out_stays_bounded_when_every_member_keeps_reporting() {
     let mut simulation = Simulation::start(1, 299);
-    for _ in 0..60 {
+    for _ in 0..200 {
         simulation.time_ms += 500;
         simulation.members.clone().into_iter().for_each(|id| simulation.send_report(id, 25));
         simulation.send_members();
