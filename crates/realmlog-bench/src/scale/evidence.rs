@@ -86,6 +86,7 @@ pub struct Figures {
     live_p99_ms: f64,
     control_p99_ms: f64,
     failover_seconds: Option<f64>,
+    is_failover_within_limit: Option<bool>,
     commit_seconds: f64,
     mean_fetches_per_node_per_object: f64,
     server_cpu_seconds: f64,
@@ -164,6 +165,8 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
         live_p99_ms,
         control_p99_ms,
         failover_seconds,
+        is_failover_within_limit: failover_seconds
+            .map(|seconds| seconds <= count_seconds(&(0..FAILOVER_LIMIT))),
         commit_seconds,
         mean_fetches_per_node_per_object: (totals.request_count - initial.request_count) as f64
             / (servers.len() * posts.len()) as f64,
