@@ -29,3 +29,19 @@ People of other organizations appeared as `db1bbeb0e584@alpha`.
 | **Labels stored by the reader's organization, and put into `person_name`** | Chosen. Every client shows them without a change, released ones too |
 
 The cost is that a subscriber with labels cannot share rendered events with other subscribers of the realm. This was not measured.
+
+## Display names
+
+Labels need one step per reader, so a person should also be able to declare a name.
+
+| Option | Result |
+|---|---|
+| A record in the root circle, valid in the whole realm | Rejected. A guest cannot write there, and an agent whose scope omits the root circle must not see it, so renderings could not be shared |
+| A new action that a reader may sign | Rejected. It changes verdicts, and released peers would refuse it |
+| **A record in the circle where the name appears** | Chosen. The read's own access check covers it, and it is the same for every reader |
+
+The costs: a person names themselves once per circle, a mere reader cannot, and the record shows in listings.
+A rendered chunk takes the realm's lock once, and hashes one key per distinct author only if one of its circles has records.
+
+A name that is newer than the commit at which access was judged is left out, because the reader may have been removed in between.
+A shared rendering has no single such commit, so a stream uses each event's own.

@@ -25,7 +25,9 @@ export function formatName(name, id) {
 export function formatAuthor(author) {
   const person = formatName(author.person_name, author.person);
   const agent = author.agent ? `/${formatName(author.agent_name, author.agent)}` : "";
-  return `${person}@${formatName(author.organization_name, author.organization)}${agent}`;
+  const hasDeclaredName = author.person_name == null && author.display_name != null;
+  const declared = hasDeclaredName ? ` ${isolateText(JSON.stringify(author.display_name))}` : "";
+  return `${person}@${formatName(author.organization_name, author.organization)}${agent}${declared}`;
 }
 
 /** Formats a message or a record's value, or says why there is none. */

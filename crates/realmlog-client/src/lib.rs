@@ -38,13 +38,13 @@ mod transport;
 pub mod types;
 
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
-pub use client::{Client, Committed, Draft, RecordWrite};
+pub use client::{Client, Committed, Draft, RecordWrite, format_display_name_key};
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};
 pub use credential::{Credential, get_current_time, get_time_after};
 pub use error::{ClientError, Result};
 pub use grant_request::GrantRequest;
-pub use names::{is_id_prefix, select_by_name};
+pub use names::{is_id_prefix, is_valid_person_name, select_by_name};
 pub use realmlog_protocol as protocol;
 pub use subscription::{Subscription, SubscriptionItem};
 pub use types::*;

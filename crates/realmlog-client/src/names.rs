@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use crate::{ClientError, Result};
+use crate::{ClientError, MAX_NAME_BYTES, Result};
 
 const MIN_ID_PREFIX_LENGTH: usize = 8;
 
@@ -11,6 +11,11 @@ pub fn is_id_prefix(reference: &str, id: impl Display) -> bool {
     reference.len() >= MIN_ID_PREFIX_LENGTH
         && reference.bytes().all(|byte| byte.is_ascii_hexdigit())
         && id.to_string().starts_with(&reference.to_ascii_lowercase())
+}
+
+/// Returns whether `name` can name a person.
+pub fn is_valid_person_name(name: &str) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control)
 }
 
 /// Returns the only item that `reference` names. `describe` gives an item's id and name, and

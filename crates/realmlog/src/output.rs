@@ -113,12 +113,15 @@ pub fn format_name(name: &Option<String>, id: impl Display) -> String {
     name.clone().unwrap_or_else(|| shorten_id(id))
 }
 
-/// Formats `PERSON@ORGANIZATION`, followed by `/AGENT` for an agent.
+/// Formats `PERSON@ORGANIZATION`, followed by `/AGENT` for an agent. A person without a name or
+/// label is followed by their quoted display name.
 pub fn format_author(author: &Author) -> String {
     let agent = author.agent.map(|agent| format!("/{}", format_name(&author.agent_name, agent)));
     let person = format_name(&author.person_name, author.person);
     let organization = format_name(&author.organization_name, author.organization);
-    format!("{person}@{organization}{}", agent.unwrap_or_default())
+    let declared = author.display_name.as_deref().filter(|_| author.person_name.is_none());
+    let declared = declared.map(|name| format!(" {}", serde_json::Value::from(name)));
+    format!("{person}@{organization}{}{}", agent.unwrap_or_default(), declared.unwrap_or_default())
 }
 
 pub fn format_content(content: &Option<Content>, status: BodyStatus) -> String {

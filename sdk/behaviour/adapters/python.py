@@ -228,6 +228,16 @@ async def put_record(_: Client, circle: Circle, key: str, value: str, **options:
 
 
 @register_operation
+async def share_name(_: Client, circle: Circle, text: str) -> Any:
+    return describe_commit(await circle.share_name(text))
+
+
+@register_operation
+async def get_newest_author(_: Client, circle: Circle) -> Any:
+    return (await circle.list_events(newest_first=True, limit=1)).events[0].author
+
+
+@register_operation
 async def delete_record(_: Client, circle: Circle, key: str, **options: Any) -> Any:
     return describe_commit(await circle.delete_record(key, **options))
 

@@ -264,6 +264,17 @@ async fn call_circle(
                 arguments.parse::<Option<_>>("expected")?.unwrap_or(ExpectedVersion::Any);
             describe_commit(client.put_record(realm, circle, &key, value, expected).await?)
         }
+        "share_name" => {
+            describe_commit(client.share_name(realm, circle, &arguments.get_text("text")?).await?)
+        }
+        "get_newest_author" => {
+            let query = EventQuery {
+                circle: Some(circle),
+                order: EventOrder::Newest,
+                ..EventQuery::default()
+            };
+            json!(client.collect_events(realm, &query, 1).await?.events[0].author)
+        }
         "delete_record" => {
             let (key, expected) =
                 (arguments.get_text("key")?, arguments.parse::<ExpectedVersion>("expected")?);

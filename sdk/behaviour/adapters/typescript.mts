@@ -157,6 +157,11 @@ const OPERATIONS: Record<string, Operation> = {
   put_record: async ({ circle, key, value, expected }) =>
     describeCommit(await circle.putRecord(key, value, { expected })),
 
+  share_name: async ({ circle, text }) => describeCommit(await circle.shareName(text)),
+
+  get_newest_author: async ({ circle }) =>
+    (await circle.listEvents({ newestFirst: true, limit: 1 })).events[0].author,
+
   delete_record: async ({ circle, key, expected }) =>
     describeCommit(await circle.deleteRecord(key, { expected })),
 

@@ -25,6 +25,8 @@ export interface Author extends Identity {
   organization_name: string | null;
   person_name: string | null;
   agent_name: string | null;
+  /** Declared by the person and unverified. Show it only together with the organization. */
+  display_name?: string;
 }
 
 /** The newest commit of a realm on one node. */

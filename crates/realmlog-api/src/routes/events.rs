@@ -51,7 +51,13 @@ async fn list_events(
         let (circles, head) =
             access.await.map_err(|error| state.adjust_for_cursor(realm, query, error))?;
         let request = PageRequest::new(state.decode_query(&realm, query)?)?;
-        let read = move |source: &RealmSource<'_>| source.read_event_page(&request, &circles, head);
+        let read = move |source: &RealmSource<'_>| {
+            let mut page = source.read_event_page(&request, &circles, head)?;
+            if let Some(page) = &mut page {
+                source.add_event_display_names(&mut page.events, Some(page.head.commit_number))?;
+            }
+            Ok(page)
+        };
         match reader.read_in_pool(&state, realm, read).await? {
             Some(mut page) => {
                 let authors = page.events.iter_mut().map(|event| &mut event.author);
@@ -94,7 +100,9 @@ async fn get_event(
         }
         let header = entry.entry.event.clone();
         let chain = state.build_chain_view(&*state.station.resolve_bundle(&header.evidence_id)?)?;
-        Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })
+        let mut event = source.build_event_view(entry)?;
+        source.add_display_names(event.circle, head.commit_number, [&mut event.author])?;
+        Ok(EventDetail { head, event, header, chain })
     };
     let wait = BodyWait::start();
     loop {

@@ -102,7 +102,9 @@ fn read_record(
             &entry.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?,
         )
     };
-    let record = record.map(build_view).transpose()?;
+    let mut record = record.map(build_view).transpose()?;
+    let holder = record.as_mut().and_then(|record| record.holder.as_mut());
+    source.add_display_names(circle, head.commit_number, holder)?;
     Ok(Some(RecordResponse { head, record, proof, former_station }))
 }
 
@@ -131,7 +133,14 @@ async fn list_records(
     loop {
         reader.read_realm(&state, realm, query.min_commit, check_access).await?;
         let request = request.clone();
-        let read = move |source: &RealmSource<'_>| source.read_record_page(&request);
+        let read = move |source: &RealmSource<'_>| {
+            let mut page = source.read_record_page(&request)?;
+            if let Some(page) = &mut page {
+                let holders = page.records.iter_mut().flat_map(|record| &mut record.holder);
+                source.add_display_names(circle, page.head.commit_number, holders)?;
+            }
+            Ok(page)
+        };
         match reader.read_in_pool(&state, realm, read).await? {
             Some(mut page) => {
                 let holders = page.records.iter_mut().flat_map(|record| &mut record.holder);

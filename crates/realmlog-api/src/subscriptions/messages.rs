@@ -73,6 +73,7 @@ pub(super) fn render_chunk(
 ) -> Result<Chunk> {
     let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
+    source.add_event_display_names(&mut scan.events, None)?;
     labels.name_authors(scan.events.iter_mut().map(|event| &mut event.author));
     let has_redacted_body = scan.events.iter().any(is_redacted);
     let generation = source.api.station.get_generation(&source.realm);
@@ -156,7 +157,8 @@ impl RecentMessages {
             self.byte_count -= count_retained_bytes(&bytes);
             self.start = self.messages.front().map_or(self.end, |(cursor, ..)| *cursor);
         }
-        let scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
+        let mut scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
+        source.add_event_display_names(&mut scan.events, None)?;
         let generation = source.api.station.get_generation(&source.realm);
         for event in scan.events {
             let (cursor, circle) = (event.cursor, event.circle);

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_client::{Author, MAX_NAME_BYTES};
+use realmlog_client::{Author, MAX_NAME_BYTES, is_valid_person_name};
 use realmlog_ledger::SizedCache;
 use realmlog_protocol::{Identity, PersonId, require};
 
@@ -77,7 +77,7 @@ impl Reader {
             "person {identity} is in your own organization, which names its people"
         );
         require!(
-            text.len() <= MAX_NAME_BYTES && !text.contains(char::is_control),
+            text.is_empty() || is_valid_person_name(text),
             InvalidRequest,
             "a label must have at most {MAX_NAME_BYTES} bytes and no control character"
         );

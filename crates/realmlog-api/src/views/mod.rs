@@ -2,6 +2,7 @@
 //! pass the result through `ApiState::encode_response`.
 
 mod bodies;
+mod display_names;
 mod labels;
 mod names;
 mod record_pages;
@@ -18,6 +19,7 @@ use realmlog_protocol::{
     Action, CircleDescriptor, CircleId, Generation, MessageReference, RealmId,
 };
 
+use self::display_names::DisplayNameCache;
 use self::labels::LabelCache;
 pub(crate) use self::labels::Labels;
 use self::names::NameCache;
@@ -33,6 +35,7 @@ const MAX_CACHE_ENTRIES: usize = 16_384;
 pub(crate) struct ViewCache {
     names: Mutex<Option<NameCache>>,
     descriptors: Mutex<HashMap<(RealmId, CircleId), Arc<CircleDescriptor>>>,
+    display_names: DisplayNameCache,
     labels: LabelCache,
     record_indexes: RecordIndexes,
 }

@@ -56,6 +56,7 @@ impl ApiState {
             organization_name,
             person_name,
             agent_name: None,
+            display_name: None,
         })
     }
 

@@ -1,6 +1,7 @@
 //! One signer's view of its organization: the credential, the read token and each realm's basis.
 
 mod actions;
+mod display_names;
 mod enrolment;
 mod grants;
 mod invitations;
@@ -21,6 +22,7 @@ use realmlog_protocol::{CircleId, CircleSecret, RealmId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::display_names::format_display_name_key;
 use self::positions::RealmPosition;
 pub use self::records::RecordWrite;
 use self::shared_reads::SharedReads;

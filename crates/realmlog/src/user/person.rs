@@ -32,6 +32,17 @@ pub enum Command {
     },
     /// List your labels
     Labels,
+    /// Show your name, next to your id and organization, to the readers of a circle
+    ShareName {
+        /// REALM or REALM/CIRCLE, in which you are a writer
+        circle: String,
+        /// The name to show
+        #[arg(required_unless_present = "remove")]
+        name: Option<String>,
+        /// Remove the name
+        #[arg(long, conflicts_with = "name")]
+        remove: bool,
+    },
     /// Revoke all keys of a person and of their agents, and remove the person from every realm
     Offboard(offboarding::Arguments),
     /// Bind a new key to a person, who keeps every membership, and revoke the old keys
@@ -77,6 +88,11 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             session
                 .output
                 .print(&json!({ "persons": views }), format_table(["LABEL", "IDENTITY"], rows))
+        }
+        Command::ShareName { circle: path, name, .. } => {
+            let (realm, circle) = client.resolve_circle(&path).await?;
+            let committed = client.share_name(realm, circle, &name.unwrap_or_default()).await?;
+            session.output.print_commit(&committed)
         }
         Command::Offboard(arguments) => {
             offboarding::offboard_person(arguments, &client, session).await

@@ -37,6 +37,8 @@ class Author(Identity):
     organization_name: str | None
     person_name: str | None
     agent_name: str | None
+    display_name: NotRequired[str]
+    """Declared by the person and unverified. Show it only together with the organization."""
 
 
 class Head(TypedDict):

@@ -7,6 +7,7 @@ mod browser;
 mod commands;
 mod confidentiality;
 mod console;
+mod display_names;
 mod enrolment;
 mod example;
 mod http;
