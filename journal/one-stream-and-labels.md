@@ -45,3 +45,5 @@ A rendered chunk takes the realm's lock once, and hashes one key per distinct au
 
 A name that is newer than the commit at which access was judged is left out, because the reader may have been removed in between.
 A shared rendering has no single such commit, so a stream uses each event's own.
+
+In one profile of a scaled-down consortium workload with 50 subscriptions per organization, the lookup took 227 of 48,753 server samples (0.5%). Without subscriptions it took none.
