@@ -19,5 +19,8 @@ the request again. A client's own retry does the same: on 747dab0, submitting `[
 The leader's log alone misses a copy that is proposed and not yet applied. So it also keeps the ids of such events in flight, and answers a second copy `unknown` as a whole.
 Answering only the one event would have made the SDK retry it alone, which is another request and may commit. For the same reason this refusal is not weakened to `unknown` after an unanswered attempt.
 
+That first fix failed 2 of 200 seeds, both during a transfer. The former station answered the refused event `unknown`, since the realm had moved, and its successors with receipts, so it was
+resent alone. A station now withholds the receipts of the events behind an `unknown` one that has a precondition.
+
 A forwarded message merges many requests. A new message type would fail at a 747dab0 peer, so the lengths travel as a last lookup item, which such a station refuses like any unknown realm.
 Both directions were run against that release: they work, with the old order. The lookups' cost was not measured.

@@ -179,7 +179,7 @@ on a healthy federation, realms fitted one history page, and no rule compared a 
 ### Every run
 
 "Dense" has only transfers, restores, rotations, resizes, leader kills, power losses, wiped and stale disks, and partitions of organizations. Most runs used an optimized build
-with debug assertions, seven at a time on 8 cores. The two sets of 3 and 10 seeds used a development build on a shared machine.
+with debug assertions, 7 to 10 at a time on 8 cores. Sets of at most 20 seeds used a development build on a shared machine.
 
 | Build | Schedule | Seeds | Passed | Failed |
 |---|---|---|---|---|
@@ -193,6 +193,16 @@ with debug assertions, seven at a time on 8 cores. The two sets of 3 and 10 seed
 | The same | Default | 400501 to 400570 | 70 of 70 | |
 | aa44b16 | Default | 400601 to 400610, 400701 to 400798 | 108 of 108 | |
 | aa44b16 | Up to 24 faults in an episode | 400801 to 400856 | 56 of 56 | |
+| 12e2ac3 | The planted bugs' control runs | 2 | 5 of 5, and all five bugs were caught | |
+| 478ad78 with the first fix of batch order | Default | 400901 to 400998 | 98 of 98 | |
+| f457749 | Default | 401001 to 401200 | 197 of 200 | 401063, 401117, 401184 |
+| f457749 | Procedures with process, disk and network faults | 401301 to 401316 | 16 of 16 | |
+| 0af5372 | Default, stopped early for the next fix | From 401401 and from 401501 | 68 of 68 | |
+| 0af5372 | Damaged files with scripted losses of a majority | 401701 to 401712 | 12 of 12 | |
+| **039b41f** | Default | 401801 to 402000 | **200 of 200** | |
+| 039b41f | Transfers, rotations and partitions at three times the load | 402101 to 402118 | 18 of 18 | |
+
+The first 180 of those 200 seeds had 3,256 faults and 667,000 committed events, and their longest catch-up took 3.6 s.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -202,5 +212,7 @@ with debug assertions, seven at a time on 8 cores. The two sets of 3 and 10 seed
 | 400117 | **Product.** A misdirected redaction was the new station's first commit. By reading, intake looked for the post before the import was applied | It looks in the mirror too. Only the check's rule tests this |
 | 400437 | **Product.** A repeated `station recover` halted the station just after the first one's key had committed | The declaration names its key epoch. If the whole recovery ends between the command's status read and its declaration, it still asks for a new key |
 | 400228 | **Product.** A resent batch committed a deletion that the first attempt had refused, behind the batch's later events | [batch-order.md](batch-order.md) |
+| 401063, 401184 | **Product.** The same inversion across a transfer, which the first fix missed | [batch-order.md](batch-order.md) |
+| 401117 | **Scenario.** A node found a flipped bit and left the voters just before `empty_voter` cut off another node, so it required commits without a majority | Scenarios that stop an intact node first replace disks with latent damage |
 | 400141 | **Rule.** The station accepts a redaction in the wrong circle if an edit is there too, since nothing else erases that edit | The rule exempts it |
 | 400226 | **Rule.** A station that has applied a redaction denies the body, so a lagging member rightly says `gone` | The rule allows `gone` for a redacted message |
