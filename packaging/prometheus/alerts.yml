@@ -14,7 +14,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The node has no leader or may not sign, so it refuses clients.
+          summary: The node has no leader, may not sign or has a full disk, so it refuses clients.
       - alert: RealmlogRecoveryNeedsRootKey
         expr: realmlog_raft_needs_forced_recovery == 1 or realmlog_station_is_halted == 1
         for: 1m
@@ -80,3 +80,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The last scrub found a damaged or unreadable file; `realmlog doctor` names it.
+      - alert: RealmlogCertificateExpiring
+        expr: realmlog_tls_certificate_remaining_seconds < 14 * 24 * 3600
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The TLS certificate for clients expires within 14 days, or its files cannot be loaded.
+      - alert: RealmlogGrantExpiring
+        expr: realmlog_grants_expiring_administrators + realmlog_grants_expiring_people > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The last grant of an administrator or person expires within 14 days; `realmlog doctor` names it.
+      - alert: RealmlogNodeDuplicated
+        expr: realmlog_transport_duplicated_siblings > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Two processes run as one sibling; `realmlog doctor` names it. Stop the copy.

@@ -98,3 +98,28 @@ tests:
       - eval_time: 35m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="RealmlogDiskFull"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'realmlog_tls_certificate_remaining_seconds{job="realmlog"}', values: 2592000x10 86400x30 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="RealmlogCertificateExpiring"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'realmlog_grants_expiring_administrators{job="realmlog"}', values: 0x10 1x30 }
+      - { series: 'realmlog_grants_expiring_people{job="realmlog"}', values: 0x41 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="RealmlogGrantExpiring"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'realmlog_transport_duplicated_siblings{job="realmlog"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="RealmlogNodeDuplicated"}', value: 1 }]

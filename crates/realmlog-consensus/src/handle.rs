@@ -131,6 +131,16 @@ impl Consensus {
         self.node.health.subscribe()
     }
 
+    /// Returns whether this replica's disk is full and its leader's is not, so that the leader can
+    /// append entries that this replica cannot store.
+    pub fn is_full_behind_leader(&self) -> bool {
+        self.node.is_disk_full()
+            && self.node.get_running().is_some_and(|running| {
+                let replica = &running.replica;
+                replica.get_ballot().is_some_and(|ballot| replica.peers.is_writable(ballot.leader))
+            })
+    }
+
     /// Returns the replica's state for operators and metrics.
     pub fn get_status(&self) -> Status {
         let node = &self.node;

@@ -108,6 +108,16 @@ impl ClientTls {
     }
 }
 
+/// Returns the Unix time in seconds at which the certificate expires. Fails if the files cannot be
+/// served, because a running node then keeps an older certificate.
+pub(crate) fn read_certificate_expiry(files: &TlsConfig) -> Result<u64> {
+    load_acceptor(files)?;
+    let encoded = CertificateDer::from_pem_file(&files.certificate_file)?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&encoded)
+        .context("cannot parse tls.certificate_file")?;
+    Ok(certificate.validity().not_after.timestamp().try_into().unwrap_or(0))
+}
+
 fn read_modification_time(files: &TlsConfig) -> Option<SystemTime> {
     files.certificate_file.metadata().and_then(|metadata| metadata.modified()).ok()
 }

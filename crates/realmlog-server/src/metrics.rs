@@ -47,6 +47,9 @@ impl Metrics {
             "is_full": node.is_disk_full(&status),
             "scrub_errors": node.scrubber.get_status().errors.len(),
         });
+        let tls_gauges = json!({
+            "certificate_remaining_seconds": node.read_certificate_remaining_seconds().unwrap_or(0),
+        });
         let raft_gauges = json!({
             "term": consensus.health.term,
             "voters": consensus.members.iter().filter(|member| member.is_voter).count(),
@@ -68,6 +71,7 @@ impl Metrics {
         let transport_gauges = json!({
             "connected_siblings": count_links(true, true),
             "disconnected_siblings": count_links(true, false),
+            "duplicated_siblings": status.links.iter().filter(|link| link.is_duplicated).count(),
             "connected_organizations": count_links(false, true),
             "disconnected_organizations": count_links(false, false),
         });
@@ -85,6 +89,8 @@ impl Metrics {
             Self { samples: Vec::new(), process: ResourceUsage::read(status.process_id).ok() };
         metrics.add_fields("node", Kind::Gauge, node_gauges);
         metrics.add_fields("disk", Kind::Gauge, disk_gauges);
+        metrics.add_fields("tls", Kind::Gauge, tls_gauges);
+        metrics.add_fields("grants", Kind::Gauge, node.count_expiring_grants());
         metrics.add_fields("raft", Kind::Gauge, raft_gauges);
         metrics.add_fields("raft", Kind::Counter, raft_counters);
         metrics.add_fields("station", Kind::Gauge, station_gauges);

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 use crate::adapters::{FederationAdapter, StationAdapter};
 use crate::config::NodeConfig;
 use crate::data_lock::DataLock;
+use crate::expiry::ExpiryCountCache;
 use crate::identity::{DirectoryFile, StationSecret};
 use crate::listener::{ClientListener, bind_listener};
 use crate::operator::{self, Faults};
@@ -66,6 +67,7 @@ pub(crate) struct Node {
     pub peer_contact: Arc<PeerContact>,
     pub scrubber: Arc<Scrubber>,
     pub stalls: Stalls,
+    pub expiry_counts: ExpiryCountCache,
 }
 
 /// Runs a node until `shutdown` resolves, or fails with the error that stopped it.
@@ -154,6 +156,7 @@ impl Node {
             federation,
             scrubber: Arc::default(),
             stalls: Stalls::default(),
+            expiry_counts: ExpiryCountCache::default(),
         }))
     }
 

@@ -7,10 +7,14 @@ use crate::node::Node;
 use crate::operator::{LinkView, NodeStatus};
 
 impl Node {
-    /// Whether this node is a voter in contact with a leader and may sign.
+    /// Whether this node is a voter in contact with a leader and may sign. A node with a full disk
+    /// is not ready while its leader has space, because it falls behind and fails reads. Once the
+    /// leader's disk is full too, the station commits no content and still serves revocations.
     pub fn is_ready(&self) -> bool {
         let status = self.station.get_status();
-        status.leader_node.is_some() && status.signing_blocked_reason.is_none()
+        status.leader_node.is_some()
+            && status.signing_blocked_reason.is_none()
+            && !self.station.get_consensus().is_full_behind_leader()
     }
 
     pub fn is_disk_full(&self, status: &NodeStatus) -> bool {
@@ -83,12 +87,21 @@ impl Node {
         views
     }
 
-    fn describe_link(&self, LinkStatus { link, is_connected, last_error }: LinkStatus) -> LinkView {
+    fn describe_link(
+        &self,
+        LinkStatus { link, is_connected, is_duplicated, last_error }: LinkStatus,
+    ) -> LinkView {
         let peer = match link {
             Link::Sibling(index) => format!("node {index}"),
             Link::Organization(organization) => self.get_organization_name(&organization),
             Link::Bulk(node) => node.to_string(),
         };
-        LinkView { peer, is_sibling: matches!(link, Link::Sibling(_)), is_connected, last_error }
+        LinkView {
+            peer,
+            is_sibling: matches!(link, Link::Sibling(_)),
+            is_connected,
+            is_duplicated,
+            last_error,
+        }
     }
 }

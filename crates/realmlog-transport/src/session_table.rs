@@ -20,6 +20,8 @@ use crate::transport::Shared;
 
 /// Two sessions that open within this time of each other count as a simultaneous dial.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(1);
+/// How long a sibling counts as duplicated after two of its processes last alternated on its link.
+const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(30);
 /// The bulk sessions that one organization may hold; a further one closes its oldest.
 const MAX_BULK_SESSIONS_PER_ORGANIZATION: usize = 32;
 
@@ -28,6 +30,8 @@ const MAX_BULK_SESSIONS_PER_ORGANIZATION: usize = 32;
 pub struct LinkStatus {
     pub link: Link,
     pub is_connected: bool,
+    /// Whether two processes have recently run as this sibling at once.
+    pub is_duplicated: bool,
     /// Why the latest attempt to connect failed.
     pub last_error: Option<String>,
 }
@@ -49,6 +53,9 @@ struct TableState {
 struct LinkState {
     /// The latest session, open or not. Inbound bulk sessions are never a link's session.
     session: Option<Session>,
+    /// The TLS key of the process that preceded the one of `session`. Only for siblings.
+    previous_tls_key: Option<Vec<u8>>,
+    duplicate_seen_at: Option<Instant>,
     is_maintained: bool,
     is_dialing: bool,
     /// The consecutive sessions that ended soon after they opened.
@@ -60,6 +67,22 @@ struct LinkState {
 impl LinkState {
     fn get_open_session(&self) -> Option<&Session> {
         self.session.as_ref().filter(|session| !session.is_closed())
+    }
+
+    fn is_duplicated(&self) -> bool {
+        self.duplicate_seen_at.is_some_and(|time| time.elapsed() < DUPLICATE_REPORT_DURATION)
+    }
+
+    /// A TLS key lasts as long as its process, so after a restart the former key never returns.
+    fn detect_duplicate(&mut self, new: &SessionInfo) {
+        let old_key = self.session.as_ref().map(|session| &session.info().tls_key);
+        let Some(old_key) = old_key.filter(|key| **key != new.tls_key) else { return };
+        if self.previous_tls_key.replace(old_key.clone()).as_ref() == Some(&new.tls_key) {
+            if !self.is_duplicated() {
+                tracing::error!(node = %new.peer, "two processes run as one node");
+            }
+            self.duplicate_seen_at = Some(Instant::now());
+        }
     }
 
     fn is_required(&self, shared: &Shared, link: Link) -> bool {
@@ -101,6 +124,7 @@ impl SessionTable {
         let describe = |(link, state): (&Link, &LinkState)| LinkStatus {
             link: *link,
             is_connected: state.get_open_session().is_some(),
+            is_duplicated: state.is_duplicated(),
             last_error: state.last_error.clone().filter(|_| state.get_open_session().is_none()),
         };
         required.map(describe).collect()
@@ -201,6 +225,9 @@ impl RegisteredSession {
             if let Some(old) = link_state.get_open_session() {
                 check_replacement(old.info(), info)?;
                 old.close_with_reason("replaced by a newer session");
+            }
+            if matches!(info.link, Link::Sibling(_)) {
+                link_state.detect_duplicate(info);
             }
             link_state.last_error = None;
             predecessor = link_state.session.replace(session.clone());

@@ -7,12 +7,13 @@ use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, stream};
 use realmlog_federation::RealmCondition;
-use realmlog_protocol::{KeyStanding, decode, encode, judge_key};
+use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_transport::{Channel, Frame, Link, NodeId, Priority, Session};
 
 use super::Severity::{Failure, Warning};
 use super::routes::NodeState;
 use super::{Finding, NodeStatus, Severity};
+use crate::expiry::{DAY_SECONDS, ExpiringGrant, WARNING_SECONDS};
 use crate::node::Node;
 
 pub(crate) const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
@@ -20,6 +21,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_PROBES: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
 const MIN_AVAILABLE_DISK_PERCENT: u64 = 10;
+const MAX_LISTED_GRANTS: usize = 10;
 
 pub(super) fn register_clock_handler(node: &Node) {
     let clock = node.clock.clone();
@@ -36,7 +38,10 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     let mut findings =
         vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
     findings.extend(check_station_time(&status));
+    findings.extend(check_duplicates(&status));
     findings.extend(check_root(&node));
+    findings.extend(check_certificate(&node));
+    findings.extend(check_grants(&node));
     findings.extend(check_files(&node));
     findings.extend(check_realms(&node));
     findings.extend(check_peers(&node).await);
@@ -98,6 +103,52 @@ fn check_station(node: &Node, status: &NodeStatus) -> Finding {
         Some(leader) => (Severity::Ok, format!("node {leader} leads {voter_count} voters")),
     };
     Finding::new("station", severity, message)
+}
+
+fn check_duplicates(status: &NodeStatus) -> impl Iterator<Item = Finding> {
+    status.links.iter().filter(|link| link.is_duplicated).map(|link| {
+        let message = format!(
+            "two processes run as {}; stop the one that is not at its published address",
+            link.peer
+        );
+        Finding::new("station", Failure, message)
+    })
+}
+
+fn check_certificate(node: &Node) -> Option<Finding> {
+    let (severity, message) = match node.read_certificate_remaining_seconds() {
+        Err(error) => (Failure, format!("{error:#}")),
+        Ok(0) => (Failure, "the certificate in tls.certificate_file has expired".to_owned()),
+        Ok(seconds) if seconds < WARNING_SECONDS => {
+            let duration = format_duration(seconds);
+            (Warning, format!("the certificate in tls.certificate_file expires in {duration}"))
+        }
+        Ok(_) => return None,
+    };
+    Some(Finding::new("tls", severity, message))
+}
+
+/// Reports administrators and people. Agents are left out, because many are meant to expire.
+fn check_grants(node: &Node) -> Vec<Finding> {
+    let describe_grant = |grant: ExpiringGrant| {
+        let holder = match grant.kind {
+            GrantKind::Administrator => "an administrator",
+            GrantKind::Person => "a person",
+            GrantKind::Agent => return None,
+        };
+        let duration = format_duration(grant.remaining_seconds);
+        Some(format!("the last grant of {holder}, {}, expires in {duration}", grant.id))
+    };
+    let mut messages = node.list_expiring_grants().into_iter().filter_map(describe_grant);
+    let mut listed = Vec::from_iter(messages.by_ref().take(MAX_LISTED_GRANTS));
+    if let unlisted_count @ 1.. = messages.count() {
+        listed.push(format!("{unlisted_count} more expire soon; run `realmlog grant list`"));
+    }
+    listed.into_iter().map(|message| Finding::new("grants", Warning, message)).collect()
+}
+
+fn format_duration(seconds: u64) -> String {
+    format!("{}d {}h {}m", seconds / DAY_SECONDS, seconds / 3600 % 24, seconds / 60 % 60)
 }
 
 fn check_station_time(status: &NodeStatus) -> Option<Finding> {

@@ -120,7 +120,7 @@ async fn get_readiness(State(node): NodeState) -> Result<&'static str, RouteErro
     require!(
         node.is_ready(),
         StationUnavailable,
-        "this node is not a voter in contact with a leader"
+        "this node is not a voter in contact with a leader, or its disk is full"
     );
     Ok("ready\n")
 }

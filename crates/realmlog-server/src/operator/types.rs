@@ -24,7 +24,7 @@ pub struct NodeStatus {
     pub organization_name: Option<String>,
     pub node_index: NodeIndex,
     pub process_id: u32,
-    /// Whether this node is a voter in contact with a leader.
+    /// Whether this node is a voter in contact with a leader, and has the disk space to follow it.
     pub is_ready: bool,
     pub is_leader: bool,
     /// This node's clock, in milliseconds since the Unix epoch.
@@ -48,6 +48,9 @@ pub struct LinkView {
     pub peer: String,
     pub is_sibling: bool,
     pub is_connected: bool,
+    /// Whether two processes run as this sibling.
+    #[serde(default)]
+    pub is_duplicated: bool,
     pub last_error: Option<String>,
 }
 
