@@ -1,7 +1,7 @@
 //! The transport handlers: decodes messages and requests, and dispatches them.
 
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::context::Context;
 use crate::error::Result;
 use crate::evidence::{Urgency, is_large_request};
+use crate::history::PageBudgets;
 use crate::intake::PushedData;
 use crate::token_bucket::TokenBucket;
 use crate::wire::{
@@ -27,12 +28,16 @@ const TASK_BUDGET_BYTES_PER_BULK_PEER: usize = 4 * TASK_BUDGET_BYTES_PER_LINK;
 const QUEUED_FRAME_OVERHEAD_BYTES: usize = 128;
 const MIN_TASK_BYTES: usize = 4 << 10;
 const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
+/// How long a history request waits for memory. It is below the caller's shortest timeout.
+const PAGE_BUDGET_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct InboundStreams {
     /// Per peer, every head up to this cursor is applied here or has a claim.
     cursors: Mutex<HashMap<Link, ChangeCursor>>,
     task_budgets: Mutex<HashMap<Link, Arc<Semaphore>>>,
+    /// Bounds unsent pages over all callers: every member of a wide realm may pull at once.
+    served_pages: PageBudgets,
     /// Limits the messages of a few bytes whose cost grows with the number of realms.
     listing_quotas: Mutex<HashMap<OrganizationId, TokenBucket<64, 4>>>,
 }
@@ -281,7 +286,17 @@ impl Context {
         let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {
             return responder.respond(&encode(&Response::Unavailable));
         };
+        let session = session.clone();
         self.spawn_task(async move {
+            let mut page_reservation = None;
+            if matches!(request, Request::History(_)) && caller != context.organization {
+                let budgets = &context.inbound.served_pages;
+                let reserve = budgets.reserve_bytes(caller, byte_count as u32, true);
+                match tokio::time::timeout(PAGE_BUDGET_TIMEOUT, reserve).await {
+                    Ok(reserved) => page_reservation = reserved,
+                    Err(_) => return responder.respond(&encode(&Response::Unavailable)),
+                }
+            }
             context.intake_queue.apply_received_copies().await;
             if let Request::Evidence(requests) = &request {
                 context.wait_for_naming_commit(&caller, requests).await;
@@ -292,6 +307,10 @@ impl Context {
             // Even short pages leave this thread: a restarted node asks for hundreds at once.
             responder.respond(&workers.run_job(byte_count > 0, serve).await);
             drop(reservation);
+            if page_reservation.is_some() {
+                // A session that closes has discarded the page.
+                let _ = session.wait_until_sent().await;
+            }
         });
     }
 

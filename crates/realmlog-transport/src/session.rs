@@ -60,6 +60,8 @@ struct SharedSession {
 struct SessionState {
     encoder: Encoder,
     flush_state: FlushState,
+    /// All bytes that the connection has taken from `encoder`.
+    drained_bytes: u64,
     pending_requests: HashMap<u64, ResponseSender>,
     liveness: Liveness,
 }
@@ -165,12 +167,25 @@ impl Session {
 
     /// Waits until fewer than `byte_count` bytes are queued, or none at all.
     pub async fn wait_until_queue_below(&self, byte_count: usize) -> Result<(), TransportError> {
+        self.wait_for_drain(|| self.queued_bytes() < byte_count.max(1)).await
+    }
+
+    /// Waits until the connection has taken as many bytes as are queued now, whatever is queued later.
+    pub async fn wait_until_sent(&self) -> Result<(), TransportError> {
+        let target_bytes = {
+            let state = self.0.state.lock();
+            state.drained_bytes + state.encoder.queued_bytes() as u64
+        };
+        self.wait_for_drain(|| self.0.state.lock().drained_bytes >= target_bytes).await
+    }
+
+    async fn wait_for_drain(&self, is_done: impl Fn() -> bool) -> Result<(), TransportError> {
         loop {
             let drained = self.0.queue_drained.notified();
             if self.is_closed() {
                 return Err(TransportError::SessionClosed);
             }
-            if self.queued_bytes() < byte_count.max(1) {
+            if is_done() {
                 return Ok(());
             }
             drained.await;
@@ -321,7 +336,9 @@ impl Session {
         if state.flush_state != FlushState::Flushing {
             return Ok(());
         }
+        let queued_bytes = state.encoder.queued_bytes();
         state.encoder.drain_chunks(output, byte_limit)?;
+        state.drained_bytes += (queued_bytes - state.encoder.queued_bytes()) as u64;
         if state.encoder.queued_bytes() == 0 {
             state.flush_state = FlushState::Empty;
         }

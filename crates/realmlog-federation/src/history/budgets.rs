@@ -1,7 +1,8 @@
 //! Bounds the memory of history pages in flight, without letting stalled sources block others.
 //!
 //! A page counts as its `max_bytes` until it arrives, and then as at most twice its size, which is
-//! about what it takes once decoded.
+//! about what it takes once decoded. A second instance counts the pages that this node serves, by
+//! caller, until they are sent.
 
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ const GUARANTEED_BYTES_PER_SOURCE: usize = MAX_PAGE_BYTES as usize;
 /// Threads that apply small pages. More would only contend for the store's lock.
 const MAX_SMALL_PAGE_WRITERS: usize = 2;
 
-pub(super) struct Reservation([OwnedSemaphorePermit; 2]);
+pub(crate) struct Reservation([OwnedSemaphorePermit; 2]);
 
 impl Reservation {
     /// Releases what a page of `byte_count` does not need.
@@ -77,7 +78,7 @@ impl PageBudgets {
     }
 
     /// Reserves `byte_count`. Without `may_wait` it returns `None` if the budget is in use.
-    pub(super) async fn reserve_bytes(
+    pub(crate) async fn reserve_bytes(
         &self,
         source: OrganizationId,
         byte_count: u32,

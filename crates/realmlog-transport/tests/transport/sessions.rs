@@ -1,6 +1,7 @@
 //! Ordering, requests, bounds and session events.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_transport::testing::TestNetwork;
@@ -44,7 +45,11 @@ async fn queue_is_bounded_while_the_receiver_is_paused() {
     }
     assert!(recorders[1].list_payloads().is_empty());
     session.send(CHANNEL.with_priority(Priority::High), b"urgent").unwrap();
+    let early_wait = tokio::time::timeout(Duration::from_millis(50), session.wait_until_sent());
+    assert!(early_wait.await.is_err(), "frames count as sent while the receiver is paused");
     receiver.set_reading_paused(false);
+    session.wait_until_sent().await.unwrap();
+    assert_eq!(session.queued_bytes(), 0);
     wait_until("all frames arrive", || recorders[1].list_payloads().len() == sent_count + 1).await;
     assert_ne!(recorders[1].list_payloads()[sent_count].len(), b"urgent".len());
 }
