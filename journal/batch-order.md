@@ -22,5 +22,9 @@ Answering only the one event would have made the SDK retry it alone, which is an
 That first fix failed 2 of 200 seeds, both during a transfer. The former station answered the refused event `unknown`, since the realm had moved, and its successors with receipts, so it was
 resent alone. A station now withholds the receipts of the events behind an `unknown` one that has a precondition.
 
+The independent check then saw one reordering in 45,333 batches without a transfer, while a station with a slow disk stalled for 2.3 s. The first guess, that a new leader searches the log
+before it has applied earlier terms, was wrong: a node counts as leader only after that. By reading, a leader that loses its quorum abandons its proposals and forgot their ids, yet it commits
+them if the quorum returns in the same term. The ids now stay until a later proposal is applied or another node leads. The cause is inferred; no test reproduces it.
+
 A forwarded message merges many requests. A new message type would fail at a 747dab0 peer, so the lengths travel as a last lookup item, which such a station refuses like any unknown realm.
 Both directions were run against that release: they work, with the old order. The lookups' cost was not measured.

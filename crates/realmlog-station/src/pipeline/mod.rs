@@ -85,11 +85,12 @@ pub(crate) async fn run_cycle(
     if is_long {
         node.transport.ticker().flush_sessions();
     }
-    let Sequence { proposal, byte_count, waiting } = sequence;
+    let Sequence { proposal, byte_count, mut waiting } = sequence;
     permit.shrink_to(byte_count);
     let result = node.replicate_encoded(proposal, Priority::Normal).await;
-    if let Ok(applied) = &result {
-        node.queue.record_apply(batch_bytes, applied.duration);
+    match &result {
+        Ok(applied) => node.queue.record_apply(batch_bytes, applied.duration),
+        Err(_) => std::mem::take(&mut waiting.undecided).release_once_decided(&node),
     }
     drop(permit);
     let job_node = node.clone();
