@@ -216,3 +216,9 @@ The first 180 of those 200 seeds had 3,256 faults and 667,000 committed events, 
 | 401117 | **Scenario.** A node found a flipped bit and left the voters just before `empty_voter` cut off another node, so it required commits without a majority | Scenarios that stop an intact node first replace disks with latent damage |
 | 400141 | **Rule.** The station accepts a redaction in the wrong circle if an edit is there too, since nothing else erases that edit | The rule exempts it |
 | 400226 | **Rule.** A station that has applied a redaction denies the body, so a lagging member rightly says `gone` | The rule allows `gone` for a redacted message |
+
+## A repeated forced recovery
+
+Seed 403122 failed on 65d3638. A forced recovery's seed lost power, and the command was repeated just as a partition healed. The two empty nodes joined the first lineage while the seed replaced it
+with a second, so the station had no leader, and the command asked for `--restored`. Nothing was lost. An empty replica now retires when a running sibling has a later generation. The race lasts
+milliseconds, so a unit test of the decision covers it and the seed does not reproduce it on demand.

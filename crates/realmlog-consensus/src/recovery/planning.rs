@@ -61,6 +61,9 @@ impl<'a> StationView<'a> {
         if let Some(leader) = self.find_leader() {
             return if self.is_excluded_by(leader) { Decision::Retire } else { Decision::Wait };
         }
+        if self.has_joined_replaced_lineage() {
+            return Decision::Retire;
+        }
         let is_running_voter =
             |id| self.reports.values().any(|report| !report.is_recovering && report.raft_id == id);
         if self
@@ -103,6 +106,17 @@ impl<'a> StationView<'a> {
             ));
         }
         None
+    }
+
+    /// A repeated recovery can replace a lineage while this node joins it. Its log is then empty,
+    /// and no leader will ever fill it.
+    fn has_joined_replaced_lineage(&self) -> bool {
+        let is_later = |report: &Report| {
+            !report.is_recovering && report.lineage.generation > self.own.lineage.generation
+        };
+        !self.own.is_recovering
+            && self.own.usable_last.is_none()
+            && self.reports.values().any(is_later)
     }
 
     fn find_leader(&self) -> Option<&Report> {
@@ -245,6 +259,17 @@ mod tests {
             let reports = (0..node_count).map(|index| (index, corrupt.clone())).collect();
             let view = StationView::new(0, &reports).unwrap();
             assert_eq!(view.decide(None, &[1, 2], true), expected, "{node_count} reports");
+        }
+    }
+
+    #[test]
+    fn empty_replica_retires_only_once_its_lineage_is_replaced() {
+        let build_report =
+            |generation| Report { lineage: Lineage { generation, nonce: 0 }, ..Report::default() };
+        for (seed_generation, expected) in [(2, Decision::Wait), (3, Decision::Retire)] {
+            let reports =
+                BTreeMap::from([(0, build_report(2)), (1, build_report(seed_generation))]);
+            assert_eq!(StationView::new(0, &reports).unwrap().decide(None, &[1], true), expected);
         }
     }
 }
