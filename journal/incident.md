@@ -45,4 +45,18 @@ The changes of the second row were not measured one by one, and the rows ran on 
 
 **The workload still fails**, in all three runs on the commit and delivery p99 outside the burst (483 to 872 ms against 300). From about second 30 commits stall for 0.5 to 1 s while half the cores are idle.
 The 180 nodes have written about 10 GB to one disk by then, which is where [write-back.md](write-back.md) found that disk's limit. That cause is inferred: the disk was not sampled.
-The full size was not run.
+
+## The full size
+
+72 server machines, one run each, with 36 and 45 cores of steal time.
+
+| Build | Delivery p99 | Catch-up | Largest node | Commit p99 |
+|---|---|---|---|---|
+| The second row above | 119 s | 181 s | 6,692 MiB | 0.9 s |
+| Plus one budget for the unsent pages of all callers | 52 s | 94 s | 1,960 MiB | 12.8 s |
+
+The live path is already near saturation in the burst, before the crash. Then all 300 members pull from the station's nodes, which sent 10 GB each, and 40% of the pages that were served
+were never received by a waiting request. Each caller had a memory limit, and the node had none.
+
+The budget bounds memory but does not remove the cause: a member asks other members only when the station fails, not when it is slow. Not tried: let a station serve a few members of a
+realm at a time, and refuse the rest, so that they pull from those.

@@ -53,6 +53,11 @@ made more work:
 | Shortened run, with feedback | 4,152 | 235 ms | 492 ms | 2,556 ms |
 | Full run, with feedback | 4,089 | 230 ms | 713 ms | 16,253 ms |
 
+## The full size
+
+On the same machines, `747dab0` reached 3,833 deliveries per CPU-second and the tick 4,539 and 4,070, against a target of 12,000. [performance.md](../docs/performance.md) has the runs.
+The gain is smaller than with 20 organizations, because fewer events share a socket write.
+
 ## What remains
 
 The profile is flat. The kernel takes 33% of server CPU. By stage, which overlaps with that: followers about 35%, Raft rounds 20%, sockets and TLS 17%, evidence 11%,
