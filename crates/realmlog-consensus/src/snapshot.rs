@@ -26,6 +26,8 @@ use crate::{ConsensusConfig, SnapshotFile, StateMachineError};
 const CHUNK_BYTES: u64 = 512 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+/// A transfer that sends no chunk for this long is abandoned. Its files may hold erased data.
+const ABANDONED_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// If leadership comes back this often, the other voters have damaged checkpoints too.
 const MAX_HANDOVERS_PER_TARGET: u32 = 2;
 
@@ -140,6 +142,8 @@ struct Receiver {
     raft: Raft,
     transfer_id: Option<u64>,
     paths: BTreeSet<PathBuf>,
+    /// Whether a chunk has arrived since the directory was last emptied.
+    has_files: bool,
 }
 
 /// Starts the task that executes incoming steps in order.
@@ -154,9 +158,21 @@ pub(crate) fn start_receiver(
         raft: raft.clone(),
         transfer_id: None,
         paths: BTreeSet::new(),
+        has_files: false,
     };
     tasks.spawn(async move {
-        while let Some(IncomingStep { requester, transfer_id, step }) = steps.recv().await {
+        loop {
+            let Ok(next) = tokio::time::timeout(ABANDONED_TRANSFER_TIMEOUT, steps.recv()).await
+            else {
+                // Before its first chunk, a transfer may wait for the sender's checkpoint.
+                if receiver.has_files
+                    && let Err(error) = receiver.discard_transfer().await
+                {
+                    tracing::warn!(%error, "cannot remove an abandoned snapshot");
+                }
+                continue;
+            };
+            let Some(IncomingStep { requester, transfer_id, step }) = next else { break };
             let result = receiver.execute_step(transfer_id, step).await;
             let response =
                 result.unwrap_or_else(|error| Response::SnapshotFailed(error.to_string()));
@@ -167,6 +183,15 @@ pub(crate) fn start_receiver(
 }
 
 impl Receiver {
+    async fn discard_transfer(&mut self) -> io::Result<()> {
+        self.transfer_id = None;
+        self.paths.clear();
+        let directory = get_incoming_directory(&self.replica.node.config);
+        run_blocking(move || remove_directory(&directory)).await?;
+        self.has_files = false;
+        Ok(())
+    }
+
     async fn execute_step(&mut self, transfer_id: u64, step: SnapshotStep) -> io::Result<Response> {
         let config = &self.replica.node.config;
         let (disk, directory) = (config.disk.clone(), get_incoming_directory(config));
@@ -174,12 +199,8 @@ impl Receiver {
         match step {
             SnapshotStep::Begin if is_current => {}
             SnapshotStep::Begin => {
-                self.transfer_id = None;
-                self.paths.clear();
-                run_blocking(move || {
-                    remove_directory(&directory).and_then(|()| std::fs::create_dir(&directory))
-                })
-                .await?;
+                self.discard_transfer().await?;
+                run_blocking(move || std::fs::create_dir(&directory)).await?;
                 self.transfer_id = Some(transfer_id);
             }
             _ if !is_current => {
@@ -190,6 +211,7 @@ impl Receiver {
             SnapshotStep::Chunk { relative_path, offset, content } => {
                 let path = resolve_path(&directory, &relative_path)?;
                 self.paths.insert(path.clone());
+                self.has_files = true;
                 run_blocking(move || write_chunk(&disk, &path, offset, &content)).await?;
             }
             SnapshotStep::Install { vote, metadata } => {
