@@ -222,3 +222,10 @@ The first 180 of those 200 seeds had 3,256 faults and 667,000 committed events, 
 Seed 403122 failed on 65d3638. A forced recovery's seed lost power, and the command was repeated just as a partition healed. The two empty nodes joined the first lineage while the seed replaced it
 with a second, so the station had no leader, and the command asked for `--restored`. Nothing was lost. An empty replica now retires when a running sibling has a later generation. The race lasts
 milliseconds, so a unit test of the decision covers it and the seed does not reproduce it on demand.
+
+Two more of those 200 seeds failed, both on narrow timing, and neither fix has a test of its own:
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 403060 | A snapshot's sender died during the transfer, and the target then led. `incoming/` kept 649 erased bodies | The target removes it after 30 s without a chunk |
+| 403103 | `node remove` reached a node 13 ms after its start. It listed no members yet, so it removed both siblings from the directory only, and the station lost its majority | Only a recovering node does that, and only for a node that is not connected |

@@ -141,8 +141,12 @@ pub(super) async fn remove_node(
     if !status.has_member(index) {
         check_node_exists(&node, index)?;
     }
-    // A node without a replica changes only the directory, from which a recovery takes its voters.
-    if !status.members.is_empty() {
+    // A node that has lost its replica removes an absent node only from the directory, from which a
+    // recovery takes its voters. A node that is merely starting lists no members either.
+    let is_directory_only = status.members.is_empty()
+        && status.recovery_reason.is_some()
+        && node.transport.get_session(Link::Sibling(index)).is_none();
+    if !is_directory_only {
         let result = consensus.remove_node(index).await;
         result
             .map_err(|error| reject!(StationUnavailable, "cannot remove node {index}: {error}"))?;
