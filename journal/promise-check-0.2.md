@@ -47,17 +47,18 @@ one organization loses every disk, and it recovers from a two-minute-old backup 
 | 303 | 663301f | 1 of all nodes, 3 partitions, packet loss, slow disks | 46 | 314,040 | 132,073 | 974,272 | 45,333 (15,645) | Over 30 s | 2 reorderings, 1 slow recovery |
 | 404 | 65d3638 | 1 of all nodes, 1 partition, 135 s of slow disks with more SIGTERMs | 39 | 374,680 | 148,464 | 1,242,499 | 52,982 (17,910) | 20.8 s | None |
 | 505 | 65d3638 | 2 of all nodes, 4 partitions | 55 | 342,384 | 141,546 | 1,029,357 | 48,890 (16,789) | 25.8 s | None |
+| 606 | 4f436f8 | 1 of all nodes, 3 partitions, 50 s of slow disks | 48 | 364,426 | 145,603 | 1,092,718 | 50,753 (17,391) | 19.5 s | None |
 
-The median rate was about 1,470 to 1,660 receipts/s in seeds 303 to 505. No run lost a confirmed event outside a private realm's restore, forked, answered from an older state or renewed a revoked agent.
+The median rate was about 1,470 to 1,700 receipts/s in seeds 303 to 606. No run lost a confirmed event outside a private realm's restore, forked, answered from an older state or renewed a revoked agent.
 
-| Finding | Evidence | State at 65d3638 |
+| Finding | Evidence | State |
 |---|---|---|
-| `before=` with the first cursor of a new generation got `invalid_cursor`, so a backward walk could not reach earlier history | Seeds 101 and 202, in every private realm that was probed at that cursor | Fixed in c5042da: all 177 such probes of new cursors passed. Seed 303 lacks the fix, and recovered too late to show the fault |
+| `before=` with the first cursor of a new generation got `invalid_cursor`, so a backward walk could not reach earlier history | Seeds 101 and 202, in every private realm that was probed at that cursor | Fixed in c5042da: all 177 probes of new cursors in seeds 404 and 505 passed. Seed 303 lacks the fix, and recovered too late to show the fault |
 | A put with a precondition committed after its successors, during a transfer | Seed 303, once | Not seen after 039b41f |
-| The same without a transfer: the node sent the batch again after a 2.3 s stall of the station | Seed 303, once | Not seen after 65d3638. It was too rare for two runs to prove the fix |
-| A recovering station calls an honest peer's response invalid (`duplicate_event`), and waits 10 to 22 s before it asks again | Seeds 303 and 404. The recoveries took 33 and 20 s, and the others 11 to 24 s | **Open.** It cost time and no data |
+| The same without a transfer: the node sent the batch again after a 2.3 s stall of the station | Seed 303, once | Not seen after 65d3638. It was too rare for three runs to prove the fix |
+| A recovering station calls an honest peer's response invalid (`duplicate_event`), and waits 10 to 22 s before it asks again | Seeds 303 and 404. The recoveries took 33 and 20 s, and the others 11 to 24 s | **Open** at 65d3638, and not seen in seeds 505 and 606. It cost time and no data |
 | One corrupt node that starts while it is cut off from two intact siblings logs that the station needs a forced recovery | Seed 101. It joined by itself after the heal | Not tested again |
-| During a key rotation, submissions ended as `unknown` with `invalid_certificate` | 9 in seed 404. One more, in seed 505, was not examined | Allowed, since the client repeats them |
+| During a key rotation, submissions ended as `unknown` with `invalid_certificate` | 9 in seed 404. The 32 more in seeds 505 and 606 were not examined | Allowed, since the client repeats them |
 
 ## A rule that was wrong
 
