@@ -164,7 +164,12 @@ impl Consensus {
                 status.raft_id = report.raft_id;
                 status.last_log_index = get_index_or_zero(report.usable_last);
             }
-            Phase::Running(running) => add_replica_status(&mut status, &running),
+            Phase::Running(running) => {
+                add_replica_status(&mut status, &running);
+                // A snapshot is applied, with its members, before the log is moved to its end.
+                let applied_index = get_index_or_zero(node.machine.get_applied().last);
+                status.last_log_index = status.last_log_index.max(applied_index);
+            }
         }
         status
     }
