@@ -231,4 +231,4 @@ Two more of those 200 seeds failed, both on narrow timing, and neither fix has a
 | 403103 | `node remove` reached a node 13 ms after its start. It listed no members yet, so it removed both siblings from the directory only, and the station lost its majority | Only a recovering node does that, and only for a node that is not connected |
 
 On 4f436f8, 199 of seeds 404001 to 404200 passed. Seed 404163 reported `removed_node_votes`, although no removed node voted: a node that was installing a snapshot gave a status with the snapshot's members,
-`applied_index` 646 and `last_log_index` 632, from which the rule dated the removal too early. The status now never has a log end below its applied index. The rule is unchanged, and no seeds were run after that.
+`applied_index` 646 and `last_log_index` 632, from which the rule dated the removal too early. The status now never has a log end below its applied index. The rule is unchanged. On d19adf6, seeds 405001 to 405200 all passed.
