@@ -31,3 +31,30 @@ HAProxy holds each piece of a chunked response for 200 ms: 150 subscriptions ope
 ## Fork
 
 Giving a child its own sockets is not enough. It also inherits queued writes, which it would sign a second time, and an event loop that reads the parent's sockets. So the child gets an error, and an at-fork hook points the inherited descriptors at an unconnected socket.
+
+## Commands that share a home directory
+
+The remembered versions were per credential, so a late worker used the version of its successor's claim and overwrote that result. Two scripts that each read and wrote a counter lost updates in the same way.
+
+| Option | Verdict |
+|---|---|
+| Identify a worker by its parent process | Rejected. A pipeline inside `$(...)` has another parent, and threads of one program have the same. |
+| Forget an unfinished read or claim after some time | Rejected. A paused worker would then get a wrong result. |
+| Always demand `--expect` | Safe, but breaks the plain `claim`, `put` of a single worker. |
+| Count unfinished reads and claims, refuse once an outdated one may exist, and offer `--worker` | Chosen. A test runs every interleaving of 12 steps of three workers. |
+
+The cost: without a name, `get`, `get`, `put`, `get`, `put` is refused, because two workers produce the same commands.
+
+## What the server can enforce of an invitation
+
+No event opens more than the circle that it names: `member.add` in a nested circle is refused with `not_parent_member`, on every server. The leak came from the 0.1 command, which sent a separate `member.add` for each ancestor first. That request has the same bytes as a deliberate `member add`, and comes before anything that names the nested circle. Refusing it would need a mark of consent that only new clients send, and would break every earlier program that adds a reader. Refusing a batch with both additions would catch no released client. So the content check stays in `invite`.
+
+## A frozen node behind one endpoint
+
+The health check compared endpoints, so it did nothing with one. Six probes of that endpoint now compete with each other. They cannot tell whether the slow request is on the frozen node, so each repetition waits longer before it is checked. Sending a second copy of every slow request was rejected: it doubles the load of an overloaded node.
+
+## Console links and offboarded holds
+
+Letting a token outlive its grant while the agent is renewed would give a leaked old key 24 hours of reading. The command therefore hands new tokens to the page, through the node.
+
+A rule that voids the holds of former members needs a new rules version, which 0.1 members cannot follow. Offboarding instead writes each held value back in the holder's name. Its temporary key can now read, which the enrolling administrator could always arrange with `person rotate-key`.

@@ -1,10 +1,11 @@
 """Faulty links between a client and its node."""
 
+import itertools
 import socket
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 
 SLOW_LINK_BYTES_PER_SECOND = 2_000_000
@@ -29,13 +30,21 @@ def copy_stream(
         target.shutdown(socket.SHUT_WR)
 
 
-@contextmanager
-def run_slow_link(upstream_url: str) -> Iterator[str]:
+def run_slow_link(upstream_url: str) -> AbstractContextManager[str]:
     """Yield a URL whose connections share one slow link towards the node."""
-    link, address = threading.Lock(), ("127.0.0.1", int(upstream_url.rpartition(":")[2]))
+    return run_forwarder(lambda: upstream_url, threading.Lock())
 
+
+def run_balancer(upstream_urls: list[str]) -> AbstractContextManager[str]:
+    """Yield a URL whose connections go to each of `upstream_urls` in turn."""
+    return run_forwarder(itertools.cycle(upstream_urls).__next__, None)
+
+
+@contextmanager
+def run_forwarder(select_url: Callable[[], str], link: "threading.Lock | None") -> Iterator[str]:
     class Handler(BaseRequestHandler):
         def handle(self) -> None:
+            address = ("127.0.0.1", int(select_url().rpartition(":")[2]))
             with socket.create_connection(address) as upstream:
                 arguments = (self.request, upstream, link)
                 threading.Thread(target=copy_stream, args=arguments, daemon=True).start()

@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from links import run_hung_node, run_slow_link
+from links import run_balancer, run_hung_node, run_slow_link
 from proxies import run_proxy
 from runner import ADAPTER_COMMANDS, DIRECTORY, Adapter, CaseRun, Fields, list_endpoints
 
@@ -30,6 +30,9 @@ def test_case(
         endpoints = list_endpoints("alpha")
         if proxy == "hung-node":
             endpoints = [stack.enter_context(run_hung_node()), *endpoints]
+        elif proxy == "balanced-hung-node":
+            upstream_urls = [stack.enter_context(run_hung_node()), endpoints[0], endpoints[0]]
+            endpoints = [stack.enter_context(run_balancer(upstream_urls))]
         elif proxy == "slow-link":
             endpoints = [stack.enter_context(run_slow_link(endpoints[0]))]
         elif proxy != "direct":

@@ -4,13 +4,17 @@
 // node, so one stream per tab would block every request from the sixth tab on.
 
 const TOKEN_KEY = "realmlog-token";
+const SECRET_KEY = "realmlog-link-secret";
 const REQUEST_TIMEOUT_MS = 8000;
+const RENEWAL_INTERVAL_MS = 1000;
+const MAX_RENEWAL_ATTEMPTS = 12;
 
 /** Moves a token from the URL fragment to session storage. Returns whether there is a token. */
 export function loadToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    sessionStorage.setItem(TOKEN_KEY, token);
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  if (fragment.get("token")) {
+    sessionStorage.setItem(TOKEN_KEY, fragment.get("token"));
+    sessionStorage.setItem(SECRET_KEY, fragment.get("secret") ?? "");
     history.replaceState(null, "", location.pathname);
   }
   return sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -18,16 +22,36 @@ export function loadToken() {
 
 export function removeToken() {
   sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.removeItem(SECRET_KEY);
+}
+
+/** Takes the next token from the command that printed the link. Returns whether there was one. */
+export async function renewToken() {
+  const secret = sessionStorage.getItem(SECRET_KEY);
+  const request = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ secret }) };
+  for (let attempt = 0; secret && attempt < MAX_RENEWAL_ATTEMPTS; attempt++) {
+    const { token } = await fetchJson("console/latest-token", request).catch(() => ({}));
+    if (token && token !== sessionStorage.getItem(TOKEN_KEY)) {
+      sessionStorage.setItem(TOKEN_KEY, token);
+      return true;
+    }
+    await sleep(RENEWAL_INTERVAL_MS);
+  }
+  return false;
 }
 
 /** Leaves out the parameters of `query` that are null or undefined. An API error has a `code`. */
-export async function getJson(path, query = {}) {
+export function getJson(path, query = {}) {
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
   const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
+  return fetchJson(`${path}?${parameters}`, { headers });
+}
+
+async function fetchJson(path, request) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   let response, body;
   try {
-    response = await fetch(`/v1/${path}?${parameters}`, { headers, signal });
+    response = await fetch(`/v1/${path}`, { ...request, signal });
     body = await response.json();
   } catch (cause) {
     throw new Error("The node does not answer.", { cause });

@@ -50,8 +50,8 @@ export function formatRemainingLife(expiresAt) {
   return `${Math.floor(seconds / length)} ${unit} left`;
 }
 
-export function formatScope(scope) {
-  const limits = Object.entries(scope).filter(([, items]) => items !== "any");
+export function formatScope({ realms, circles, actions }) {
+  const limits = Object.entries({ realms, circles, actions }).filter(([, items]) => items !== "any");
   const formatLimit = ([kind, { length }]) =>
     `${length} ${length === 1 ? kind.slice(0, -1) : kind}`;
   return limits.map(formatLimit).join(", ") || "any scope";

@@ -47,7 +47,7 @@ export function showChain({ event, chain }) {
   const describeLink = (view) => {
     const { id, name, grant } = view;
     const subject = { person: grant.person, agent: grant.agent }[grant.kind] ?? id;
-    const detail = `${formatScope(grant.scope)} · ${describeLife(view)}`;
+    const detail = `${formatScope(view.effective_scope)} · ${describeLife(view)}`;
     return [`${grant.kind} ${formatName(name, subject)}`, detail, view.is_revoked];
   };
   const labels = [

@@ -1,6 +1,6 @@
 // Signs in and refreshes the panels.
 
-import { getJson, loadToken, removeToken, sleep } from "./api.js";
+import { getJson, loadToken, removeToken, renewToken, sleep } from "./api.js";
 import { getElement } from "./dom.js";
 import { formatName, formatTime } from "./format.js";
 import { refreshDenials, refreshGrants } from "./grants.js";
@@ -64,6 +64,11 @@ async function refreshUntilSignedOut() {
     try {
       if (!document.hidden) await refreshPanels();
     } catch (error) {
+      if (error.code === "grant_expired") {
+        clearTimeout(timer);
+        showOutdatedPage("The page waits for the renewal of its key.");
+        if (await renewToken()) continue;
+      }
       if (error.code in SIGN_OUT_MESSAGES) return SIGN_OUT_MESSAGES[error.code];
       showOutdatedPage(error.code ? `The node cannot answer: ${error.message}.` : error.message);
     } finally {

@@ -1,16 +1,18 @@
 //! The control realm: grants and revocations.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use axum::{Extension, Json};
 use bytes::Bytes;
+use foldhash::HashMap;
 use realmlog_client::{
-    ControlCommit, ControlOutcome, ControlSubmission, GrantPage, GrantQuery, GrantView,
-    MAX_NAME_BYTES, RevocationDelivery,
+    ControlCommit, ControlOutcome, ControlSubmission, EffectiveScope, GrantPage, GrantQuery,
+    GrantView, MAX_NAME_BYTES, RevocationDelivery,
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
-    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, Hash, Rejection,
+    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, Hash, Rejection, Scope,
     SignedControlEvent, StationIdentity, Timestamp, VerifyingKey, require,
 };
 use realmlog_station::ClientId;
@@ -177,13 +179,39 @@ async fn list_grants(
         (get_basis(control), select_grants(control, &reader, &query, time, limit))
     });
     let next = grants.last().map(|(id, ..)| *id).filter(|_| grants.len() == limit);
-    let grants =
-        grants.into_iter().map(|(id, grant, expiry)| state.build_grant_view(id, grant, expiry));
+    let mut issuer_scopes = HashMap::default();
+    let grants = grants.into_iter().map(|(id, grant, expiry)| {
+        let scopes = match issuer_scopes.entry(grant.parent) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(list_chain_scopes(&state, grant.parent)?),
+        };
+        let scope = EffectiveScope::from_chain([&grant.scope].into_iter().chain(&*scopes));
+        state.build_grant_view(id, grant, expiry, scope)
+    });
     Ok(Json(GrantPage {
         commit_number: basis.commit_number,
         grants: grants.collect::<Result<_>>()?,
         next,
     }))
+}
+
+/// Returns the scopes of `first_id` and of the grants above it.
+fn list_chain_scopes(state: &ApiState, first_id: Option<GrantId>) -> Result<Vec<Scope>> {
+    let (mut scopes, mut next_id) = (Vec::new(), first_id);
+    state.station.read_control_state(|control| {
+        while let Some(live) = next_id.and_then(|id| control.get_grant(&id)) {
+            scopes.push(live.grant.scope.clone());
+            next_id = live.grant.parent;
+        }
+    });
+    // A person outlives the administrator who enrolled them, whose scope still applies.
+    if let Some(id) = next_id
+        && let Some(evidence_id) = state.station.find_credential_id(&id)?
+    {
+        let bundle = state.station.resolve_bundle(&evidence_id)?;
+        scopes.extend(bundle.list_links().map(|link| link.grant.scope.clone()));
+    }
+    Ok(scopes)
 }
 
 fn select_grants(

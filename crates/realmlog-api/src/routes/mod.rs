@@ -2,6 +2,7 @@
 
 mod audit;
 mod console;
+mod console_tokens;
 mod control;
 mod enrolment;
 mod events;
@@ -46,6 +47,7 @@ struct Document;
 pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router {
     let (router, document) = Routes::with_openapi(Document::openapi())
         .merge(audit::list_routes())
+        .merge(console_tokens::list_routes())
         .merge(control::list_routes())
         .merge(enrolment::list_routes())
         .merge(events::list_routes())

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use realmlog_client::{Author, GrantView};
+use realmlog_client::{Author, EffectiveScope, GrantView};
 use realmlog_core::VerifiedBundle;
 use realmlog_protocol::{
     EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Timestamp,
@@ -65,12 +65,14 @@ impl ApiState {
         id: GrantId,
         grant: Grant,
         expires_at: Option<Timestamp>,
+        effective_scope: EffectiveScope,
     ) -> Result<GrantView> {
         Ok(GrantView {
             id,
             name: self.find_subject_name(&grant)?,
             grant,
             expires_at,
+            effective_scope: Some(effective_scope),
             is_revoked: false,
         })
     }
@@ -83,7 +85,8 @@ impl ApiState {
 
     pub(crate) fn build_link_view(&self, link: &VerifiedBundle) -> Result<GrantView> {
         let expiry = Grant::find_chain_expiry(link.list_links().map(|link| &link.grant));
-        let view = self.build_grant_view(link.grant_id, link.grant.clone(), expiry)?;
+        let scope = EffectiveScope::from_chain(link.list_links().map(|link| &link.grant.scope));
+        let view = self.build_grant_view(link.grant_id, link.grant.clone(), expiry, scope)?;
         Ok(GrantView { is_revoked: self.station.is_known_revoked(link)?, ..view })
     }
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use http::HeaderValue;
 use realmlog_protocol::{ErrorCode, Timestamp};
 
-use crate::{Client, Credential, Result, get_current_time, get_time_after};
+use crate::transport::Request;
+use crate::{Client, ConsoleLink, Credential, Result, get_current_time, get_time_after};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,6 +80,13 @@ impl Signer {
     }
 }
 
+fn create_authorization(credential: &Credential, lifetime: Duration) -> HeaderValue {
+    let header = format!("Bearer {}", credential.create_read_token(lifetime));
+    let mut header = HeaderValue::try_from(header).expect("base64 is a valid header value");
+    header.set_sensitive(true);
+    header
+}
+
 /// Returns whether `code` says that a grant of the signer's chain has ended.
 pub(super) fn is_grant_error(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::GrantExpired | ErrorCode::GrantRevoked | ErrorCode::UnknownGrant)
@@ -105,16 +113,25 @@ impl Client {
         signer.replace_credential(credential);
     }
 
+    /// Gives the node a token of the current credential for the console page of `link`.
+    pub async fn store_console_token(
+        &self,
+        link: ConsoleLink,
+        expires_at: Timestamp,
+    ) -> Result<()> {
+        let lifetime = Duration::from_millis(expires_at.saturating_sub(get_current_time()));
+        let authorization = Some(create_authorization(&self.reload_credential(), lifetime));
+        let request = Request { authorization, ..Request::post_json("/v1/console/tokens", &link) };
+        self.connection.fetch_json::<ConsoleLink>(&request).await.map(drop)
+    }
+
     pub(crate) fn get_authorization(&self) -> HeaderValue {
         let mut signer = self.signer.lock();
         signer.get_credential();
         let Signer { credential, token, .. } = &mut *signer;
         token.take_if(|(_, renewal_time)| get_current_time() >= *renewal_time);
         let create_token = || {
-            let header = format!("Bearer {}", credential.create_read_token(TOKEN_LIFETIME));
-            let mut header = HeaderValue::try_from(header).expect("base64 is a valid header value");
-            header.set_sensitive(true);
-            (header, get_time_after(TOKEN_LIFETIME / 2))
+            (create_authorization(credential, TOKEN_LIFETIME), get_time_after(TOKEN_LIFETIME / 2))
         };
         token.get_or_insert_with(create_token).0.clone()
     }

@@ -2,13 +2,14 @@
 //!
 //! A request can be slow because of its realm's station or the client's link. So a silent node and
 //! the others are all asked for `/v1/node` on new connections, and it is hung only if it loses by far.
+//! A single endpoint may be a load balancer: it is asked several times, and competes with itself.
 
-use std::future::pending;
 use std::io;
 use std::time::Duration;
 
-use futures::future::select_ok;
-use tokio::time::{Instant, sleep, timeout};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::node::Node;
 
@@ -18,6 +19,9 @@ pub(super) const SUSPICION_DELAY: Duration = Duration::from_millis(250);
 const LATENCY_FACTOR: u32 = 3;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The probes of a single endpoint. In a rotation over 2, 3 or 5 nodes they reach each, and the
+/// next request reaches another node than the last.
+const BALANCER_PROBE_COUNT: usize = 6;
 
 /// The latest check of a node.
 #[derive(Clone, Copy)]
@@ -32,10 +36,11 @@ pub(super) async fn wait_until_hung(
     index: usize,
     start_time: Instant,
 ) -> io::Error {
-    if nodes.len() == 1 {
-        return pending().await;
-    }
     let node = &nodes[index];
+    // Behind a balancer the hung node may not be this request's, so each repetition gets longer.
+    if nodes.len() == 1 {
+        sleep(SUSPICION_DELAY * node.count_unanswered_attempts().pow(2)).await;
+    }
     loop {
         // Requests share one check, and sleep while they hold the lock.
         let mut verdict = node.verdict.lock().await;
@@ -59,18 +64,29 @@ pub(super) async fn wait_until_hung(
 }
 
 async fn is_hung(nodes: &[Node], index: usize) -> bool {
-    let (node, start_time) = (&nodes[index], Instant::now());
-    let others = nodes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
-    let wait_for_other = async {
-        if select_ok(others.map(|(_, other)| Box::pin(other.send_probe()))).await.is_err() {
-            return pending().await;
-        }
-        sleep(start_time.elapsed() * LATENCY_FACTOR + SUSPICION_DELAY).await;
-    };
-    tokio::select! {
-        biased;
+    let (node, start_time, is_single) = (&nodes[index], Instant::now(), nodes.len() == 1);
+    let indexes =
+        if is_single { vec![index; BALANCER_PROBE_COUNT] } else { (0..nodes.len()).collect() };
+    let mut own_count = indexes.iter().filter(|other_index| **other_index == index).count();
+    let send_probe =
+        async |other_index: usize| (other_index == index, nodes[other_index].send_probe().await);
+    let mut probes = FuturesUnordered::from_iter(indexes.into_iter().map(send_probe));
+    let mut deadline = None;
+    while own_count > 0 {
+        let result = match deadline {
+            Some(deadline) => timeout_at(deadline, probes.next()).await.ok().flatten(),
+            None => probes.next().await,
+        };
+        let Some((is_own, result)) = result else {
+            return node.measure_silence() > start_time.elapsed();
+        };
         // A refused connection says nothing about the open ones, which end by themselves.
-        _ = node.send_probe() => false,
-        () = wait_for_other => node.measure_silence() > start_time.elapsed(),
+        own_count -= usize::from(is_own);
+        if result.is_ok() {
+            deadline.get_or_insert(
+                Instant::now() + start_time.elapsed() * LATENCY_FACTOR + SUSPICION_DELAY,
+            );
+        }
     }
+    false
 }

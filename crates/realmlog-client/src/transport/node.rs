@@ -1,6 +1,7 @@
 //! One endpoint: its connections, and one attempt on them.
 
 use std::io;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +25,8 @@ pub(super) struct Node {
     pipeline: PipelineSlot,
     last_response_time: Mutex<Instant>,
     last_reset_time: Mutex<Instant>,
+    /// How often the connections have been discarded since the last response.
+    reset_count: AtomicU8,
 }
 
 impl Node {
@@ -36,11 +39,17 @@ impl Node {
             verdict: Default::default(),
             last_response_time: Mutex::new(Instant::now()),
             last_reset_time: Mutex::new(Instant::now()),
+            reset_count: AtomicU8::new(0),
         }
     }
 
     pub fn record_response(&self) {
         *self.last_response_time.lock() = Instant::now();
+        self.reset_count.store(0, Ordering::Relaxed);
+    }
+
+    pub fn count_unanswered_attempts(&self) -> u32 {
+        self.reset_count.load(Ordering::Relaxed).into()
     }
 
     pub fn measure_silence(&self) -> Duration {
@@ -53,6 +62,7 @@ impl Node {
         let mut last_reset_time = self.last_reset_time.lock();
         if (*self.last_response_time.lock()).max(*last_reset_time) <= start_time {
             *last_reset_time = Instant::now();
+            self.reset_count.fetch_add(1, Ordering::Relaxed);
             self.pool.discard_connections();
             self.pipeline.discard_connection();
         }

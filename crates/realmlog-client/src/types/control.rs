@@ -170,6 +170,10 @@ pub struct GrantView {
     /// When the grant stops working: the earliest expiry from the person down to it.
     #[schema(value_type = Option<u64>)]
     pub expires_at: Option<Timestamp>,
+    /// What the grant allows together with the grants above it: the fields of a scope, and
+    /// `within_circles`, further lists that a circle must match. Nodes of version 0.1 omit it.
+    #[schema(value_type = Option<Object>)]
+    pub effective_scope: Option<super::EffectiveScope>,
     /// Whether the grant, or one that it depends on, is known to be revoked.
     #[serde(default)]
     pub is_revoked: bool,

@@ -1,6 +1,8 @@
 //! The requests, responses and limits of the HTTP API. The server uses the same types.
 
+mod console;
 mod control;
+mod effective_scope;
 pub(crate) mod encoding;
 mod enrolment;
 mod events;
@@ -11,7 +13,9 @@ mod submissions;
 
 use std::time::Duration;
 
+pub use console::*;
 pub use control::*;
+pub use effective_scope::*;
 pub use encoding::Content;
 pub use enrolment::*;
 pub use events::*;

@@ -8,8 +8,8 @@ use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
 use realmlog_client::files::save_bundle;
 use realmlog_client::{
-    Client, ClientError, ControlCommit, Credential, GrantQuery, GrantRequest, GrantView,
-    select_by_name,
+    Client, ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest,
+    GrantView, select_by_name,
 };
 use realmlog_protocol::{
     CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
@@ -407,31 +407,38 @@ pub async fn revoke_grants(
 }
 
 pub fn format_grants(grants: &[GrantView]) -> String {
-    let rows = grants.iter().map(|GrantView { id, name, grant, expires_at, is_revoked }| {
-        let kind = format!("{:?}", grant.kind).to_lowercase();
-        [
-            name.clone().unwrap_or_default(),
-            kind,
-            shorten_id(id),
-            if *is_revoked {
-                "revoked".to_owned()
-            } else {
-                format_expiry(expires_at.or(grant.expires_at))
-            },
-            format_scope(&grant.scope),
-        ]
-    });
+    let rows = grants.iter().map(
+        |GrantView { id, name, grant, expires_at, effective_scope, is_revoked }| {
+            let kind = format!("{:?}", grant.kind).to_lowercase();
+            [
+                name.clone().unwrap_or_default(),
+                kind,
+                shorten_id(id),
+                if *is_revoked {
+                    "revoked".to_owned()
+                } else {
+                    format_expiry(expires_at.or(grant.expires_at))
+                },
+                format_scope(
+                    &effective_scope
+                        .clone()
+                        .unwrap_or_else(|| EffectiveScope::from_chain([&grant.scope])),
+                ),
+            ]
+        },
+    );
     format_table(["NAME", "KIND", "GRANT", "EXPIRES", "SCOPE"], rows)
 }
 
-fn format_scope(scope: &Scope) -> String {
+fn format_scope(EffectiveScope { scope, within_circles }: &EffectiveScope) -> String {
     fn format_selection<T>(
         label: &str,
         selection: &Selection<T>,
         format_item: impl Fn(&T) -> String,
     ) -> Option<String> {
         let Selection::Only(items) = selection else { return None };
-        Some(format!("{label}={}", Vec::from_iter(items.iter().map(format_item)).join(",")))
+        let text = Vec::from_iter(items.iter().map(format_item)).join(",");
+        Some(format!("{label}={}", if items.is_empty() { "none" } else { &text }))
     }
     let format_circle = |item: &CircleScope| {
         shorten_id(item.circle) + if item.include_descendants { "/*" } else { "" }
@@ -441,8 +448,11 @@ fn format_scope(scope: &Scope) -> String {
         format_selection("circles", &scope.circles, format_circle),
         format_selection("actions", &scope.actions, Permission::to_string),
     ];
+    let format_outer_limit =
+        |items: &Vec<_>| format_selection("within", &Selection::Only(items.clone()), format_circle);
     limits
         .into_iter()
+        .chain(within_circles.iter().map(format_outer_limit))
         .flatten()
         .reduce(|left, right| format!("{left} {right}"))
         .unwrap_or_else(|| "any".to_owned())

@@ -2,11 +2,13 @@
 
 mod circle;
 pub mod completions;
+mod console;
 mod context;
 mod enrolment;
 mod events;
 mod explain;
 mod grant;
+mod holds;
 mod identity;
 mod input;
 mod key;
@@ -18,6 +20,7 @@ mod person;
 mod realm;
 mod record;
 mod record_access;
+mod seen_version;
 mod seen_versions;
 mod session;
 mod status;
@@ -69,7 +72,7 @@ pub enum Command {
     /// Serve the Model Context Protocol on standard input and output, as an agent
     Mcp(Single<mcp::Arguments>),
     /// Print a sign-in link for the web console
-    Console(Single<identity::ConsoleArguments>),
+    Console(Single<console::Arguments>),
 }
 
 #[derive(Args)]
@@ -118,7 +121,7 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         Command::Context(group) => context::run(group.command, &open(group.session)),
         Command::Mcp(single) => mcp::run(single.arguments, &open(single.session)).await,
         Command::Console(single) => {
-            identity::print_console_link(single.arguments, &open(single.session)).await
+            console::print_link(single.arguments, &open(single.session)).await
         }
     }
 }

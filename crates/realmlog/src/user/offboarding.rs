@@ -1,7 +1,7 @@
 //! `realmlog person offboard`.
 //!
 //! Only a person or a realm's admin can end a membership. The command therefore binds a temporary
-//! key to the person, which exists only in memory and cannot read, and leaves each realm with it.
+//! key to the person, which exists only in memory, and releases their holds and leaves each realm with it.
 
 use std::fs;
 use std::path::PathBuf;
@@ -21,12 +21,18 @@ use serde_json::json;
 
 use super::Session;
 use super::grant::{load_root_key, revoke_grants, submit_grant};
+use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
 use crate::output::create_progress_bar;
 
 const TEMPORARY_KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
-const TEMPORARY_KEY_ACTIONS: [Permission; 3] =
-    [Permission::MemberAdd, Permission::MemberSetRole, Permission::MemberLeave];
+const TEMPORARY_KEY_ACTIONS: [Permission; 5] = [
+    Permission::Read,
+    Permission::RecordPut,
+    Permission::MemberAdd,
+    Permission::MemberSetRole,
+    Permission::MemberLeave,
+];
 const MAX_CONCURRENT_REALMS: usize = 64;
 
 #[derive(Args)]
@@ -36,7 +42,7 @@ pub struct Arguments {
     /// Also wait until the other organizations' stations have stored the revocation
     #[arg(long)]
     wait: bool,
-    /// Only revoke the keys, so that `person rotate-key` can later restore all access
+    /// Only revoke the keys and release the holds, so that `person rotate-key` can later restore all access
     #[arg(long, conflicts_with = "new_owner")]
     keep_memberships: bool,
     /// Make this person an owner of each realm that would otherwise have none
@@ -47,12 +53,20 @@ pub struct Arguments {
     root_key: Option<PathBuf>,
 }
 
+#[derive(Clone, Copy)]
+struct RealmPlan {
+    new_owner: Option<Identity>,
+    keep_memberships: bool,
+}
+
 /// The result of leaving one realm.
 #[derive(Serialize)]
 struct RealmOutcome {
     realm: RealmId,
-    /// Why the person is still a member.
+    /// Why the person is still a member, or may have further holds.
     error: Option<Rejection>,
+    #[serde(flatten)]
+    holds: HoldReport,
 }
 
 /// Succeeds once the keys are revoked. The output names the memberships that remain.
@@ -83,17 +97,17 @@ pub async fn offboard_person(
 
     let (key, mut is_complete) = (SigningKey::generate(), false);
     match create_renewal(client, grant, key.public_key(), root_key.as_ref()) {
-        _ if arguments.keep_memberships => {}
         Err(_) => report.lines.push(
-            "memberships remain: leaving realms needs --root-key, or the administrator who enrolled the person".to_owned(),
+            "memberships and holds remain: ending them needs --root-key, or the administrator who enrolled the person".to_owned(),
         ),
         Ok(request) => {
-            let outcomes = leave_realms(request, key, new_owner, root_key.as_ref(), session).await;
+            let plan = RealmPlan { new_owner, keep_memberships: arguments.keep_memberships };
+            let outcomes = offboard_realms(request, key, plan, root_key.as_ref(), session).await;
             let outcomes = outcomes.with_context(|| {
                 format!("the keys are revoked; {}", format_repetition_hint(grant.person))
             })?;
-            is_complete = outcomes.iter().all(|outcome| outcome.error.is_none());
-            report.lines.extend(outcomes.iter().map(format_outcome));
+            is_complete = !plan.keep_memberships && outcomes.iter().all(|outcome| outcome.error.is_none());
+            report.lines.extend(outcomes.iter().flat_map(|outcome| format_outcome(outcome, plan)));
             report.value["realms"] = json!(outcomes);
         }
     }
@@ -122,25 +136,37 @@ fn get_pending_path(person: PersonId) -> Result<PathBuf> {
     Ok(get_home_directory()?.join(format!("offboarding/{person}.json")))
 }
 
-/// Grants `key` as `request`, leaves every open realm with it and revokes it.
-async fn leave_realms(
+/// Grants `key` as `request`, carries out `plan` in every open realm with it and revokes it.
+async fn offboard_realms(
     request: GrantRequest,
     key: SigningKey,
-    new_owner: Option<Identity>,
+    plan: RealmPlan,
     root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<Vec<RealmOutcome>> {
     let scope = Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY };
     let mut request = request.with_scope(scope).with_lifetime(TEMPORARY_KEY_LIFETIME);
-    request.terms.delegation_depth = Some(0);
+    request.terms.delegation_depth = None;
     let (grant_id, bundle) = submit_grant(request, root_key, session).await?;
     let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
     let mut realms = person.list_realms().await?;
     realms.retain(|view| !view.settings.closed);
     let progress = create_progress_bar(realms.len());
+    let releaser = &HoldReleaser::new(person);
     let outcomes = stream::iter(realms).map(|view| async move {
-        let result = leave_realm(person, view.id, new_owner).await;
-        RealmOutcome { realm: view.id, error: result.err().map(|error| error.to_rejection()) }
+        let mut holds = HoldReport::default();
+        let mut result = releaser.release_holds(view.id, &mut holds).await;
+        // After leaving, a repetition of the command could no longer release the holds.
+        if !plan.keep_memberships
+            && !result.as_ref().is_err_and(|error| error.code().is_retryable())
+        {
+            result = leave_realm(person, view.id, plan.new_owner).await;
+        }
+        RealmOutcome {
+            realm: view.id,
+            error: result.err().map(|error| error.to_rejection()),
+            holds,
+        }
     });
     let outcomes =
         outcomes.buffered(MAX_CONCURRENT_REALMS).inspect(|_| progress.inc(1)).collect().await;
@@ -172,14 +198,26 @@ async fn leave_realm(
     }
 }
 
-fn format_outcome(RealmOutcome { realm, error }: &RealmOutcome) -> String {
-    match error {
+fn format_outcome(
+    RealmOutcome { realm, error, holds }: &RealmOutcome,
+    plan: RealmPlan,
+) -> Vec<String> {
+    let mut lines = Vec::from_iter(holds.remaining_holds.iter().map(|hold| {
+        let (key, circle, code) = (hold.key.as_deref().unwrap_or_default(), hold.circle, hold.error.code);
+        format!("still holds record {key:?} of circle {circle} ({code}); an admin there can pass --override-hold")
+    }));
+    if holds.released_hold_count > 0 {
+        lines.push(format!("released {} holds in realm {realm}", holds.released_hold_count));
+    }
+    lines.push(match error {
+        None if plan.keep_memberships => return lines,
         None => format!("left realm {realm}"),
         Some(error) if error.code == ErrorCode::LastOwner => {
             format!("remains the only owner of realm {realm}; add --new-owner PERSON")
         }
         Some(error) => format!("remains in realm {realm}: {error}"),
-    }
+    });
+    lines
 }
 
 fn format_repetition_hint(person: PersonId) -> String {

@@ -12,7 +12,6 @@ use serde_json::Value;
 use super::Session;
 use super::input::{CirclePath, ContentSource, parse_duration};
 use super::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
-use super::seen_versions::SeenVersions;
 use crate::output::{describe_commit, format_content, format_expiry, format_name, format_table};
 
 /// Characters of a value that `record list` shows.
@@ -108,7 +107,7 @@ fn parse_version(text: &str) -> Result<ExpectedVersion, &'static str> {
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
-    let (client, seen_versions) = (session.create_client()?, SeenVersions::default());
+    let (client, seen_versions) = (session.create_client()?, session.create_seen_versions());
     let (Command::List { circle, .. }
     | Command::Get(RecordReference { circle, .. })
     | Command::Put { record: RecordReference { circle, .. }, .. }

@@ -2,6 +2,7 @@
 //!
 //! A write that follows a read or a claim of its record expects that version.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,7 +12,8 @@ use realmlog_protocol::{
     Action, CircleId, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
 };
 
-use super::seen_versions::{SeenVersion, SeenVersions, Source};
+use super::seen_version::{Observation, SeenVersion, Source};
+use super::seen_versions::SeenVersions;
 
 /// The records of one circle.
 pub struct RecordAccess<'a> {
@@ -39,8 +41,8 @@ pub struct ClaimOptions {
 impl RecordAccess<'_> {
     pub async fn get_record(&self, key: &str) -> Result<Option<RecordView>> {
         let view = self.client.get_record(self.realm, self.circle, key).await?;
-        let entry = describe_read(view.as_ref().map(|view| (view.version, &view.value)));
-        self.seen_versions.store_entries(vec![(self.compute_id(key), entry)]);
+        let record = view.as_ref().map(|view| (view.version, &view.value));
+        self.store_observation(key, describe_read(record));
         Ok(view)
     }
 
@@ -50,7 +52,7 @@ impl RecordAccess<'_> {
             let entry = describe_read(Some((view.version, &view.value)));
             Some((self.compute_id(view.key.as_ref()?), entry))
         };
-        self.seen_versions.store_entries(views.iter().filter_map(describe).collect());
+        self.seen_versions.store_observations(views.iter().filter_map(describe).collect());
     }
 
     /// Counts the record events of any circle of the realm as reads.
@@ -64,7 +66,8 @@ impl RecordAccess<'_> {
         // The newest event of a record counts, whatever the order of the page.
         let mut events = Vec::from_iter(events);
         events.sort_by_key(|event| event.cursor);
-        self.seen_versions.store_entries(events.into_iter().filter_map(describe).collect());
+        let newest_reads = BTreeMap::from_iter(events.into_iter().filter_map(describe));
+        self.seen_versions.store_observations(newest_reads.into_iter().collect());
     }
 
     /// Puts `value`, or deletes the record if it is `None`.
@@ -76,8 +79,24 @@ impl RecordAccess<'_> {
     ) -> Result<Committed> {
         let WriteOptions { expected, hold, override_hold } = options;
         let seen = self.find_seen_version(key, expected.is_none())?;
-        let default = seen.map_or(ExpectedVersion::Any, |seen| seen.version);
-        let write = RecordWrite { expected: expected.unwrap_or(default), hold, override_hold };
+        check_ambiguity(
+            key,
+            expected.is_none() && seen.is_some_and(|seen| seen.is_ambiguous_for_write()),
+        )?;
+        let expected = expected.or(seen.map(|seen| seen.version)).unwrap_or(ExpectedVersion::Any);
+        self.send_write(key, value, RecordWrite { expected, hold, override_hold }, seen, true).await
+    }
+
+    /// `is_extension` says whether a write with a hold continues a claim at the expected version.
+    async fn send_write(
+        &self,
+        key: &str,
+        value: Option<Bytes>,
+        write: RecordWrite,
+        seen: Option<SeenVersion>,
+        is_extension: bool,
+    ) -> Result<Committed> {
+        let RecordWrite { expected, hold, .. } = write;
         let result = match value.clone() {
             Some(value) => self.client.put_record(self.realm, self.circle, key, value, write).await,
             None => self.client.delete_record(self.realm, self.circle, key, write).await,
@@ -85,17 +104,23 @@ impl RecordAccess<'_> {
         match (&result, seen) {
             (Ok(committed), _) if hold.is_some() || seen.is_some() => {
                 let version = ExpectedVersion::Exact(committed.get_record_version());
-                let source = if hold.is_some() { Source::Claim } else { Source::Other };
-                self.store_version(key, value.map_or(ExpectedVersion::Absent, |_| version), source);
+                let version = value.map_or(ExpectedVersion::Absent, |_| version);
+                let observation = match hold {
+                    Some(_) => {
+                        Observation::Claim { version, extended: is_extension.then_some(expected) }
+                    }
+                    None => Observation::Write { version, expected },
+                };
+                self.store_observation(key, observation);
             }
             (Err(error), Some(seen))
-                if error.code() == ErrorCode::VersionConflict && write.expected == seen.version =>
+                if error.code() == ErrorCode::VersionConflict && expected == seen.version =>
             {
                 return Err(self.report_conflict(key, seen));
             }
             // The version is of a lost history. A read may replace it, as after a conflict.
             (Err(error), Some(seen)) if error.code() == ErrorCode::InvalidCursor => {
-                self.store_version(key, seen.version, Source::Other);
+                self.store_observation(key, Observation::Conflict { expected: seen.version });
             }
             _ => {}
         }
@@ -110,13 +135,21 @@ impl RecordAccess<'_> {
     ) -> Result<(Committed, Content)> {
         let view = self.client.get_record(self.realm, self.circle, key).await?;
         let (view, value) = require_value(key, view)?;
-        self.check_claim(key, &view, &options)?;
-        let expected = Some(ExpectedVersion::Exact(view.version));
-        let write = WriteOptions { expected, hold: Some(options.hold), override_hold: false };
-        Ok((self.write_record(key, Some(value.0.clone()), write).await?, value))
+        let seen = self.find_seen_version(key, false)?;
+        self.check_claim(key, &view, &options, seen)?;
+        let write =
+            RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
+        let claim = self.send_write(key, Some(value.0.clone()), write, seen, options.is_extension);
+        Ok((claim.await?, value))
     }
 
-    fn check_claim(&self, key: &str, view: &RecordView, options: &ClaimOptions) -> Result<()> {
+    fn check_claim(
+        &self,
+        key: &str,
+        view: &RecordView,
+        options: &ClaimOptions,
+        seen: Option<SeenVersion>,
+    ) -> Result<()> {
         let (version, expected) = (view.version, options.expected.unwrap_or(view.version));
         require!(
             version == expected,
@@ -130,7 +163,12 @@ impl RecordAccess<'_> {
             RecordHeld,
             "record {key:?} is held until {hold_end}; if that is your claim, extend it instead"
         );
-        let seen = self.find_seen_version(key, false)?.filter(|_| options.expected.is_none());
+        let seen = seen.filter(|_| options.expected.is_none());
+        let is_ambiguous = |seen: SeenVersion| match options.is_extension {
+            true => seen.is_ambiguous_for_write(),
+            false => seen.is_ambiguous_for_claim(),
+        };
+        check_ambiguity(key, seen.is_some_and(is_ambiguous))?;
         let is_outdated = |seen: &SeenVersion| match seen.source {
             _ if options.is_extension => seen.version != ExpectedVersion::Exact(version),
             // An abandoned claim changes the version but not the task.
@@ -153,11 +191,10 @@ impl RecordAccess<'_> {
         Ok(())
     }
 
-    /// Keeps the outdated version, so that a repeated write fails too, but lets a read replace it.
     fn report_conflict(&self, key: &str, seen: SeenVersion) -> anyhow::Error {
-        self.store_version(key, seen.version, Source::Other);
+        self.store_observation(key, Observation::Conflict { expected: seen.version });
         let message =
-            "was written after you last read, claimed or wrote it; read it again before you write";
+            "was written after you last read or claimed it; read it again before you write";
         reject!(VersionConflict, "record {key:?} {message}").into()
     }
 
@@ -172,9 +209,8 @@ impl RecordAccess<'_> {
         }
     }
 
-    fn store_version(&self, key: &str, version: ExpectedVersion, source: Source) {
-        self.seen_versions
-            .store_entries(vec![(self.compute_id(key), SeenVersion { version, source })]);
+    fn store_observation(&self, key: &str, observation: Observation) {
+        self.seen_versions.store_observations(vec![(self.compute_id(key), observation)]);
     }
 
     /// An agent keeps its entries when its grant is renewed.
@@ -196,12 +232,22 @@ pub fn require_value(key: &str, view: Option<RecordView>) -> Result<(RecordView,
     Ok((view, value))
 }
 
-fn describe_read(record: Option<(u64, &Option<Content>)>) -> SeenVersion {
-    let version =
-        record.map_or(ExpectedVersion::Absent, |(version, _)| ExpectedVersion::Exact(version));
-    SeenVersion {
-        version,
-        source: Source::Read(record.map_or(0, |(_, value)| compute_fingerprint(value))),
+fn check_ambiguity(key: &str, is_ambiguous: bool) -> Result<()> {
+    require!(
+        !is_ambiguous,
+        InvalidRequest,
+        "commands with this credential and home directory have read or claimed several versions of \
+         record {key:?}, so it is unknown which is yours; pass --expect VERSION, or give each \
+         worker its own --worker NAME or REALMLOG_WORKER"
+    );
+    Ok(())
+}
+
+fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
+    Observation::Read {
+        version: record
+            .map_or(ExpectedVersion::Absent, |(version, _)| ExpectedVersion::Exact(version)),
+        fingerprint: record.map_or(0, |(_, value)| compute_fingerprint(value)),
     }
 }
 

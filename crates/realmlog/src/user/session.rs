@@ -9,6 +9,7 @@ use realmlog_client::{Client, Connection, Context, Contexts};
 use realmlog_protocol::require;
 
 use super::input::parse_duration;
+use super::seen_versions::SeenVersions;
 use crate::output::Output;
 
 #[derive(Args)]
@@ -32,6 +33,9 @@ pub struct SessionArguments {
     /// PEM certificates to trust, instead of the context's or the system's
     #[arg(long, global = true, env = "REALMLOG_CA_CERTIFICATE", value_name = "FILE")]
     ca_certificate: Option<PathBuf>,
+    /// Keep the record versions that you read and claim apart from those of other workers
+    #[arg(long, global = true, env = "REALMLOG_WORKER", value_name = "NAME")]
+    worker: Option<String>,
     /// How long to retry a request
     #[arg(long, global = true, default_value = "30s", value_name = "DURATION", value_parser = parse_duration)]
     retry_timeout: Duration,
@@ -73,6 +77,10 @@ impl Session {
         let mut options = self.resolve_context()?.load_connection_options()?;
         options.retry_timeout = self.arguments.retry_timeout;
         Ok(Connection::new(options)?)
+    }
+
+    pub fn create_seen_versions(&self) -> SeenVersions {
+        SeenVersions::for_worker(self.arguments.worker.clone())
     }
 
     pub fn create_client(&self) -> Result<Client> {

@@ -1,7 +1,8 @@
 """Tells a hung node from a slow request, long before the request's timeout.
 
 A request can be slow because of its realm's station or the client's link. So a silent node and the
-others are all probed, and it is hung only if it loses by far.
+others are all probed, and it is hung only if it loses by far. A single endpoint may be a load
+balancer: it is probed several times, and competes with itself.
 """
 
 import asyncio
@@ -16,6 +17,9 @@ SUSPICION_DELAY_SECONDS = 0.25
 LATENCY_FACTOR = 3
 CHECK_INTERVAL_SECONDS = 1
 CHECK_TIMEOUT_SECONDS = 3
+# The probes of a single endpoint. In a rotation over 2, 3 or 5 nodes they reach each, and the next
+# request reaches another node than the last.
+BALANCER_PROBE_COUNT = 6
 
 Probe = Callable[[], Coroutine[None, None, bool]]
 """Returns whether a node answered."""
@@ -27,6 +31,7 @@ class NodeHealth:
     def __init__(self, send_probe: Probe, other_probes: list[Probe]) -> None:
         self._send_probe, self._other_probes = send_probe, other_probes
         self._last_response_time = self._hung_time = self._healthy_time = -math.inf
+        self._hung_count = 0
         self._lock = asyncio.Lock()
 
     @contextmanager
@@ -40,14 +45,15 @@ class NodeHealth:
                 timeout.reschedule(0)
 
         def start_checks() -> None:
-            if self._other_probes:
-                tasks.append(asyncio.create_task(expire_if_hung()))
+            tasks.append(asyncio.create_task(expire_if_hung()))
 
-        delay = upload_seconds + SUSPICION_DELAY_SECONDS
+        # Behind a balancer the hung node may not be this request's, so each repetition gets longer.
+        factor = 1 if self._other_probes else 1 + self._hung_count**2
+        delay = upload_seconds + factor * SUSPICION_DELAY_SECONDS
         timer = asyncio.get_running_loop().call_later(delay, start_checks)
         try:
             yield
-            self._last_response_time = time.monotonic()
+            self._last_response_time, self._hung_count = time.monotonic(), 0
         finally:
             timer.cancel()
             for task in tasks:
@@ -64,15 +70,16 @@ class NodeHealth:
                 if check_time > time.monotonic():
                     await asyncio.sleep(check_time - time.monotonic())
                 elif await self._is_hung():
-                    self._hung_time = time.monotonic()
+                    self._hung_time, self._hung_count = time.monotonic(), self._hung_count + 1
                 else:
                     self._healthy_time = time.monotonic()
 
     async def _is_hung(self) -> bool:
-        start_time, own = time.monotonic(), asyncio.create_task(self._send_probe())
-        pending = {own, *(asyncio.create_task(probe()) for probe in self._other_probes)}
+        start_time, own_count = time.monotonic(), 1 if self._other_probes else BALANCER_PROBE_COUNT
+        own = {asyncio.create_task(self._send_probe()) for _ in range(own_count)}
+        pending = {*own, *(asyncio.create_task(probe()) for probe in self._other_probes)}
         try:
-            while own in pending:
+            while own & pending:
                 done, pending = await asyncio.wait(
                     pending, timeout=CHECK_TIMEOUT_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -80,10 +87,10 @@ class NodeHealth:
                     break
                 if any(task.result() for task in done):
                     latency = time.monotonic() - start_time
-                    await asyncio.wait(
-                        [own], timeout=latency * LATENCY_FACTOR + SUSPICION_DELAY_SECONDS
+                    _, silent = await asyncio.wait(
+                        own, timeout=latency * LATENCY_FACTOR + SUSPICION_DELAY_SECONDS
                     )
-                    return not own.done() and self._last_response_time < start_time
+                    return bool(silent) and self._last_response_time < start_time
             return False
         finally:
             for task in pending:

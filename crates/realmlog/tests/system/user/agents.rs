@@ -19,15 +19,15 @@ use crate::support::{Cli, start_federation};
 
 const RACING_AGENT_COUNT: usize = 1_000;
 
-fn load_credential(cli: &Cli, name: &str) -> Credential {
+pub(super) fn load_credential(cli: &Cli, name: &str) -> Credential {
     Credential::load(cli.directory().join(format!("{name}.json"))).unwrap()
 }
 
-fn start_command(cli: &Cli, arguments: &str) -> Child {
+pub(super) fn start_command(cli: &Cli, arguments: &str) -> Child {
     cli.build_command(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
 }
 
-async fn wait_until_expired(credential: &Credential) {
+pub(super) async fn wait_until_expired(credential: &Credential) {
     let remaining = credential.find_expiry().unwrap().saturating_sub(get_current_time());
     sleep(Duration::from_millis(remaining + 500)).await;
 }
@@ -229,4 +229,31 @@ async fn commands_of_a_sub_agent_outlast_its_parents_grants() {
     assert_eq!(read_text().await, "fourth");
     drop(input);
     assert!(poster.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn scope_shown_is_that_of_the_chain() {
+    let project = Project::start(1).await;
+    let cli = project.create_cli();
+    cli.run_json(
+        "grant issue parent -o parent.json --circle shared/tasks --action read,member.add",
+    )
+    .await;
+    cli.run_json("grant issue child -o child.json --credential parent.json").await;
+    let expected = json!({
+        "realms": [project.realm],
+        "circles": [{ "circle": project.tasks, "include_descendants": false }],
+        "actions": ["read"],
+        "within_circles": [],
+    });
+    assert_eq!(
+        cli.run_json("grant list --kind agent").await["grants"][0]["effective_scope"],
+        expected
+    );
+    assert_eq!(
+        cli.run_json("whoami --credential child.json").await["chain"][3]["effective_scope"],
+        expected
+    );
+    let table = cli.build_command("grant list --kind agent").output().await.unwrap().stdout;
+    assert!(!String::from_utf8(table).unwrap().contains("message.post"));
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use realmlog_client::{Client, Connection, ConnectionOptions, Draft, RecordWrite};
 use realmlog_protocol::{Action, ExpectedVersion, MessageReference, Permission, Role};
 use realmlog_testkit::Node;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
+use super::agents::{load_credential, start_command, wait_until_expired};
 use super::browser::Browser;
 use super::{HOUR, Project};
 
@@ -218,4 +220,27 @@ async fn console_pages_through_a_quiet_circle_and_its_records_in_many_tabs() {
 
     browser.open_url(&format!("{}/console/#token=é", organization.node(0).client_url())).await;
     browser.wait_for_text("#error", "This sign-in link has expired, is incomplete").await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn console_link_follows_renewals_until_the_revocation() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let (browser, cli) = (Browser::start().await, project.create_cli());
+    cli.run_json("grant issue viewer -o viewer.json --lifetime 5s").await;
+    let first = load_credential(&cli, "viewer");
+    let mut console = start_command(&cli, "console --follow --credential viewer.json");
+    let mut lines = BufReader::new(console.stdout.take().unwrap()).lines();
+    let url = lines.next_line().await.unwrap().unwrap();
+    wait_until_expired(&first).await;
+    browser.open_url(&url).await;
+    browser.wait_for_text("#error", "waits for the renewal").await;
+
+    cli.run_json("grant renew viewer.json --lifetime 1h").await;
+    alice.post_message(*realm, *tasks, "after the expiry").await.unwrap();
+    browser.wait_for_text("#timeline", "after the expiry").await;
+    cli.run_json("grant revoke viewer").await;
+    browser.wait_for_text("#error", "has been revoked").await;
+    assert_eq!(console.wait().await.unwrap().code(), Some(3));
 }

@@ -4,13 +4,13 @@ use std::fs;
 
 use anyhow::ensure;
 use realmlog_client::files::save_key;
-use realmlog_client::{EnrolmentCode, EnrolmentOffer};
-use realmlog_protocol::{Identity, RealmId, Role};
+use realmlog_client::{Client, EnrolmentCode, EnrolmentOffer, GrantQuery, RecordWrite};
+use realmlog_protocol::{ExpectedVersion, Identity, RealmId, Role, Scope};
 use realmlog_testkit::retry_until_ok;
 use serde_json::json;
 
-use super::Project;
 use super::commands::{assert_exit_status, assert_private_file};
+use super::{HOUR, Project};
 use crate::support::{Cli, TIMEOUT, create_shared_realm};
 
 /// Returns a command runner with an `admin` context, granted by the root key.
@@ -153,4 +153,39 @@ async fn a_person_without_a_live_grant_gets_a_new_key_from_an_earlier_credential
     cli.run_json(&format!("{rotate} --previous-bundle alice.json")).await;
     cli.run_json("key install new.json bundle.json").await;
     cli.run_json("post shared/private text --credential new.json").await;
+}
+
+#[tokio::test]
+async fn offboarding_releases_the_holds_of_a_person_and_their_agents() {
+    let project = Project::start(1).await;
+    let Project { alice, bob, .. } = &project;
+    let cli = create_administrator_cli(&project).await;
+    let realm = create_shared_realm(bob, alice).await;
+    let circle = realm.get_root_circle();
+    let mut holders = vec![("person", alice.clone())];
+    for (key, issuer_index) in [("agent", 0), ("sub-agent", 1), ("revoked", 0)] {
+        let credential = holders[issuer_index].1.delegate(key, Scope::default(), HOUR).await;
+        holders.push((key, Client::new(alice.connection().clone(), credential.unwrap())));
+    }
+    let hold = RecordWrite { hold: Some(720 * HOUR), ..ExpectedVersion::Any.into() };
+    for (key, holder) in holders.iter().chain([&("other", bob.clone())]) {
+        holder.put_record(realm, circle, key, *key, hold).await.unwrap();
+    }
+    alice.revoke_grant(holders[3].1.credential().grant_id()).await.unwrap();
+
+    let report = cli.run_json("person offboard alice -c admin --root-key root.json").await;
+    let outcomes = report["realms"].as_array().unwrap();
+    let outcome = outcomes.iter().find(|outcome| outcome["realm"] == realm.to_string()).unwrap();
+    assert_eq!(outcome["released_hold_count"], 3, "{outcome}");
+    assert_eq!(outcome["remaining_holds"][0]["key"], "revoked");
+    for key in ["person", "agent", "sub-agent"] {
+        let view = bob.get_record(realm, circle, key).await.unwrap().unwrap();
+        assert_eq!(view.value.unwrap().as_text(), Some(key));
+        bob.put_record(realm, circle, key, "new", ExpectedVersion::Any).await.unwrap();
+    }
+    assert!(bob.get_record(realm, circle, "other").await.unwrap().unwrap().hold.is_some());
+    let query =
+        GrantQuery { person: Some(alice.credential().identity().person), ..Default::default() };
+    let administrator = project.federation.organization(0).connect_administrator().await.unwrap();
+    assert!(administrator.list_grants(query).await.unwrap().is_empty());
 }

@@ -63,6 +63,8 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/explain": { "realm": realm, "circle": realm, "action": { "type": "member.leave" } },
         "/v1/audit/pages": { "realm": realm, "first_commit": 0, "include_bodies": true },
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },
+        "/v1/console/tokens": { "secret": realm },
+        "/v1/console/latest-token": { "secret": realm },
         "/v1/enrolments": offers,
         "/v1/enrolments/redemptions": redemption,
         "/v1/enrolments/approvals": [{ "id": code.derive_id(), "evidence_id": credential.evidence_id() }],
