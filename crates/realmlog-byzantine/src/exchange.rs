@@ -10,7 +10,7 @@ use realmlog_federation::wire::{
     encode_page,
 };
 use realmlog_protocol::{
-    CertifiedRun, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
+    CertifiedRun, CommitCertificate, Hash, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
     encode, reject,
 };
 use realmlog_transport::{Responder, Session, SessionId};
@@ -28,6 +28,8 @@ pub struct Exchange {
     pub served_runs: HashMap<RealmId, Vec<CertifiedRun>>,
     /// The answer to a request for each id, which need not hash to that id.
     pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
+    /// The answer to a request for the certificate of each commit hash.
+    pub transfer_certificates: HashMap<Hash, CommitCertificate>,
     /// Each served revocation segment takes one of these edits, until none is left.
     pub segment_edits: Vec<EditSegment>,
     /// The edited segments that were served.
@@ -121,6 +123,10 @@ impl Exchange {
             }
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
             Request::TenureEnd(_) => Response::NotFound,
+            Request::TransferCertificate { hash, .. } => {
+                let certificate = self.transfer_certificates.get(hash).cloned();
+                certificate.map_or(Response::NotFound, Response::TransferCertificate)
+            }
         };
         self.requests.push(request);
         Ok(encode(&response))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{Hash, OrganizationId, RealmId};
 use serde::{Deserialize, Serialize};
 
 /// The `[federation]` table of a node's configuration.
@@ -16,6 +16,9 @@ pub struct FederationConfig {
     pub push_evidence: bool,
     /// Limits the interval between the node's ticks, on which commits are published.
     pub max_publish_interval_ms: u16,
+    /// The commit hashes of transfers that a retired key has certified, and that the operator
+    /// confirms in place of their former station.
+    pub confirmed_transfers: BTreeSet<Hash>,
     pub mirror_policy: MirrorPolicy,
     pub relay: RelayConfig,
 }
@@ -34,6 +37,7 @@ impl Default for FederationConfig {
             replay_thread_count: 0,
             push_evidence: true,
             max_publish_interval_ms: 66,
+            confirmed_transfers: BTreeSet::new(),
             mirror_policy: MirrorPolicy::default(),
             relay: RelayConfig::default(),
         }

@@ -45,6 +45,7 @@ pub(crate) struct Context {
     pub reorder_buffer: intake::ReorderBuffer,
     pub catch_up: history::CatchUp,
     pub page_budgets: history::PageBudgets,
+    pub refusals: history::Refusals,
     pub evidence_source: evidence::EvidenceSource,
     pub evidence_pools: evidence::EvidencePools,
     pub evidence_fetcher: evidence::EvidenceFetcher,

@@ -4,6 +4,8 @@ use realmlog_ledger::LedgerError;
 use realmlog_protocol::{EvidenceId, RealmId, Rejection};
 use realmlog_transport::TransportError;
 
+use crate::history::Refusal;
+
 /// Why data could not be obtained or accepted.
 #[derive(Debug, thiserror::Error)]
 pub enum FederationError {
@@ -28,6 +30,8 @@ pub enum FederationError {
     RealmStopped(RealmId),
     #[error("the commits are certified only by a retired station key")]
     RetiredKey,
+    #[error(transparent)]
+    HistoryRefused(#[from] Refusal),
     #[error("the node is shutting down")]
     ShuttingDown,
 }

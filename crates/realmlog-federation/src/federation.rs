@@ -29,6 +29,10 @@ pub trait StationLink: Send + Sync + 'static {
     /// if this replica must not sign. It is called on followers too, with no ledger lock held.
     fn certify_commits(&self, commit_hashes: &[Hash]) -> Option<Vec<CommitCertificate>>;
 
+    /// Returns whether the replicated state records that this station has ended a tenure with the
+    /// commit `commit_hash`. The record outlives the node's copy of the realm.
+    fn has_transfer_record(&self, commit_hash: &Hash) -> bool;
+
     /// Reports a verified certificate of the own organization for a commit that the governed
     /// ledger lacks.
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch);
@@ -71,6 +75,7 @@ impl Federation {
             reorder_buffer: Default::default(),
             catch_up: Default::default(),
             page_budgets: Default::default(),
+            refusals: Default::default(),
             evidence_source: Default::default(),
             evidence_pools: Default::default(),
             evidence_fetcher: Default::default(),
@@ -94,6 +99,7 @@ impl Federation {
         context.spawn_task(context.clone().run_publisher());
         context.spawn_task(context.clone().run_maintenance());
         context.spawn_task(context.clone().watch_directory());
+        context.spawn_task(context.clone().refresh_transfer_certificates());
         context.spawn_task(context.clone().sync_mirror_on_request());
         Ok(Self(context))
     }

@@ -35,5 +35,5 @@ pub use counters::FederationCounters;
 pub use error::FederationError;
 pub use federation::{Federation, StationLink};
 pub use head_probe::probe_commit_count;
-pub use status::{FederationStatus, PeerStatus, RealmCondition, RealmStatus};
+pub use status::{FederationStatus, PeerStatus, RealmCondition, RealmStatus, RefusedHistory};
 pub use wire::MisbehaviourProof;

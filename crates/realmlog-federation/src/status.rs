@@ -80,6 +80,15 @@ pub struct RealmStatus {
     pub condition: RealmCondition,
 }
 
+/// A history that `source` has offered within the last minute, and that rests on a retired or
+/// conflicting key. The realm is not stopped, and takes any other history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedHistory {
+    pub realm: RealmId,
+    pub source: OrganizationId,
+    pub reason: String,
+}
+
 /// An organization that shares a realm with this one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -102,6 +111,8 @@ pub struct FederationStatus {
     pub realms: Vec<RealmStatus>,
     /// Realms that run here although another member has proved that it diverged.
     pub realms_with_diverged_members: Vec<RealmId>,
+    #[serde(default)]
+    pub refused_histories: Vec<RefusedHistory>,
     pub peers: Vec<PeerStatus>,
 }
 
@@ -121,6 +132,7 @@ impl Context {
             catching_up_realm_count: catching_up.len() as u64,
             realms: realms.filter_map(build_realm_status).collect(),
             realms_with_diverged_members: self.incidents.list_running_realms_with_proofs(),
+            refused_histories: self.refusals.list_refusals(),
             peers: self.list_peer_statuses(),
         }
     }

@@ -42,6 +42,7 @@ mod revocation_log;
 mod scrub;
 mod search;
 mod side_record;
+mod transfers;
 
 pub use applied::{AppliedBatch, AppliedCommit, AppliedRun, CommitNotice};
 pub use apply::{ApplyOutcome, RunInput};
@@ -67,3 +68,4 @@ pub use realmlog_store::{ExportedFile, StoreError};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
 pub use search::{EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache};
+pub use transfers::TransferCommit;

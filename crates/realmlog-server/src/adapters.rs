@@ -24,6 +24,10 @@ impl StationLink for StationAdapter {
         self.0.certify_commits(commit_hashes)
     }
 
+    fn has_transfer_record(&self, commit_hash: &Hash) -> bool {
+        self.0.has_transfer_record(commit_hash)
+    }
+
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch) {
         self.0.report_peer_ahead(realm, commit_number, key_epoch);
     }

@@ -80,6 +80,7 @@ impl Metrics {
             "mirrored_realms": node.ledgers.mirror.get_realm_count(),
             "stopped_realms": federation.stopped_realm_count,
             "stalled_realms": node.stalls.count_realms(),
+            "refused_histories": federation.refused_histories.len(),
             "catching_up_realms": federation.catching_up_realm_count,
             "lag_commits": federation.peers.iter().map(|peer| peer.lag_commit_count).fold(0, u64::saturating_add),
             "queued_bytes": federation.peers.iter().map(|peer| peer.queued_bytes).sum::<u64>(),

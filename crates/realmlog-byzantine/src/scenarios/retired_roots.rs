@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_federation::FederationStatus;
+use realmlog_federation::wire::HeadsKind;
 use realmlog_protocol::{
     Action, CommitHeader, ErrorCode, Event, KeyEpoch, Outcome, Role, Signable,
 };
@@ -154,6 +156,41 @@ pub async fn check_retired_root_resume(harness: &Harness, seed: u64) -> Result<(
     present_keys(&station, &fixture.station, target).await?;
     send_resume(&resuming_keys, fixture.get_head()).await?;
     harness.expect_realm(target, &fixture.get_head(), Expected::Stopped(None)).await
+}
+
+/// A relay offers a transfer under the station's retired key. The station says nothing about it,
+/// and the transfer counts only once the relay has a certificate of the current key.
+pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<()> {
+    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
+    let relay = harness.start_peer(seed, "relay").await?;
+    let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
+    let (head, retired, mut current) =
+        (fixture.get_head(), fixture.station.clone(), fixture.station.clone());
+    current.rotate_root_key();
+    present_keys(&station, &current, target).await?;
+    fixture.transfer_realm().await?;
+    let transfer_hash = fixture.get_head().compute_hash();
+    fixture.commit_posts(1).await?;
+    fixture.add_evidence(&current);
+    relay.serve_evidence(target.id(), &fixture.list_evidence());
+    let offer_history = async |keys: &TestOrganization| {
+        let certificate = keys.sign_leaf(transfer_hash);
+        relay.lock_exchange(target.id()).transfer_certificates.insert(transfer_hash, certificate);
+        relay.announce_runs(target.id(), HeadsKind::Changed, vec![fixture.certify_log(0)]).await
+    };
+
+    offer_history(&retired).await?;
+    let refusal = retry_until_ok(TIMEOUT, || async {
+        let status: FederationStatus = serde_json::from_value(target.node(0).operator().get_status().await?.federation)?;
+        let is_refused = status.refused_histories.iter().any(|other| other.realm == head.realm);
+        ensure!(is_refused, "the history is not refused");
+        Ok(())
+    });
+    refusal.await.context(Violation::InvalidAccepted)?;
+    harness.expect_realm(target, &head, Expected::NotAhead).await?;
+
+    offer_history(&current).await?;
+    harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
 
 /// The writer's organization is in no directory, so the station sees only its admissions.

@@ -5,9 +5,12 @@ mod budgets;
 mod catch_up;
 mod page_plan;
 mod pull;
+mod refusals;
 mod retired;
 mod serve;
-mod tenure_ends;
+mod transfer_certificates;
 
 pub(crate) use budgets::PageBudgets;
 pub(crate) use catch_up::CatchUp;
+pub use refusals::Refusal;
+pub(crate) use refusals::Refusals;

@@ -3,21 +3,23 @@
 //!
 //! Such commits never extend the mirror by themselves. A dry run first reduces the source's log in
 //! memory, from the mirror's head, until it reaches a valid commit under a current key, which hashes
-//! all earlier ones. Each former station on the way can [disown its transfer](super::tenure_ends).
+//! all earlier ones. Each former station on the way must [confirm its transfer](super::transfer_certificates).
 //! Only then are the same pages fetched again and applied.
 
 use std::sync::Arc;
 
 use realmlog_core::{
-    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, VerifiedStation,
+    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit,
     WindowHistory,
 };
+use realmlog_ledger::TransferCommit;
 use realmlog_protocol::{EventId, Hash, RealmId};
 
+use super::Refusal;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{MAX_PAGE_BYTES, PageRequest, TenureEnd};
+use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 
 /// The mirror's commits before `first_number`, followed by commits that are only in memory.
 struct DryRun {
@@ -26,8 +28,8 @@ struct DryRun {
     first_number: u64,
     /// Numbers its commits from 0.
     window: WindowHistory,
-    /// The transfers that retired keys have certified, each with that key.
-    retired_transfers: Vec<(TenureEnd, Arc<VerifiedStation>)>,
+    /// The transfers that retired keys have certified.
+    retired_transfers: Vec<TransferCommit>,
 }
 
 impl DryRun {
@@ -41,7 +43,6 @@ impl DryRun {
     }
 
     fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
-        let tenure = state.get_settings().map_or(0, |settings| settings.tenure);
         let mut loaded_ids = Vec::new();
         while let Err(error) = state.apply_commit(commit, &*self) {
             match error {
@@ -60,9 +61,12 @@ impl DryRun {
             && let Some(certifier) = commit.get_certifier()
             && self.context.key_epochs.is_retired(certifier)
         {
-            let (commit_number, commit_hash) = (commit.get_header().number, commit.get_hash());
-            let end = TenureEnd { realm: self.realm, tenure, commit_number, commit_hash };
-            self.retired_transfers.push((end, certifier.clone()));
+            self.retired_transfers.push(TransferCommit {
+                realm: self.realm,
+                number: commit.get_header().number,
+                hash: commit.get_hash(),
+                former_station: certifier.organization,
+            });
         }
         Ok(())
     }
@@ -93,7 +97,20 @@ impl Context {
     ) -> Result<()> {
         let route = Route::CoveredHistory { is_recovery: source.route.is_recovery() };
         let origin = Origin { route, ..source };
-        for (request, expected_hash) in self.find_covered_pages(realm, source, last_number).await? {
+        let organization = self.get_link_organization(source.link);
+        let pages = async {
+            // The dry run would end at the same transfer, after downloading the history again.
+            if let Some(Refusal::UnconfirmedTransfer(transfer)) =
+                self.refusals.get_refusal(&organization, &realm)
+                && transfer.number >= self.get_next_number(&realm)
+                && !source.route.is_recovery()
+            {
+                self.require_confirmations(&[transfer], source).await?;
+            }
+            self.find_covered_pages(realm, source, last_number).await
+        };
+        let record_error = |error: &_| self.refusals.record_error(organization, realm, error);
+        for (request, expected_hash) in pages.await.inspect_err(record_error)? {
             let page = self.clone().fetch_page(origin, request).await?;
             if page.run.commits.last().map(VerifiedCommit::get_hash) != Some(expected_hash) {
                 let message = format!("the page at commit {} has changed", request.first_number);
@@ -104,8 +121,22 @@ impl Context {
         Ok(())
     }
 
+    async fn require_confirmations(
+        self: &Arc<Self>,
+        transfers: &[TransferCommit],
+        source: Origin,
+    ) -> Result<()> {
+        for transfer in transfers {
+            if !self.confirm_transfer(transfer, source.link).await {
+                return Err(Refusal::UnconfirmedTransfer(*transfer).into());
+            }
+            self.refusals.forget_transfer(transfer);
+        }
+        Ok(())
+    }
+
     /// Returns the request and last commit hash of each page from the mirror's head through the
-    /// first page whose key covers the history.
+    /// first page whose key covers the history, or that ends with a confirmed transfer.
     async fn find_covered_pages(
         self: &Arc<Self>,
         realm: RealmId,
@@ -131,10 +162,7 @@ impl Context {
             let page = self.clone().fetch_page(source, request).await?;
             if self.key_epochs.has_conflicting_certifier(&page.run) {
                 // Its transfer could name any organization as the one whose key covers the page.
-                let number = request.first_number;
-                let message =
-                    format!("the page at commit {number} has a retired root's conflicting lineage");
-                return Err(FederationError::InvalidResponse(message));
+                return Err(Refusal::ConflictingLineage(request.first_number).into());
             }
             let (end_number, commits) = (page.get_last_number(), page.run.commits);
             // The larger limit lets the page end at the same commit if it has gained bodies.
@@ -146,13 +174,15 @@ impl Context {
                 Ok((dry_run, state))
             };
             (dry_run, state) = self.workers.run_job(true, apply_commits).await?;
-            if self.covers_history(source.route, &page.run.certifier) {
-                // The own station has checked every tenure before its own.
-                if page.run.certifier.organization != self.organization {
-                    for (end, certifier) in dry_run.retired_transfers {
-                        self.confirm_tenure_end(end, &certifier).await?;
-                    }
-                }
+            let is_covered = self.covers_history(source.route, &page.run.certifier);
+            // The own station has checked every tenure before its own.
+            if is_covered && page.run.certifier.organization == self.organization {
+                return Ok(pages);
+            }
+            let transfers = &dry_run.retired_transfers;
+            let ends_with_transfer = transfers.last().is_some_and(|last| last.number == end_number);
+            if is_covered || (ends_with_transfer && !source.route.is_recovery()) {
+                self.require_confirmations(transfers, source).await?;
                 return Ok(pages);
             }
             request.first_number = end_number + 1;

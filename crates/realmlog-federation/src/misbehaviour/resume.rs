@@ -16,13 +16,11 @@ use realmlog_transport::Link;
 use tokio::time::{sleep, timeout};
 
 use super::incidents::{Incident, RealmRecord, Resumption, Verdict};
-use crate::context::{Context, build_variant_error};
+use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::wire::{PageRequest, Request, Response, decode_page};
 
 /// How long a node that is past a received `Resume` asks for a new certificate before it stops.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 
@@ -240,17 +238,7 @@ impl Context {
     ) -> Result<bool> {
         let realm = resumption.resume.realm;
         let Some(head) = self.ledgers.mirror.get_head(&realm) else { return Ok(false) };
-        let request = PageRequest {
-            realm,
-            first_number: head.number,
-            last_number: head.number,
-            max_bytes: 0,
-        };
-        let response = self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await?;
-        let Response::History(bytes) = response else { return Err(build_variant_error()) };
-        let page = decode_page(&bytes)
-            .map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
-        let certificate = page.certified.certificate;
+        let certificate = self.request_commit_certificate(link, realm, head.number).await?;
         self.resolve_certificates(link, realm, &[certificate.station_certificate], &[]).await?;
         let certifier = self.evidence_cache.get_station(&certificate.station_certificate);
         if !certifier.is_ok_and(|certifier| {

@@ -172,8 +172,11 @@ pub enum Request {
     MirroredHeads,
     /// Asks for a revocation entry and its ancestors, [`MAX_SEGMENT_LENGTH`] at most.
     Revocations(EvidenceRequest),
-    /// Asks a former station whether it made a transfer. Builds before 0.2.0 do not answer.
+    /// Asks a former station whether it made a transfer. Only version 0.2.0 sends it.
     TenureEnd(TenureEnd),
+    /// Asks for the former station's newest certificate of the transfer in `commit`. Builds up to
+    /// 0.2.0 do not answer.
+    TransferCertificate { commit: CommitReference, hash: Hash },
 }
 
 impl Request {
@@ -257,8 +260,9 @@ pub enum Response {
     Unavailable,
     /// Ends with the requested entry.
     Revocations(RevocationSegment),
-    /// Whether the node's log holds that commit. It is false if the log contradicts it.
+    /// Whether the node's station made that transfer.
     TenureEnd { is_genuine: bool },
+    TransferCertificate(CommitCertificate),
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

@@ -2,10 +2,11 @@
 
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_federation::wire::{CommitReference, Request, Response};
 use realmlog_ledger::EvidenceClosure;
-use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceId, GrantKind, Hash, Transfer};
+use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceId, GrantKind, Transfer};
 
-use crate::support::{Consortium, Node, wait_until};
+use crate::support::{Consortium, Node, TIMEOUT, wait_until};
 use crate::tenures::{append_transfer, import_runs, rotate_key};
 
 const STATION: usize = 0;
@@ -69,24 +70,23 @@ impl Fixture {
         (forged, transfer_run)
     }
 
-    /// Returns the hash of the member's head once it has judged a forged transfer to the forger.
-    async fn offer_forged_transfer(&mut self) -> Option<Hash> {
+    /// Offers the member a forged transfer to the forger, and returns that once it is refused.
+    async fn expect_refused_transfer(&mut self) -> TestRealm {
         let (mut forged, transfer_run) = self.forge_transfer(FORGER);
         let consortium = &self.consortium;
         consortium.append_posts(&mut forged, FORGER, 1);
         import_runs(consortium, FORGER, vec![self.log.clone(), transfer_run]);
         consortium.connect_all(&[MEMBER, FORGER]).await;
         let member = consortium.get_gateway(MEMBER);
-        let initial_count = member.get_counters().history_pages_fetched;
         consortium.commit_at_station(&mut forged, FORGER);
 
-        // The pull has fetched one page and the dry run two, and the claim has ended.
-        wait_until("the member has judged the history", || {
-            member.get_counters().history_pages_fetched >= initial_count + 3
-                && member.get_condition(&forged).is_none()
-        })
-        .await;
-        member.get_head_hash(&forged)
+        let is_applied = || member.get_head_hash(&forged) != Some(self.realm.get_head().hash);
+        let is_judged = || is_applied() || member.find_refusal(&forged).is_some();
+        wait_until("the member has judged the history", is_judged).await;
+        assert!(!is_applied(), "the member applied the forged transfer");
+        let reason = member.find_refusal(&forged).unwrap();
+        assert!(reason.contains("has not confirmed"), "{reason}");
+        forged
     }
 }
 
@@ -96,7 +96,7 @@ async fn station_disowns_a_transfer_that_its_retired_root_forged() {
     fixture.commit_key();
     fixture.consortium.connect_all(&[STATION, MEMBER]).await;
 
-    assert_eq!(fixture.offer_forged_transfer().await, Some(fixture.realm.get_head().hash));
+    fixture.expect_refused_transfer().await;
 
     fixture.consortium.commit_posts(&mut fixture.realm, STATION, 3);
     fixture.consortium.wait_for_head(&fixture.realm, &[MEMBER]).await;
@@ -121,7 +121,79 @@ async fn head_under_a_later_key_refutes_a_forged_transfer_while_the_station_is_u
     .await;
     fixture.consortium.block_links(STATION, &[MEMBER, FORGER]);
 
-    assert_eq!(fixture.offer_forged_transfer().await, Some(head.compute_hash()));
+    fixture.expect_refused_transfer().await;
+}
+
+#[tokio::test]
+async fn station_that_has_lost_the_realm_confirms_no_forged_transfer() {
+    let mut fixture = Fixture::start().await;
+    fixture.consortium.block_links(STATION, &[MEMBER, FORGER]);
+    let mut batch = fixture.consortium.get_gateway(STATION).ledgers.governed.begin_batch();
+    batch.drop_realm(&fixture.realm.id).unwrap();
+    batch.finish().unwrap();
+    fixture.commit_key();
+    fixture.consortium.block_links(STATION, &[FORGER]);
+    fixture.consortium.connect_all(&[STATION, MEMBER]).await;
+
+    fixture.expect_refused_transfer().await;
+}
+
+#[tokio::test]
+async fn only_the_operator_confirms_a_transfer_in_place_of_an_unreachable_station() {
+    let mut fixture = Fixture::start().await;
+    fixture.consortium.block_links(STATION, &[MEMBER, FORGER]);
+
+    let transferred = fixture.expect_refused_transfer().await;
+
+    let (number, consortium) = (transferred.get_head().header.number - 1, &mut fixture.consortium);
+    let header = consortium.get_gateway(FORGER).ledgers.governed.read_commit_header(&transferred.id, number);
+    let hash = header.unwrap().unwrap().compute_hash();
+    let reason = consortium.get_gateway(MEMBER).find_refusal(&transferred).unwrap();
+    assert!(reason.contains(&hash.to_string()), "{reason}");
+    consortium.organizations[MEMBER].config.confirmed_transfers.insert(hash);
+    consortium.restart_node(MEMBER, 0, true).await;
+    consortium.wait_for_head(&transferred, &[MEMBER]).await;
+}
+
+#[tokio::test]
+async fn former_station_cannot_disown_a_transfer_that_its_current_key_has_confirmed() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let (successor, owner) = (FORGER, &consortium.organizations[STATION]);
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    append_transfer(&consortium, &mut realm, successor, 1);
+    let first_tenure = consortium.commit_at_station(&mut realm, STATION);
+    let number = realm.get_head().header.number;
+    let commit = CommitReference { realm: realm.id, number };
+    let request = Request::TransferCertificate { commit, hash: realm.get_head().hash };
+    realm.handoff = Some(first_tenure.certificate.clone());
+    import_runs(&consortium, successor, vec![first_tenure]);
+    rotate_key(&mut consortium, STATION, MEMBER).await;
+    let station = &consortium.organizations[STATION];
+    station.nodes[0].store_evidence(&station.keys.evidence);
+    *station.station.signer.lock() = station.keys.clone();
+    consortium.connect_all(&[MEMBER, successor]).await;
+    let has_certificate = async {
+        while consortium.send_request(MEMBER, successor, &request).await == Response::NotFound {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, has_certificate).await.unwrap();
+    // The former station returns to a log in which it still governs.
+    consortium.block_links(STATION, &[successor]);
+    let mut earlier = TestRealm::create(&station.keys, &station.person, &station.keys);
+    for ledger in [&station.nodes[0].ledgers.governed, &station.nodes[0].ledgers.mirror] {
+        let mut batch = ledger.begin_batch();
+        batch.drop_realm(&realm.id).unwrap();
+        batch.finish().unwrap();
+    }
+    consortium.commit_at_station(&mut earlier, STATION);
+    assert_eq!(earlier.id, realm.id);
+
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, STATION, root, MEMBER);
+    consortium.commit_at_station(&mut realm, successor);
+
+    consortium.wait_for_head(&realm, &[MEMBER]).await;
 }
 
 /// Appends `certified` to the mirror of `node`, whichever key has certified it.

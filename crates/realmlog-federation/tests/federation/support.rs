@@ -53,6 +53,10 @@ impl StationLink for TestStation {
         Some(CommitCertificate::sign_leaves(&signer.station_key, certificate_id, commit_hashes))
     }
 
+    fn has_transfer_record(&self, _: &Hash) -> bool {
+        false
+    }
+
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, _: KeyEpoch) {
         self.commits_ahead.lock().push((realm, commit_number));
     }
@@ -104,6 +108,12 @@ impl Node {
 
     pub fn get_condition(&self, realm: &TestRealm) -> Option<RealmCondition> {
         self.federation.get_realm_condition(&realm.id)
+    }
+
+    /// Returns why this node has refused a history of `realm`, if it has.
+    pub fn find_refusal(&self, realm: &TestRealm) -> Option<String> {
+        let mut refusals = self.federation.get_status().refused_histories.into_iter();
+        refusals.find(|refusal| refusal.realm == realm.id).map(|refusal| refusal.reason)
     }
 
     pub fn get_counters(&self) -> FederationCounters {

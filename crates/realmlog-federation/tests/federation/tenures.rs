@@ -100,18 +100,15 @@ async fn no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified()
     consortium.get_gateway(2).store_evidence(&conflicting.evidence);
     import_runs(&consortium, 2, vec![first_tenure, forged_transfer]);
     let member = consortium.get_gateway(1);
-    let initial_count = member.get_counters().history_pages_fetched;
     consortium.connect_all(&[1, 2]).await;
     consortium.commit_at_station(&mut forged, 2);
 
     let is_applied = || member.get_head_hash(&realm) != Some(realm.get_head().hash);
-    // The pull and the dry run have each fetched a page, and the claim has been dropped.
-    let is_refused = || {
-        member.get_counters().history_pages_fetched >= initial_count + 2
-            && member.get_condition(&realm).is_none()
-    };
+    let is_refused = || member.find_refusal(&realm).is_some();
     wait_until("the member has judged the history", || is_applied() || is_refused()).await;
     assert!(!is_applied(), "the member applied the forged transfer");
+    let reason = member.find_refusal(&realm).unwrap();
+    assert!(reason.contains("conflicting lineage"), "{reason}");
     consortium.commit_posts(&mut realm, 0, 3);
     consortium.wait_for_head(&realm, &[1]).await;
 }
@@ -158,6 +155,8 @@ async fn after_a_transfer_only_the_new_station_counts() {
     // A member that lost its disk replays both tenures from the new station alone, even though the
     // former station has retired the key that certified the first one.
     rotate_key(&mut consortium, 0, 3).await;
+    *consortium.organizations[0].station.signer.lock() = consortium.get_keys(0).clone();
+    consortium.get_gateway(0).store_evidence(&consortium.get_keys(0).evidence);
     consortium.block_links(3, &[0, 2]);
     consortium.get_gateway(3).ledgers.mirror.reset().unwrap();
     consortium.wait_for_head(&realm, &[3]).await;

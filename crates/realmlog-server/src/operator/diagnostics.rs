@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use futures::{StreamExt, stream};
-use realmlog_federation::RealmCondition;
+use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_transport::{Channel, Frame, Link, NodeId, Priority, Session};
 
@@ -199,7 +199,9 @@ fn check_files(node: &Node) -> Option<Finding> {
 }
 
 fn check_realms(node: &Node) -> Vec<Finding> {
-    let (stalls, mut statuses) = (node.stalls.list_stalls(), node.federation.get_status().realms);
+    let FederationStatus { realms: mut statuses, refused_histories, .. } =
+        node.federation.get_status();
+    let stalls = node.stalls.list_stalls();
     statuses.retain(|status| !stalls.contains_key(&status.realm));
     let stalled = stalls.into_iter().map(|(realm, stall)| {
         let severity = if stall.is_local { Failure } else { Warning };
@@ -212,7 +214,11 @@ fn check_realms(node: &Node) -> Vec<Finding> {
         };
         Finding::new("realms", severity, format!("{} {}", status.realm, status.condition))
     });
-    let mut findings: Vec<_> = stalled.chain(others).collect();
+    let refused = refused_histories.into_iter().map(|RefusedHistory { realm, source, reason }| {
+        let name = node.get_organization_name(&source);
+        Finding::new("realms", Warning, format!("{realm} refuses the history of {name}: {reason}"))
+    });
+    let mut findings: Vec<_> = stalled.chain(others).chain(refused).collect();
     if findings.is_empty() {
         let message = "no realm is stopped, stalled or known to be behind";
         findings.push(Finding::new("realms", Severity::Ok, message));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
+use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead};
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
 
@@ -36,6 +37,11 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
     if !node.is_leader() || !node.shared_state.mode.borrow().is_operational {
         return Ok(());
     }
+    // A recovery and an earlier build release a realm without these records.
+    let released_realms = Vec::from_iter(node.read_state().incomplete_realms.keys().copied());
+    for realm in &released_realms {
+        node.record_own_transfers(realm).await?;
+    }
     let heads = node.list_mirrors_ahead(|head| head.station == node.organization);
     let transfers = stream::iter(heads).map(|head| {
         complete_transfer(&node, head).map(move |result| Some((head.realm, result.err()?)))
@@ -54,6 +60,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
         let mirror = node.ledgers.mirror.clone();
         let synced = tokio::task::spawn_blocking(move || mirror.sync()).await;
         synced.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
+        node.record_own_transfers(&realm).await?;
         let _import_guard = node.maintenance.import_lock.lock().await;
         return node
             .replicate_command(Command::ReleaseRealm(realm), Priority::Normal)
@@ -65,6 +72,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
     if node.ledgers.mirror.read_state(&realm, |state| state.needs_handoff()) != Some(true) {
         return Ok(());
     }
+    node.check_own_acceptance(realm, mirror_head.number)?;
     if !peers.complete_bodies(realm).await {
         return Err(reject!(
             StationUnavailable,
@@ -140,20 +148,24 @@ impl Node {
         }
     }
 
-    /// Signs this station's consent to be the next station of `realm`.
+    /// Signs this station's consent to be the next station of `realm`, or to take it over if the
+    /// transfer has committed.
     pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
         self.wait_for_authority().await?;
-        let settings = self
-            .ledgers
-            .select_ledger(&realm)
-            .and_then(|ledger| ledger.read_state(&realm, |state| state.get_settings().copied())?);
-        let tenure = settings.map(|settings| settings.tenure + 1);
+        let read_tenure = |state: &RealmState| {
+            let settings = state.get_settings()?;
+            let is_pending = settings.station == self.organization && state.needs_handoff();
+            Some(settings.tenure + u32::from(!is_pending))
+        };
+        let ledger = self.ledgers.select_ledger(&realm);
+        let tenure = ledger.and_then(|ledger| ledger.read_state(&realm, read_tenure)?);
         let tenure = tenure.ok_or_else(|| {
             reject!(UnknownRealm, "this organization has no member in realm {realm}")
         })?;
-        let acceptance = self
-            .sign_leaves(&[Transfer::hash_acceptance(realm, self.organization, tenure)])?
-            .swap_remove(0);
+        let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
+        self.record_signature(&leaf).await?;
+        self.maintenance.request_work();
+        let acceptance = self.sign_leaves(&[leaf])?.swap_remove(0);
         // The owner's organization needs the certificate to admit the transfer.
         if let Some(peers) = self.peers.get() {
             peers.push_evidence_for_realms(&[(realm, [acceptance.station_certificate; 3])]);

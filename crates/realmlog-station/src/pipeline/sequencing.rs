@@ -42,7 +42,9 @@ pub(super) fn build_sequence(
             slot.send_rejection(rejection);
             continue;
         }
-        if let Err(rejection) = check_redaction_target(node, entry.get_event()) {
+        let verdict = check_redaction_target(node, entry.get_event())
+.and_then(|()| node.check_acceptance_key(&entry.get_event().action));
+if let Err(rejection) = verdict {
             let item = Lookup::new(entry.get_event(), entry.get_event_id(), rejection);
             lookups.push(Job { item, body, slot });
             continue;

@@ -1,5 +1,6 @@
 //! Tests of one organization's station, with real Raft, TLS and disks in one process.
 
+mod acceptances;
 mod control;
 mod failures;
 mod harness;

@@ -13,7 +13,7 @@ use crate::notices::UnreachablePeers;
 const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
 
 /// Commits key `counter`, which starts a recovery if `declares_loss`.
-async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) -> StationKeys {
+pub async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) -> StationKeys {
     let (station, mut identity) = (&cluster.nodes[0].station, cluster.keys.identity.clone());
     let (signing_key, key_epoch) =
         (SigningKey::generate(), KeyEpoch { root_generation: 0, counter });

@@ -5,6 +5,7 @@ use realmlog_protocol::{Action, Transfer};
 
 use super::Operator;
 use crate::clients::Realm;
+use crate::history::ReceiptSummary;
 
 /// A realm's tenure, with the index of its station.
 pub struct Tenure {
@@ -21,11 +22,7 @@ impl Operator<'_> {
             candidates.retain(|member| *member != tenure.station);
             let station = candidates[offset % candidates.len()];
             let next = Tenure { number: tenure.number + 1, station };
-            let action = Action::RealmTransfer(Box::new(self.accept_transfer(realm, &next).await?));
-            let event =
-                workload.api.sign_event(&realm.owner, workload.draft_event(realm, 0, action));
-            let receipt =
-                self.retry_step(|| workload.require_receipt(&realm.owner, &event)).await?;
+            let receipt = self.commit_transfer(realm, &next).await?;
             workload.api.recorder.print_progress(&format!(
                 "realm {} moves to {} at {}",
                 realm.id,
@@ -35,6 +32,32 @@ impl Operator<'_> {
             *tenure = next;
         }
         Ok(())
+    }
+
+    /// A rotation of the new station's key voids an acceptance, so this then obtains another.
+    async fn commit_transfer(&self, realm: &Realm, tenure: &Tenure) -> Result<ReceiptSummary> {
+        let (workload, mut transfer) = (self.workload, self.accept_transfer(realm, tenure).await?);
+        loop {
+            let certificate_id = transfer.acceptance.station_certificate;
+            let draft = workload.draft_event(realm, 0, Action::RealmTransfer(Box::new(transfer)));
+            let event = workload.api.sign_event(&realm.owner, draft);
+            let submit = || async {
+                match workload.require_receipt(&realm.owner, &event).await {
+                    Err(error) if format!("{error:#}").contains("the acceptance's key") => Ok(None),
+                    result => result.map(Some),
+                }
+            };
+            if let Some(receipt) = self.retry_step(submit).await? {
+                return Ok(receipt);
+            }
+            let accept_with_new_key = || async {
+                let transfer = self.accept_transfer(realm, tenure).await?;
+                let is_new = transfer.acceptance.station_certificate != certificate_id;
+                ensure!(is_new, "the station refused an acceptance under the current key");
+                Ok(transfer)
+            };
+            transfer = self.retry_step(accept_with_new_key).await?;
+        }
     }
 
     /// A node that lacks the previous transfer accepts for an earlier tenure, so this repeats.

@@ -1,0 +1,74 @@
+//! The histories that sources keep offering and that this node refuses because of their keys.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use realmlog_ledger::TransferCommit;
+use realmlog_protocol::{OrganizationId, RealmId};
+
+use crate::RefusedHistory;
+use crate::error::FederationError;
+
+/// A source whose claim has failed lists its heads again within 6 s.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
+const MAX_REFUSALS_PER_SOURCE: usize = 256;
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("the page at commit {0} has a retired root's conflicting lineage")]
+    ConflictingLineage(u64),
+    #[error(
+        "a retired key certified the transfer in commit {}, and organization {} has not confirmed \
+         it; if it is genuine, add {} to federation.confirmed_transfers",
+        .0.number, .0.former_station, .0.hash
+    )]
+    UnconfirmedTransfer(TransferCommit),
+}
+
+#[derive(Default)]
+pub(crate) struct Refusals(Mutex<BTreeMap<OrganizationId, BTreeMap<RealmId, (Refusal, Instant)>>>);
+
+impl Refusals {
+    pub(super) fn get_refusal(&self, source: &OrganizationId, realm: &RealmId) -> Option<Refusal> {
+        let (refusal, time) = *self.0.lock().get(source)?.get(realm)?;
+        (time.elapsed() < REFUSAL_LIFETIME).then_some(refusal)
+    }
+
+    /// Keeps the refusal in `error`, which ended a pull from `source`.
+    pub(super) fn record_error(
+        &self,
+        source: OrganizationId,
+        realm: RealmId,
+        error: &FederationError,
+    ) {
+        let FederationError::HistoryRefused(refusal) = error else { return };
+        let mut all = self.0.lock();
+        let refusals = all.entry(source).or_default();
+        refusals.retain(|other, (_, time)| *other != realm && time.elapsed() < REFUSAL_LIFETIME);
+        if refusals.len() < MAX_REFUSALS_PER_SOURCE {
+            refusals.insert(realm, (*refusal, Instant::now()));
+        }
+    }
+
+    /// Forgets that `transfer` was unconfirmed.
+    pub(super) fn forget_transfer(&self, transfer: &TransferCommit) {
+        for refusals in self.0.lock().values_mut() {
+            refusals.retain(|_, (refusal, _)| {
+                !matches!(refusal, Refusal::UnconfirmedTransfer(other) if other == transfer)
+            });
+        }
+    }
+
+    pub fn list_refusals(&self) -> Vec<RefusedHistory> {
+        let mut listed = Vec::new();
+        for (&source, refusals) in self.0.lock().iter() {
+            for (&realm, (refusal, time)) in refusals {
+                if time.elapsed() < REFUSAL_LIFETIME {
+                    listed.push(RefusedHistory { realm, source, reason: refusal.to_string() });
+                }
+            }
+        }
+        listed
+    }
+}

@@ -1,0 +1,228 @@
+//! Whether a transfer that a retired key has certified is the one that its station made.
+//!
+//! The next station's certificate proves nothing about that: whoever has the retired key can name
+//! an accomplice. Silence proves nothing either. The transfer counts once the former station's
+//! current key confirms it. Every holder of the realm keeps such a certificate and passes it on, so
+//! that the realm outlives its former stations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_ledger::TransferCommit;
+use realmlog_protocol::{CommitCertificate, Hash, RealmId, decode, encode};
+use realmlog_transport::{Link, TransportError};
+use tokio::time::sleep;
+
+use crate::context::{Context, build_variant_error};
+use crate::error::{FederationError, Result};
+use crate::wire::{CommitReference, PageRequest, Request, Response, TenureEnd, decode_page};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_REFRESH_DELAY: Duration = Duration::from_millis(500);
+const MAX_REFRESH_DELAY: Duration = Duration::from_secs(600);
+const CONCURRENT_REFRESH_COUNT: usize = 16;
+
+fn format_metadata_name(commit_number: u64) -> String {
+    format!("transfer certificate {commit_number}")
+}
+
+impl Context {
+    /// Certifies a transfer of the own station anew, and passes on the stored certificate of another.
+    pub fn serve_transfer_certificate(&self, commit: CommitReference, hash: Hash) -> Response {
+        let certificate = match self.is_own_transfer(&commit.realm, hash) {
+            true => self.certify_commits(&[hash]).and_then(|mut certificates| certificates.pop()),
+            false => self.read_transfer_certificate(&commit.realm, commit.number),
+        };
+        certificate.map_or(Response::NotFound, Response::TransferCertificate)
+    }
+
+    /// Answers a node of version 0.2.0, which applies a transfer unless its station disowns it.
+    pub fn serve_tenure_end(&self, end: &TenureEnd) -> Response {
+        let is_genuine = self.is_own_transfer(&end.realm, end.commit_hash);
+        let is_known = self.ledgers.get_head(&end.realm).is_some();
+        if is_genuine || is_known { Response::TenureEnd { is_genuine } } else { Response::NotFound }
+    }
+
+    fn is_own_transfer(&self, realm: &RealmId, hash: Hash) -> bool {
+        let is_match =
+            |own: &TransferCommit| own.hash == hash && own.former_station == self.organization;
+        self.station.get().is_some_and(|station| station.has_transfer_record(&hash))
+            || self.ledgers.list_transfers(realm).is_ok_and(|all| all.iter().any(is_match))
+    }
+
+    fn read_transfer_certificate(&self, realm: &RealmId, number: u64) -> Option<CommitCertificate> {
+        decode(&self.ledgers.mirror.get_realm_metadata(realm, &format_metadata_name(number))?).ok()
+    }
+
+    /// Returns whether the former station's current key has signed `certificate`, or `None` if no
+    /// key of that station has signed it for `transfer`.
+    fn is_certificate_current(
+        &self,
+        transfer: &TransferCommit,
+        certificate: &CommitCertificate,
+    ) -> Option<bool> {
+        self.load_station(&certificate.station_certificate)?;
+        let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+        let key = verifier.verify_certificate(transfer.hash, certificate).ok()?;
+        (key.organization == transfer.former_station).then(|| !self.key_epochs.is_retired(&key))
+    }
+
+    fn has_current_transfer_certificate(&self, transfer: &TransferCommit) -> bool {
+        let stored = self.read_transfer_certificate(&transfer.realm, transfer.number);
+        stored.and_then(|stored| self.is_certificate_current(transfer, &stored)) == Some(true)
+    }
+
+    /// Returns whether the former station or this node's operator vouches for `transfer`, which
+    /// `source` has offered.
+    pub(super) async fn confirm_transfer(
+        self: &Arc<Self>,
+        transfer: &TransferCommit,
+        source: Link,
+    ) -> bool {
+        if self.config.confirmed_transfers.contains(&transfer.hash)
+            || self.has_current_transfer_certificate(transfer)
+            || (transfer.former_station == self.organization
+                && self.is_own_transfer(&transfer.realm, transfer.hash))
+        {
+            return true;
+        }
+        let mut links = self.list_certificate_sources(transfer);
+        links.push(source);
+        let fetch = async |link| match self.fetch_transfer_certificate(transfer, link).await {
+            // The session itself is under the former station's current key.
+            Ok(false) => self.get_link_organization(link) == transfer.former_station,
+            result => result.unwrap_or(false),
+        };
+        let mut answers: FuturesUnordered<_> = links.into_iter().map(fetch).collect();
+        while let Some(is_confirmed) = answers.next().await {
+            if is_confirmed {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn list_certificate_sources(&self, transfer: &TransferCommit) -> Vec<Link> {
+        let mut links = self.list_bulk_links(transfer.former_station);
+        links.extend(self.list_sibling_links());
+        links.extend(self.list_fallback_sources(&transfer.realm));
+        links
+    }
+
+    /// Obtains a certificate of the former station from `link`. Returns whether its key is current,
+    /// and then stores it.
+    async fn fetch_transfer_certificate(
+        self: &Arc<Self>,
+        transfer: &TransferCommit,
+        link: Link,
+    ) -> Result<bool> {
+        let TransferCommit { realm, number, hash, .. } = *transfer;
+        let request =
+            Request::TransferCertificate { commit: CommitReference { realm, number }, hash };
+        let certificate = match self.call_peer(link, &request, REQUEST_TIMEOUT).await {
+            Ok(Response::TransferCertificate(certificate)) => certificate,
+            Ok(_) => return Err(build_variant_error()),
+            // An earlier build drops the request, but serves the commit.
+            Err(FederationError::Transport(TransportError::NoResponse)) => {
+                self.request_commit_certificate(link, realm, number).await?
+            }
+            Err(error) => return Err(error),
+        };
+        self.resolve_certificates(link, realm, &[certificate.station_certificate], &[]).await?;
+        let is_current = self.is_certificate_current(transfer, &certificate);
+        if is_current == Some(true) {
+            let (name, value) = (format_metadata_name(number), encode(&certificate).into());
+            let mut batch = self.ledgers.mirror.begin_batch();
+            batch.set_realm_metadata(&realm, &name, Some(value))?;
+            batch.finish()?;
+            self.sync_request.notify_one();
+        }
+        is_current.ok_or(FederationError::NotFound)
+    }
+
+    /// Returns the unverified certificate of the page that `link` serves for commit `number`.
+    pub async fn request_commit_certificate(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<CommitCertificate> {
+        let request = PageRequest { realm, first_number: number, last_number: number, max_bytes: 0 };
+        let response = self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await?;
+        let Response::History(bytes) = response else { return Err(build_variant_error()) };
+        let page = decode_page(&bytes)
+            .map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
+        Ok(page.certified.certificate)
+    }
+
+    /// Obtains a current certificate of every transfer whose station has rotated its key, at the
+    /// start and after each rotation.
+    pub async fn refresh_transfer_certificates(self: Arc<Self>) {
+        let directory = self.transport.directory();
+        let list_key_epochs = || {
+            let records = directory.list_organizations().into_iter();
+            let epochs = records.map(|record| (record.id, directory.get_required_key_epoch(&record)));
+            Vec::from_iter(epochs.filter(|(_, key_epoch)| *key_epoch > Default::default()))
+        };
+        loop {
+            let key_epochs = list_key_epochs();
+            let has_rotated = |transfer: &TransferCommit| {
+                key_epochs.iter().any(|(organization, _)| *organization == transfer.former_station)
+            };
+            let refresh = async {
+                if !key_epochs.is_empty() {
+                    let context = self.clone();
+                    let list = move || context.list_foreign_transfers();
+                    let mut transfers = self.workers.run_job(true, list).await;
+                    transfers.retain(has_rotated);
+                    self.fetch_until_current(transfers).await;
+                }
+                std::future::pending().await
+            };
+            let wait_for_rotation = async {
+                while list_key_epochs() == key_epochs {
+                    sleep(2 * MIN_REFRESH_DELAY).await;
+                }
+            };
+            tokio::select! {
+                () = refresh => {}
+                () = wait_for_rotation => {}
+            }
+        }
+    }
+
+    fn list_foreign_transfers(&self) -> Vec<TransferCommit> {
+        let heads = self.ledgers.list_heads().into_iter();
+        let transfers = heads.filter_map(|head| self.ledgers.list_transfers(&head.realm).ok());
+        transfers.flatten().filter(|transfer| transfer.former_station != self.organization).collect()
+    }
+
+    /// A station publishes a new key before it signs with it, and may be unreachable for long.
+    async fn fetch_until_current(self: &Arc<Self>, mut transfers: Vec<TransferCommit>) {
+        let mut delay = MIN_REFRESH_DELAY;
+        while !transfers.is_empty() {
+            let attempts = transfers.into_iter().map(|transfer| self.clone().try_refresh(transfer));
+            let attempts = stream::iter(attempts).buffer_unordered(CONCURRENT_REFRESH_COUNT);
+            transfers = attempts.collect::<Vec<_>>().await.into_iter().flatten().collect();
+            sleep(delay).await;
+            delay = MAX_REFRESH_DELAY.min(2 * delay);
+        }
+    }
+
+    /// Returns `transfer` if it still lacks a current certificate.
+    async fn try_refresh(self: Arc<Self>, transfer: TransferCommit) -> Option<TransferCommit> {
+        tokio::task::consume_budget().await;
+        if self.has_current_transfer_certificate(&transfer) {
+            return None;
+        }
+        for link in self.list_certificate_sources(&transfer) {
+            if matches!(self.fetch_transfer_certificate(&transfer, link).await, Ok(true)) {
+                return None;
+            }
+        }
+        Some(transfer)
+    }
+}

@@ -1,0 +1,80 @@
+//! The transfers that this station has made or accepted. They are in the replicated state, because
+//! its signature no longer proves either once the key is retired.
+
+use bytes::Bytes;
+use realmlog_consensus::Priority;
+use realmlog_protocol::{Action, Domain, Hash, KeyStanding, RealmId, Rejection, Transfer, reject, require};
+
+use crate::Station;
+use crate::errors::convert_ledger_error;
+use crate::machine::{Command, RecordKey};
+use crate::node::Node;
+
+/// `leaf` is the hash that the station has signed: of a transfer's commit, or of an acceptance.
+fn build_record_key(leaf: &Hash) -> RecordKey {
+    RecordKey::Annotation(Domain::StateKey.hash(&("signed transfer", leaf)))
+}
+
+impl Station {
+    /// Returns whether this station has ended a tenure with the commit `commit_hash`, and has
+    /// recorded that. It does so before it deletes its copy of the realm.
+    pub fn has_transfer_record(&self, commit_hash: &Hash) -> bool {
+        self.node.has_signature_record(commit_hash) == Ok(true)
+    }
+}
+
+impl Node {
+    fn has_signature_record(&self, leaf: &Hash) -> Result<bool, Rejection> {
+        let value = build_record_key(leaf).read_value(&self.ledgers.governed);
+        Ok(value.map_err(convert_ledger_error)?.is_some())
+    }
+
+    pub(super) async fn record_signature(&self, leaf: &Hash) -> Result<(), Rejection> {
+        if !self.has_signature_record(leaf)? {
+            let command = Command::PutRecords(vec![(build_record_key(leaf), Bytes::new())]);
+            self.replicate_command(command, Priority::Normal).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn record_own_transfers(&self, realm: &RealmId) -> Result<(), Rejection> {
+        for transfer in self.ledgers.list_transfers(realm).map_err(convert_ledger_error)? {
+            if transfer.former_station == self.organization {
+                self.record_signature(&transfer.hash).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `action` is a transfer whose acceptance has a retired or conflicting key. Rule V9
+    /// reports an acceptance that is invalid.
+    pub fn check_acceptance_key(&self, action: &Action) -> Result<(), Rejection> {
+        let Action::RealmTransfer(transfer) = action else { return Ok(()) };
+        let certificate_id = transfer.acceptance.station_certificate;
+        self.load_evidence(&certificate_id)?;
+        let Some(key) = self.evidence.find_station(&certificate_id) else { return Ok(()) };
+        let standing = self.judge_key(&key);
+        require!(
+            standing == KeyStanding::Current,
+            InvalidTransfer,
+            "the acceptance's key {} is {standing}; run `realmlog station accept-transfer` again",
+            key.key_epoch
+        );
+        Ok(())
+    }
+
+    /// Fails unless this station has accepted the transfer in commit `number` of the mirror. The
+    /// former station may have ordered an acceptance that a retired key forged.
+    pub(super) fn check_own_acceptance(&self, realm: RealmId, number: u64) -> Result<(), Rejection> {
+        let commit = self.ledgers.mirror.read_commit_without_bodies(&realm, number);
+        let entry = commit.map_err(convert_ledger_error)?.and_then(|mut commit| commit.entries.pop());
+        let Some(action @ Action::RealmTransfer(transfer)) =
+            entry.as_ref().map(|entry| &entry.event.action)
+        else {
+            return Err(reject!(ReplicaBehind, "commit {number} of realm {realm} has no transfer"));
+        };
+        let leaf =
+            Transfer::hash_acceptance(realm, transfer.station, transfer.tenure);
+        if self.has_signature_record(&leaf)? { Ok(()) } else { self.check_acceptance_key(action) }
+    }
+}

@@ -1,0 +1,99 @@
+//! Acceptances of a transfer whose key is no longer current.
+
+use std::sync::Arc;
+
+use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_protocol::*;
+
+use crate::harness::*;
+use crate::notices::UnreachablePeers;
+use crate::recovery::commit_key;
+
+fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
+    node.ledgers.mirror.get_evidence_cache().verify_and_insert(objects);
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.put_evidence(objects).unwrap();
+    batch.finish().unwrap();
+}
+
+/// Moves the appended commits of `realm` to the mirror of `node`.
+fn mirror_commits(node: &TestNode, realm: &mut TestRealm, station: &TestOrganization) {
+    store_evidence(node, &station.evidence);
+    let verifier = Verifier::new(node.ledgers.mirror.get_evidence_cache(), SignaturePolicy::Verify);
+    let run = verifier.verify_runs(vec![realm.take_run(station)]).remove(0).unwrap();
+    let mut batch = node.ledgers.mirror.begin_batch();
+    let outcome = batch.apply_commits(&realm.id, run.commits, Vec::new(), Some(run.certificate));
+    assert_eq!(outcome.unwrap().failure, None);
+    batch.finish().unwrap();
+}
+
+#[tokio::test]
+async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
+    let cluster = Cluster::start(1).await;
+    let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
+    let retired = TestOrganization::new(1, &Arc::default());
+    let mut current = retired.clone();
+    current.rotate_station_key();
+    store_evidence(node, &current.evidence);
+    let (identity, key) = (current.identity.clone(), current.station_key.clone());
+    let target = cluster.network.add_organization("target", identity, key, 1).remove(0);
+    let entry = target.directory().get_own_organization().entry.clone();
+    node.transport.directory().insert_entry(entry).unwrap();
+    let submit_transfer = async |keys: &TestOrganization| {
+        let acceptance = keys.sign_leaf(Transfer::hash_acceptance(head.realm, keys.id, 1));
+        let transfer = Box::new(Transfer { station: keys.id, tenure: 1, acceptance });
+        let set_action = |event: &mut Event| event.action = Action::RealmTransfer(transfer);
+        node.submit_event(&build_event(&owner, &head, Default::default(), set_action)).await
+    };
+
+    assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
+    expect_receipt(submit_transfer(&current).await);
+}
+
+#[tokio::test]
+async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_accepted() {
+    let cluster = Cluster::start(1).await;
+    let (node, station) = (&cluster.nodes[0], cluster.keys.identity.verify().unwrap());
+    node.station.set_peer_services(Arc::<UnreachablePeers>::default());
+    let mut former = TestOrganization::new(1, &Arc::default());
+    former.publish_evidence(cluster.keys.identity.list_evidence());
+    let mut realms = [(); 2].map(|()| {
+        let owner = former.add_person();
+        (TestRealm::create(&former, &owner, &former), owner)
+    });
+    let [accepted, forged] = realms.each_mut().map(|(realm, _)| {
+        mirror_commits(node, realm, &former);
+        realm.id
+    });
+    node.station.accept_transfer(accepted).await.unwrap();
+    commit_key(&cluster, 1, false).await;
+    let is_retired = || {
+        let roots = &cluster.keys.identity.verify_root().unwrap().lineage;
+        let key = KeyLineage { roots, key_epoch: station.key_epoch };
+        node.transport.directory().judge_key(key) == KeyStanding::Retired
+    };
+    wait_for("the retirement of the first key", async || is_retired().then_some(())).await;
+    for (realm, owner) in &mut realms {
+        let leaves = [Transfer::hash_acceptance(realm.id, station.organization, 1)];
+        let key = &cluster.keys.signing_key;
+        let acceptance = StationSignature::sign_leaves(key, station.certificate_id, &leaves).remove(0);
+        let transfer = Box::new(Transfer { station: station.organization, tenure: 1, acceptance });
+        let root = realm.get_root_circle();
+        realm.submit_action(owner, &former, root, Action::RealmTransfer(transfer)).unwrap();
+        mirror_commits(node, realm, &former);
+    }
+    let wait_for_cause = async |realm, cause| {
+        let has_cause = || {
+            let blocked = node.station.list_blocked_realms();
+            blocked.iter().any(|(id, reason)| *id == realm && reason.message.contains(cause))
+        };
+        wait_for(cause, async || has_cause().then_some(())).await
+    };
+
+    // A takeover that has begun waits for the bodies, which these peers never send.
+    wait_for_cause(accepted, "has not sent all bodies").await;
+    wait_for_cause(forged, "the acceptance's key 0.0 is a retired key epoch").await;
+    node.station.accept_transfer(forged).await.unwrap();
+    wait_for_cause(forged, "has not sent all bodies").await;
+}
