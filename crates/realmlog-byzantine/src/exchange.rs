@@ -10,8 +10,8 @@ use realmlog_federation::wire::{
     encode_page,
 };
 use realmlog_protocol::{
-    CertifiedRun, CommitCertificate, Hash, CommitHeader, Entry, EvidenceId, EvidenceObject, Outcome, RealmId, decode,
-    encode, reject,
+    CertifiedRun, CommitCertificate, CommitHeader, Entry, EvidenceId, EvidenceObject, Hash,
+    Outcome, RealmId, decode, encode, reject,
 };
 use realmlog_transport::{Responder, Session, SessionId};
 

@@ -324,7 +324,9 @@ impl Context {
                 encode(&Response::MirroredHeads(self.serve_mirrored_heads(caller)))
             }
             Request::TenureEnd(end) => encode(&self.serve_tenure_end(&end)),
-            Request::TransferCertificate { commit, hash } => encode(&self.serve_transfer_certificate(commit, hash)),
+            Request::TransferCertificate { commit, hash } => {
+                encode(&self.serve_transfer_certificate(commit, hash))
+            }
             Request::Revocations(request) => encode(&self.serve_revocations(caller, &request)),
             Request::Evidence(requests) => self.serve_evidence(caller, &requests),
         }

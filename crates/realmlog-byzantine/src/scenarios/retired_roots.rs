@@ -181,7 +181,8 @@ pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<
 
     offer_history(&retired).await?;
     let refusal = retry_until_ok(TIMEOUT, || async {
-        let status: FederationStatus = serde_json::from_value(target.node(0).operator().get_status().await?.federation)?;
+        let status: FederationStatus =
+            serde_json::from_value(target.node(0).operator().get_status().await?.federation)?;
         let is_refused = status.refused_histories.iter().any(|other| other.realm == head.realm);
         ensure!(is_refused, "the history is not refused");
         Ok(())

@@ -26,8 +26,10 @@ pub enum Refusal {
     UnconfirmedTransfer(TransferCommit),
 }
 
+type RefusalsByRealm = BTreeMap<RealmId, (Refusal, Instant)>;
+
 #[derive(Default)]
-pub(crate) struct Refusals(Mutex<BTreeMap<OrganizationId, BTreeMap<RealmId, (Refusal, Instant)>>>);
+pub(crate) struct Refusals(Mutex<BTreeMap<OrganizationId, RefusalsByRealm>>);
 
 impl Refusals {
     pub(super) fn get_refusal(&self, source: &OrganizationId, realm: &RealmId) -> Option<Refusal> {

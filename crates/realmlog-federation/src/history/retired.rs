@@ -9,8 +9,7 @@
 use std::sync::Arc;
 
 use realmlog_core::{
-    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit,
-    WindowHistory,
+    CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
 };
 use realmlog_ledger::TransferCommit;
 use realmlog_protocol::{EventId, Hash, RealmId};
@@ -33,15 +32,6 @@ struct DryRun {
 }
 
 impl DryRun {
-    fn read_mirror<T>(
-        &self,
-        read: impl FnOnce(&dyn History) -> Result<T, Pending>,
-    ) -> Result<T, Pending> {
-        let mirror = &self.context.ledgers.mirror;
-        let result = mirror.read_state_with_history(&self.realm, |_, history| read(history));
-        result.map_err(|error| Pending::HistoryUnavailable(error.to_string()))?
-    }
-
     fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
         let mut loaded_ids = Vec::new();
         while let Err(error) = state.apply_commit(commit, &*self) {
@@ -76,14 +66,24 @@ impl History for DryRun {
     fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
         match commit_number.checked_sub(self.first_number) {
             Some(index) => self.window.get_commit_summary(index),
-            None => self.read_mirror(|history| history.get_commit_summary(commit_number)),
+            None => (self.context.ledgers.mirror)
+                .read_state_with_history(&self.realm, |_, history| {
+                    history.get_commit_summary(commit_number)
+                })
+                .map_err(|error| Pending::HistoryUnavailable(error.to_string()))?,
         }
     }
 
     fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending> {
-        Ok(self.window.contains_event(event_id, basis_number)?
-            || (basis_number < self.first_number
-                && self.read_mirror(|history| history.contains_event(event_id, basis_number))?))
+        let is_in_window = self.window.contains_event(event_id, basis_number)?;
+        if is_in_window || basis_number >= self.first_number {
+            return Ok(is_in_window);
+        }
+        // Another pull can advance the mirror into the commits of this run.
+        let position =
+            self.context.ledgers.mirror.find_event_after(&self.realm, event_id, basis_number);
+        let position = position.map_err(|error| Pending::HistoryUnavailable(error.to_string()))?;
+        Ok(position.is_some_and(|position| position.commit_number < self.first_number))
     }
 }
 

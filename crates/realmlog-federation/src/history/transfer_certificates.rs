@@ -150,7 +150,8 @@ impl Context {
         realm: RealmId,
         number: u64,
     ) -> Result<CommitCertificate> {
-        let request = PageRequest { realm, first_number: number, last_number: number, max_bytes: 0 };
+        let request =
+            PageRequest { realm, first_number: number, last_number: number, max_bytes: 0 };
         let response = self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await?;
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
         let page = decode_page(&bytes)
@@ -164,7 +165,8 @@ impl Context {
         let directory = self.transport.directory();
         let list_key_epochs = || {
             let records = directory.list_organizations().into_iter();
-            let epochs = records.map(|record| (record.id, directory.get_required_key_epoch(&record)));
+            let epochs =
+                records.map(|record| (record.id, directory.get_required_key_epoch(&record)));
             Vec::from_iter(epochs.filter(|(_, key_epoch)| *key_epoch > Default::default()))
         };
         loop {
@@ -197,7 +199,10 @@ impl Context {
     fn list_foreign_transfers(&self) -> Vec<TransferCommit> {
         let heads = self.ledgers.list_heads().into_iter();
         let transfers = heads.filter_map(|head| self.ledgers.list_transfers(&head.realm).ok());
-        transfers.flatten().filter(|transfer| transfer.former_station != self.organization).collect()
+        transfers
+            .flatten()
+            .filter(|transfer| transfer.former_station != self.organization)
+            .collect()
     }
 
     /// A station publishes a new key before it signs with it, and may be unreachable for long.

@@ -176,7 +176,10 @@ pub enum Request {
     TenureEnd(TenureEnd),
     /// Asks for the former station's newest certificate of the transfer in `commit`. Builds up to
     /// 0.2.0 do not answer.
-    TransferCertificate { commit: CommitReference, hash: Hash },
+    TransferCertificate {
+        commit: CommitReference,
+        hash: Hash,
+    },
 }
 
 impl Request {
@@ -261,7 +264,9 @@ pub enum Response {
     /// Ends with the requested entry.
     Revocations(RevocationSegment),
     /// Whether the node's station made that transfer.
-    TenureEnd { is_genuine: bool },
+    TenureEnd {
+        is_genuine: bool,
+    },
     TransferCertificate(CommitCertificate),
 }
 

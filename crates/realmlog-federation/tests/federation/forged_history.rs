@@ -146,7 +146,8 @@ async fn only_the_operator_confirms_a_transfer_in_place_of_an_unreachable_statio
     let transferred = fixture.expect_refused_transfer().await;
 
     let (number, consortium) = (transferred.get_head().header.number - 1, &mut fixture.consortium);
-    let header = consortium.get_gateway(FORGER).ledgers.governed.read_commit_header(&transferred.id, number);
+    let header =
+        consortium.get_gateway(FORGER).ledgers.governed.read_commit_header(&transferred.id, number);
     let hash = header.unwrap().unwrap().compute_hash();
     let reason = consortium.get_gateway(MEMBER).find_refusal(&transferred).unwrap();
     assert!(reason.contains(&hash.to_string()), "{reason}");

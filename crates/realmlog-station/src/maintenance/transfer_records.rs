@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use realmlog_consensus::Priority;
-use realmlog_protocol::{Action, Domain, Hash, KeyStanding, RealmId, Rejection, Transfer, reject, require};
+use realmlog_protocol::{
+    Action, Domain, Hash, KeyStanding, RealmId, Rejection, Transfer, reject, require,
+};
 
 use crate::Station;
 use crate::errors::convert_ledger_error;
@@ -65,16 +67,20 @@ impl Node {
 
     /// Fails unless this station has accepted the transfer in commit `number` of the mirror. The
     /// former station may have ordered an acceptance that a retired key forged.
-    pub(super) fn check_own_acceptance(&self, realm: RealmId, number: u64) -> Result<(), Rejection> {
+    pub(super) fn check_own_acceptance(
+        &self,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<(), Rejection> {
         let commit = self.ledgers.mirror.read_commit_without_bodies(&realm, number);
-        let entry = commit.map_err(convert_ledger_error)?.and_then(|mut commit| commit.entries.pop());
+        let entry =
+            commit.map_err(convert_ledger_error)?.and_then(|mut commit| commit.entries.pop());
         let Some(action @ Action::RealmTransfer(transfer)) =
             entry.as_ref().map(|entry| &entry.event.action)
         else {
             return Err(reject!(ReplicaBehind, "commit {number} of realm {realm} has no transfer"));
         };
-        let leaf =
-            Transfer::hash_acceptance(realm, transfer.station, transfer.tenure);
+        let leaf = Transfer::hash_acceptance(realm, transfer.station, transfer.tenure);
         if self.has_signature_record(&leaf)? { Ok(()) } else { self.check_acceptance_key(action) }
     }
 }

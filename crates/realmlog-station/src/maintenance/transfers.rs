@@ -37,11 +37,6 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
     if !node.is_leader() || !node.shared_state.mode.borrow().is_operational {
         return Ok(());
     }
-    // A recovery and an earlier build release a realm without these records.
-    let released_realms = Vec::from_iter(node.read_state().incomplete_realms.keys().copied());
-    for realm in &released_realms {
-        node.record_own_transfers(realm).await?;
-    }
     let heads = node.list_mirrors_ahead(|head| head.station == node.organization);
     let transfers = stream::iter(heads).map(|head| {
         complete_transfer(&node, head).map(move |result| Some((head.realm, result.err()?)))
@@ -49,6 +44,11 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
     let failures: Vec<_> = transfers.buffer_unordered(MAX_CONCURRENT_TRANSFERS).collect().await;
     let first_failure = failures.iter().flatten().min_by_key(|(realm, _)| *realm).cloned();
     *node.maintenance.transfer_failures.lock() = failures.into_iter().flatten().collect();
+    // A recovery and an earlier build release a realm without these records.
+    let released_realms = Vec::from_iter(node.read_state().incomplete_realms.keys().copied());
+    for realm in &released_realms {
+        node.record_own_transfers(realm).await?;
+    }
     first_failure.map_or(Ok(()), |(_, rejection)| Err(rejection))
 }
 

@@ -43,8 +43,8 @@ pub(super) fn build_sequence(
             continue;
         }
         let verdict = check_redaction_target(node, entry.get_event())
-.and_then(|()| node.check_acceptance_key(&entry.get_event().action));
-if let Err(rejection) = verdict {
+            .and_then(|()| node.check_acceptance_key(&entry.get_event().action));
+        if let Err(rejection) = verdict {
             let item = Lookup::new(entry.get_event(), entry.get_event_id(), rejection);
             lookups.push(Job { item, body, slot });
             continue;

@@ -77,7 +77,8 @@ async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_acce
     for (realm, owner) in &mut realms {
         let leaves = [Transfer::hash_acceptance(realm.id, station.organization, 1)];
         let key = &cluster.keys.signing_key;
-        let acceptance = StationSignature::sign_leaves(key, station.certificate_id, &leaves).remove(0);
+        let acceptance =
+            StationSignature::sign_leaves(key, station.certificate_id, &leaves).remove(0);
         let transfer = Box::new(Transfer { station: station.organization, tenure: 1, acceptance });
         let root = realm.get_root_circle();
         realm.submit_action(owner, &former, root, Action::RealmTransfer(transfer)).unwrap();
