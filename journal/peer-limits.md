@@ -34,8 +34,21 @@ Serving a rotation's ancestors in one response would cut 255 round trips to 5. I
 **Certificates.** Storing the handoff in the ledger would have needed a second meaning for a run's certificate in the copy stream. Splitting the run at each
 valid handoff reuses the path of an ordinary run. Writing the test showed a second route: the former station signs the transfer and one more commit.
 
+## Bytes of evidence
+
+Evidence that a run names had no quota, and is never deleted. A hard limit per sender stops an honest realm, whose need is unbounded.
+
+| Option | Verdict |
+|---|---|
+| One rate per sender | A member's deep evidence, committed by an honest station, slows all realms of that station |
+| Refund when the run is applied | Needs a charge on every delivery, and loses it with each cancelled pull and dry run |
+| Exempt the run that is next | Its station can withhold the last object and repeat with another run |
+| **The certifier pays first, with an allowance per committed event; then the sender, with one per second** | Chosen. A station cannot spend another's allowance, and nothing is added per event |
+
+Cached bundles were bounded by count: 262,144 of up to 33 KB, each keeping 7 ancestors alive. A plain bound in bytes would have stopped realms, because one commit
+needs all its bundles at once and can name 1 GB of them. Chains above 4 KiB therefore have a queue of their own, and a check pins what it names. Evicting from the
+largest organization was rejected: invented organizations make an honest one the largest. The cache of served objects had the same fault.
+
 ## Left
 
-- Bundle parts are bounded by count. One with three full scope lists has 25 KB.
 - Directory gossip verifies up to 32 entries of 255 rotations on the socket's task.
-- Evidence that a run names has no quota on disk.

@@ -26,8 +26,8 @@ pub use control::{
 };
 pub use error::{CheckError, CommitError, Pending};
 pub use evidence::{
-    EvidenceCache, HashedEvidence, IndexedRevocation, LogHandle, RevocationArchive, VerifiedBundle,
-    VerifiedCheckpoint, VerifiedStation,
+    EvidenceCache, EvidencePin, HashedEvidence, IndexedRevocation, LogHandle, RevocationArchive,
+    VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
 };
 pub use realm::{
     BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RunJob,

@@ -1,6 +1,7 @@
 //! Operator settings of the federation layer.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 
 use realmlog_protocol::{Hash, OrganizationId, RealmId};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,9 @@ pub struct FederationConfig {
     pub replay_thread_count: usize,
     /// Sends evidence ahead of its first use. Turn it off only to measure lost pushes.
     pub push_evidence: bool,
+    /// The bytes of evidence that an organization may make this node store, before its allowance
+    /// has grown with time or with the events that it commits.
+    pub evidence_quota_bytes: NonZero<u64>,
     /// Limits the interval between the node's ticks, on which commits are published.
     pub max_publish_interval_ms: u16,
     /// The commit hashes of transfers that a retired key has certified, and that the operator
@@ -36,6 +40,7 @@ impl Default for FederationConfig {
         Self {
             replay_thread_count: 0,
             push_evidence: true,
+            evidence_quota_bytes: const { NonZero::new(1 << 30).unwrap() },
             max_publish_interval_ms: 66,
             confirmed_transfers: BTreeSet::new(),
             mirror_policy: MirrorPolicy::default(),

@@ -60,6 +60,7 @@ define_counters! {
     evidence_objects_new: "Received evidence objects that this node did not have.",
     evidence_objects_pushed: "Evidence objects pushed to other organizations.",
     evidence_objects_requested: "Evidence ids in fetch requests, retries included.",
+    evidence_quota_refusals: "Fetches of evidence that ended because their sender had no allowance left.",
     evidence_objects_served: "Evidence objects sent in fetch responses.",
     evidence_objects_built: "Evidence objects read and encoded for fetch responses.",
     evidence_max_builds_per_object: "The most times that one recent evidence object was read for peers.",

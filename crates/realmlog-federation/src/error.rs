@@ -1,7 +1,7 @@
 //! The errors of the federation layer.
 
 use realmlog_ledger::LedgerError;
-use realmlog_protocol::{EvidenceId, RealmId, Rejection};
+use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, Rejection};
 use realmlog_transport::TransportError;
 
 use crate::history::Refusal;
@@ -23,6 +23,10 @@ pub enum FederationError {
     InvalidResponse(String),
     #[error("no reachable node supplied evidence {0}")]
     EvidenceUnavailable(EvidenceId),
+    #[error(
+        "organization {sender} has used up federation.evidence_quota_bytes before evidence {id}"
+    )]
+    EvidenceQuotaExceeded { sender: OrganizationId, id: EvidenceId },
     /// `is_awaited` if no source has failed, and the node only waits for other work.
     #[error("bodies of realm {realm} are missing: {cause}")]
     BodiesUnavailable { realm: RealmId, cause: String, is_awaited: bool },
@@ -41,7 +45,11 @@ impl FederationError {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Transport(_) | Self::Ledger(_) | Self::Unavailable | Self::EvidenceUnavailable(_)
+            Self::Transport(_)
+                | Self::Ledger(_)
+                | Self::Unavailable
+                | Self::EvidenceUnavailable(_)
+                | Self::EvidenceQuotaExceeded { .. }
         )
     }
 }

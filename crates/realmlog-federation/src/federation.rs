@@ -156,7 +156,7 @@ impl Federation {
         let requests = ids.iter().map(|id| EvidenceRequest::new(*id, None)).collect();
         let mut sources = vec![Link::Organization(peer)];
         sources.extend(self.0.list_sibling_links());
-        let resolution = self.0.resolve_evidence(requests, &[], &sources);
+        let resolution = self.0.resolve_evidence(requests, &[], &sources, None);
         let result = tokio::time::timeout(EVIDENCE_FETCH_TIMEOUT, resolution).await;
         result.map_err(|_| FederationError::EvidenceUnavailable(ids[0]))?.map(drop)
     }

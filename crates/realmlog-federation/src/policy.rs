@@ -84,12 +84,14 @@ impl Context {
             let usage = self.ledgers.mirror.get_realm_usage(&head.realm).unwrap_or_default();
             *byte_counts.entry(head.station).or_default() += usage.get_total_bytes();
         }
-        byte_counts.retain(|_, byte_count| *byte_count >= limit);
+        byte_counts
+            .retain(|station, byte_count| *byte_count + self.get_evidence_bytes(station) >= limit);
         *self.policy.stations_over_quota.lock() = byte_counts.into_keys().collect();
         heads.iter().for_each(|head| self.enforce_station_policy(head.realm, &head.station));
     }
 
-    fn find_station_refusal(&self, station: &OrganizationId) -> Option<String> {
+    /// Returns why the policy excludes `station`, if it does.
+    pub fn find_station_refusal(&self, station: &OrganizationId) -> Option<String> {
         let policy = &self.config.mirror_policy;
         let cause = if *station == self.organization {
             return None;

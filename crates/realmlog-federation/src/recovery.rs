@@ -115,15 +115,18 @@ impl Context {
         heads
     }
 
-    /// Returns the lowest key epoch that can have certified a commit after the governed head: that
-    /// of the last own admission before it.
+    /// Returns the lowest key epoch that can have certified a commit after the head of either ledger:
+    /// that of the last own admission before it.
     fn find_min_key_epoch(&self, realm: &RealmId) -> KeyEpoch {
         let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
-        let frontier = self.ledgers.governed.read_state(realm, read_frontier).flatten();
-        let key = frontier
-            .and_then(|frontier| self.load_station(&frontier.checkpoint.station_certificate));
-        let key = key.filter(|key| !self.key_epochs.is_conflicting(key));
-        key.map_or_else(KeyEpoch::default, |key| key.key_epoch)
+        let frontiers = [&self.ledgers.governed, &self.ledgers.mirror]
+            .map(|ledger| ledger.read_state(realm, read_frontier).flatten());
+        let keys = frontiers
+            .iter()
+            .flatten()
+            .filter_map(|frontier| self.load_station(&frontier.checkpoint.station_certificate));
+        let keys = keys.filter(|key| !self.key_epochs.is_conflicting(key));
+        keys.map(|key| key.key_epoch).max().unwrap_or_default()
     }
 
     async fn recover_realm(

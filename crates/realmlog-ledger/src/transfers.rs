@@ -1,5 +1,7 @@
 //! The transfers in a node's logs.
 
+use std::ops::RangeBounds;
+
 use realmlog_protocol::{Hash, OrganizationId, RealmId};
 
 use crate::error::Result;
@@ -20,14 +22,21 @@ pub struct TransferCommit {
 }
 
 impl Ledgers {
-    /// Lists the transfers in the longer log of `realm`, oldest first. It loads no state.
-    pub fn list_transfers(&self, realm: &RealmId) -> Result<Vec<TransferCommit>> {
+    /// Lists the transfers among the commits `numbers` in the longer log of `realm`, oldest first.
+    /// It loads no state.
+    pub fn list_transfers(
+        &self,
+        realm: &RealmId,
+        numbers: impl RangeBounds<u64>,
+    ) -> Result<Vec<TransferCommit>> {
         let Some(ledger) = self.select_ledger(realm) else { return Ok(Vec::new()) };
-        let copy_tenures = |realm: &Realm| realm.summary.tenures.clone();
-        let tenures = ledger.shared.lock_content().inspect_realm(realm, copy_tenures);
+        let list_ends = |realm: &Realm| {
+            let ends = realm.summary.tenures.windows(2).map(|pair| (pair[1].0 - 1, pair[0].1));
+            Vec::from_iter(ends.filter(|(number, _)| numbers.contains(number)))
+        };
+        let ends = ledger.shared.lock_content().inspect_realm(realm, list_ends);
         let mut transfers = Vec::new();
-        for pair in tenures.unwrap_or_default().windows(2) {
-            let (number, former_station) = (pair[1].0 - 1, pair[0].1);
+        for (number, former_station) in ends.unwrap_or_default() {
             if let Some(header) = ledger.read_commit_header(realm, number)? {
                 let hash = header.compute_hash();
                 transfers.push(TransferCommit { realm: *realm, number, hash, former_station });

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use realmlog_protocol::{
-    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Timestamp,
-    VerifyingKey,
+    Actor, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Rejection, Scope,
+    Selection, Timestamp, VerifyingKey,
     limits::{MAX_CHAIN_LENGTH, MAX_SCOPE_ITEMS},
     reject, require,
 };
@@ -95,6 +95,23 @@ impl VerifiedBundle {
     /// Returns this link and its ancestors, ending with the grant that the root issued.
     pub fn list_links(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |link| link.parent.as_deref())
+    }
+
+    /// Returns the memory that this link keeps alive, which includes its ancestors.
+    pub(super) fn count_chain_bytes(&self) -> usize {
+        fn count_list_bytes<T>(selection: &Selection<T>) -> usize {
+            match selection {
+                Selection::Any => 0,
+                Selection::Only(items) => size_of_val(items.as_slice()),
+            }
+        }
+        let count_link_bytes = |link: &Self| {
+            let Scope { realms, circles, actions } = &link.grant.scope;
+            let list_bytes =
+                count_list_bytes(realms) + count_list_bytes(circles) + count_list_bytes(actions);
+            size_of::<Self>() + link.chain.scope.count_heap_bytes() + list_bytes
+        };
+        self.list_links().map(count_link_bytes).sum()
     }
 
     /// Returns the links whose revocation or expiry ends this grant: all but the administrator

@@ -3,14 +3,15 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use foldhash::HashSet;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use realmlog_protocol::{
     AuthorityCheckpoint, ErrorCode, EvidenceId, OrganizationId, Rejection, RootAuthority, require,
 };
 
 use super::{
     LogHandle, RevocationArchive, VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
-    checkpoint_memo::CheckpointMemo, entry_memo::EntryMemo, revocation_forest::RevocationForest,
+    checkpoint_memo::CheckpointMemo, entry_memo::EntryMemo, large_bundles::LargeBundles,
+    revocation_forest::RevocationForest,
 };
 use crate::{
     CheckError, Pending,
@@ -19,6 +20,12 @@ use crate::{
 
 /// Bundle parts and invalid objects that a cache retains by default, at about 600 bytes each.
 const DEFAULT_CAPACITY: usize = 1 << 18;
+/// A bundle part whose chain has more bytes is bounded by bytes, and evicts no smaller one.
+const MAX_SMALL_CHAIN_BYTES: usize = 4 << 10;
+/// The bytes of such parts for each unit of capacity, which is 128 MiB by default.
+const LARGE_BYTES_PER_BUNDLE: usize = 512;
+/// Several of the largest chains, so that a part is not evicted before its child is loaded.
+const MIN_LARGE_BYTES: usize = 2 << 20;
 /// A root or a station certificate holds its lineage, which has up to 8 KiB. The certificates must
 /// cover what one run names, and the roots one lineage.
 const BUNDLES_PER_ROOT: usize = 64;
@@ -36,7 +43,7 @@ pub(super) enum CachedObject {
 #[derive(Default)]
 struct CachedObjects {
     by_id: Table<EvidenceId, CachedObject>,
-    /// Bundle parts and invalid objects, the oldest first.
+    /// Small bundle parts and invalid objects, the oldest first.
     bundle_queue: VecDeque<EvidenceId>,
     station_queue: VecDeque<EvidenceId>,
     root_queue: VecDeque<EvidenceId>,
@@ -54,8 +61,29 @@ pub struct EvidenceCache {
     pub(super) forest: Arc<RwLock<RevocationForest>>,
     pub(super) checkpoint_memo: CheckpointMemo,
     pub(super) entry_memo: EntryMemo,
+    /// Locked after `objects`.
+    large_bundles: Mutex<LargeBundles>,
     capacity: usize,
     pub(super) ignores_base_logs: bool,
+}
+
+/// Exempts some bundles from the cache's bound in bytes until it is dropped.
+#[must_use]
+pub struct EvidencePin<'a> {
+    cache: &'a EvidenceCache,
+    key: u64,
+}
+
+impl Drop for EvidencePin<'_> {
+    fn drop(&mut self) {
+        let mut large_bundles = self.cache.large_bundles.lock();
+        large_bundles.remove_pin(self.key);
+        let evicted_ids = large_bundles.take_excess(self.cache.get_max_large_bytes());
+        drop(large_bundles);
+        for id in evicted_ids {
+            self.cache.objects.write().by_id.remove(&id);
+        }
+    }
 }
 
 impl Default for EvidenceCache {
@@ -65,14 +93,15 @@ impl Default for EvidenceCache {
 }
 
 impl EvidenceCache {
-    /// Creates a cache that retains at most `capacity` bundle parts and invalid objects, and keys in
-    /// proportion.
+    /// Creates a cache that retains at most `capacity` small bundle parts and invalid objects, and
+    /// large parts and keys in proportion.
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             objects: RwLock::default(),
             forest: Arc::default(),
             checkpoint_memo: CheckpointMemo::default(),
             entry_memo: EntryMemo::default(),
+            large_bundles: Mutex::default(),
             capacity,
             ignores_base_logs: false,
         }
@@ -88,6 +117,16 @@ impl EvidenceCache {
     /// It serves proofs that omit revocation entries, and must not be used to judge an entry.
     pub fn without_revocation_logs() -> Self {
         Self { ignores_base_logs: true, ..Self::default() }
+    }
+
+    /// Keeps the large bundles among `ids`, also those that are inserted later. A check of many
+    /// entries needs all their bundles at once, whatever their size.
+    pub fn pin_evidence(&self, ids: Vec<EvidenceId>) -> EvidencePin<'_> {
+        EvidencePin { cache: self, key: self.large_bundles.lock().add_pin(ids) }
+    }
+
+    fn get_max_large_bytes(&self) -> usize {
+        MIN_LARGE_BYTES.max(self.capacity.saturating_mul(LARGE_BYTES_PER_BUNDLE))
     }
 
     /// Returns whether the cache has a verdict on `id`, valid or not.
@@ -263,8 +302,18 @@ impl EvidenceCache {
             CachedObject::Station(_) => (station_queue, compute_key_capacity(BUNDLES_PER_STATION)),
             CachedObject::Bundle(_) | CachedObject::Invalid(_) => (bundle_queue, self.capacity),
         };
+        let chain_bytes = match &object {
+            CachedObject::Bundle(bundle) => bundle.count_chain_bytes(),
+            _ => 0,
+        };
         if by_id.insert(id, object).is_some() {
             return;
+        }
+        if chain_bytes > MAX_SMALL_CHAIN_BYTES {
+            let mut large_bundles = self.large_bundles.lock();
+            large_bundles.insert_bundle(id, chain_bytes);
+            let evicted_ids = large_bundles.take_excess(self.get_max_large_bytes());
+            return evicted_ids.iter().for_each(|id| drop(by_id.remove(id)));
         }
         while queue.len() >= capacity
             && let Some(oldest) = queue.pop_front()

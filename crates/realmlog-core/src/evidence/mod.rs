@@ -7,6 +7,7 @@ mod checkpoint_memo;
 mod entry_memo;
 mod hashed;
 mod intake;
+mod large_bundles;
 mod prepared_part;
 mod revocation_branches;
 mod revocation_forest;
@@ -14,7 +15,7 @@ mod scope_summary;
 
 pub use bundle::VerifiedBundle;
 pub(crate) use bundle::check_grant_link;
-pub use cache::EvidenceCache;
+pub use cache::{EvidenceCache, EvidencePin};
 pub use checkpoint::{VerifiedCheckpoint, VerifiedStation};
 pub use hashed::HashedEvidence;
 pub use revocation_branches::LogHandle;

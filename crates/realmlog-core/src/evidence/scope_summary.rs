@@ -30,6 +30,11 @@ impl ScopeSummary {
         summary
     }
 
+    pub fn count_heap_bytes(&self) -> usize {
+        let spilled = self.realms.as_ref().filter(|realms| realms.spilled());
+        spilled.map_or(0, |realms| realms.capacity() * size_of::<RealmId>())
+    }
+
     /// A result of `false` is not a verdict.
     #[inline]
     pub fn allows_action(&self, realm: &RealmId, permission: Permission) -> bool {

@@ -198,6 +198,30 @@ fn the_cache_evicts_the_oldest_bundles() {
 }
 
 #[test]
+fn large_bundles_are_bounded_by_bytes_unless_pinned_and_evict_no_small_one() {
+    let mut organization = TestOrganization::new(1, &Arc::default());
+    let person = organization.add_person();
+    // Each has 8 KiB in its scope and as much in its summary, and the bound is 2 MiB.
+    let realms = Selection::Only(vec![RealmId::ZERO; limits::MAX_SCOPE_ITEMS]);
+    let add_agent = |_| {
+        let list_realms = |terms: &mut GrantTerms| terms.scope.realms = realms.clone();
+        organization.add_grant(Some(&person), GrantKind::Agent, list_realms).unwrap().evidence_id
+    };
+    let ids = Vec::from_iter((0..400).map(add_agent));
+    let cache = EvidenceCache::with_capacity(1_000);
+    let count_cached = |ids: &[EvidenceId]| ids.iter().filter(|id| cache.contains(id)).count();
+
+    let pin = cache.pin_evidence(ids[..200].to_vec());
+    cache.verify_and_insert(&organization.evidence);
+    assert_eq!(count_cached(&ids[..200]), 200);
+    assert!((64..128).contains(&count_cached(&ids[200..])));
+
+    drop(pin);
+    assert!((64..128).contains(&count_cached(&ids)));
+    assert!(cache.contains(&ids[399]) && cache.contains(&person.evidence_id));
+}
+
+#[test]
 fn the_cache_evicts_keys_except_roots_in_use() {
     let cache = Arc::new(EvidenceCache::with_capacity(2));
     let mut organization = TestOrganization::new(1, &cache);

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, SetOnce};
 
 use super::large_resolutions::LargeResolutions;
 use super::push_queue::KeyQuota;
+use super::quota::EvidenceQuotas;
 use super::revocation_log::LogLocks;
 use super::{SharedObject, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
@@ -63,6 +64,7 @@ pub(crate) struct EvidenceFetcher {
     pub large_resolutions: LargeResolutions,
     pub(super) log_locks: LogLocks,
     pub(super) key_quotas: Mutex<HashMap<Link, KeyQuota>>,
+    pub(super) quotas: EvidenceQuotas,
     /// Ids that the mirror of the given epoch is known to hold.
     pub(super) stored_ids: FingerprintCache,
 }

@@ -6,6 +6,7 @@ mod large_resolutions;
 mod pools;
 mod push;
 mod push_queue;
+mod quota;
 mod resolve;
 mod revocation_log;
 mod serve;

@@ -51,7 +51,9 @@ impl Context {
         byte_count: usize,
     ) {
         let (pools, now) = (&self.evidence_pools, Instant::now());
-        if !pools.quotas.lock().entry(sender).or_default().admit_push(&objects, byte_count, now) {
+        if !pools.quotas.lock().entry(sender).or_default().admit_push(&objects, byte_count, now)
+            || !self.charge_push(sender, byte_count)
+        {
             return;
         }
         let (pool, has_urgent_key) = match urgency {

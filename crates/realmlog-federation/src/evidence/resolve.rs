@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use realmlog_core::{HashedEvidence, SignaturePolicy};
-use realmlog_protocol::EvidenceId;
+use realmlog_protocol::{EvidenceId, OrganizationId};
 use realmlog_transport::Link;
 
 use super::fetch::ObjectMap;
 use super::gathering::{Gathering, MAX_GATHERED_BYTES, estimate_bytes, list_dependency_requests};
+use super::quota::{Payer, estimate_stored_bytes};
 use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, is_key, is_large_request};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -31,13 +32,17 @@ impl EvidenceRequest {
 
 impl Context {
     /// Returns once the cache has a verdict on every request and the mirror holds the valid ones.
-    /// `supplied` objects are used before any fetch. Returns the objects that are invalid.
+    /// `supplied` objects are used before any fetch. The first of `sources` is the sender, and
+    /// `certifier` the organization whose current key has named the evidence. Returns the objects
+    /// that are invalid.
     pub async fn resolve_evidence(
         self: &Arc<Self>,
         requests: Vec<EvidenceRequest>,
         supplied: &[SharedObject],
         sources: &[Link],
+        certifier: Option<OrganizationId>,
     ) -> Result<Vec<SharedObject>> {
+        let payer = Payer { sender: self.get_link_organization(sources[0]), certifier };
         let _permit = match sources.first().filter(|_| is_large_request(&requests)) {
             Some(sender) => {
                 self.evidence_fetcher.large_resolutions.reserve_window(*sender, &requests).await
@@ -51,11 +56,11 @@ impl Context {
         let (mut invalid_objects, mut invalid_bytes) = (Vec::new(), 0);
         while let Some(group) = remaining.chunks(group_length).next() {
             let gathering = Gathering::new(group, supplied.clone());
-            let gathering = self.gather_closure(gathering, sources).await?;
+            let gathering = self.gather_closure(gathering, sources, payer).await?;
             group_length = gathering.count_roots();
             remaining = &remaining[group_length..];
             let objects = gathering.into_ordered_objects();
-            let rejected = self.store_gathered_objects(&objects, group[0], sources).await?;
+            let rejected = self.store_gathered_objects(&objects, group[0], sources, payer).await?;
             // A proof with more does not fit a frame.
             invalid_objects.extend(rejected.into_iter().take_while(|object| {
                 let has_room = invalid_bytes < MAX_GATHERED_BYTES;
@@ -72,6 +77,7 @@ impl Context {
         objects: &[HashedEvidence],
         request: EvidenceRequest,
         sources: &[Link],
+        payer: Payer,
     ) -> Result<Vec<SharedObject>> {
         let (workers, mut invalid_objects) = (self.select_workers(request.named_by), Vec::new());
         for slice in objects.chunks(OBJECTS_PER_SLICE) {
@@ -82,6 +88,8 @@ impl Context {
                     return Err(FederationError::EvidenceUnavailable(request.id));
                 }
             }
+            let byte_count = slice.iter().map(|object| estimate_stored_bytes(object)).sum();
+            self.charge_fetch(payer, request.id, byte_count)?;
             let (context, slice) = (self.clone(), slice.to_vec());
             let is_large = slice.len() > MAX_SMALL_REQUEST_OBJECTS;
             let store = move || context.store_evidence(&slice, SignaturePolicy::Verify);
@@ -95,6 +103,7 @@ impl Context {
         self: &Arc<Self>,
         mut gathering: Gathering,
         sources: &[Link],
+        payer: Payer,
     ) -> Result<Gathering> {
         let sources = &mut sources.to_vec();
         loop {
@@ -108,13 +117,15 @@ impl Context {
                 // The few parents then come from the node that has supplied their children.
                 sources.sort_by_key(|source| !matches!(source, Link::Bulk(_)));
             }
+            // Nothing is downloaded that could not be stored.
+            self.charge_fetch(payer, first_missing.id, 0)?;
             let mut fetched = ObjectMap::default();
             self.fetch_objects(missing.clone(), sources, &mut fetched).await?;
             if !gathering.add_fetched_objects(fetched) {
                 return Err(FederationError::EvidenceUnavailable(first_missing.id));
             }
             for (organization, request) in gathering.add_dependencies(missing) {
-                Box::pin(self.fetch_revocation_log(organization, request, sources)).await?;
+                Box::pin(self.fetch_revocation_log(organization, request, sources, payer)).await?;
             }
         }
     }

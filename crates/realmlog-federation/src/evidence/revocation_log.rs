@@ -16,6 +16,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::fetch::LARGE_REQUEST_TIMEOUT;
+use super::quota::{Payer, estimate_stored_bytes};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::wire::{EvidenceRequest, MAX_SEGMENT_LENGTH, Request, Response, RevocationSegment};
@@ -58,6 +59,7 @@ impl Context {
         organization: OrganizationId,
         request: EvidenceRequest,
         sources: &[Link],
+        payer: Payer,
     ) -> Result<()> {
         let _lock = self.evidence_fetcher.log_locks.lock_log(organization).await;
         let mut sources = sources.to_vec();
@@ -76,7 +78,7 @@ impl Context {
         while let Some(segment) = segments.next().await {
             let segment = segment.map_err(|_| FederationError::ShuttingDown)??;
             let context = self.clone();
-            self.workers.run_job(true, move || context.store_segment(segment)).await?;
+            self.workers.run_job(true, move || context.store_segment(segment, payer)).await?;
         }
         Ok(())
     }
@@ -132,7 +134,7 @@ impl Context {
         self.workers.run_job(true, move || check_segment(segment, &request)).await
     }
 
-    fn store_segment(&self, mut segment: RevocationSegment) -> Result<()> {
+    fn store_segment(&self, mut segment: RevocationSegment, payer: Payer) -> Result<()> {
         let is_stored = |id: &EvidenceId| self.ledgers.has_evidence(id).unwrap_or(false);
         if segment.list_objects().next().is_some_and(|(id, _)| is_stored(&id)) {
             segment.remove_prefix(is_stored);
@@ -141,6 +143,7 @@ impl Context {
         let mut entries = segment.list_objects().peekable();
         while entries.peek().is_some() {
             let (ids, objects): (Vec<_>, Vec<_>) = entries.by_ref().take(ENTRIES_PER_WRITE).unzip();
+            self.charge_fetch(payer, ids[0], objects.iter().map(estimate_stored_bytes).sum())?;
             let mut verdicts = self.evidence_cache.verify_and_insert(&objects).into_iter();
             if let Some((id, _)) = verdicts.find(|(_, verdict)| verdict.is_err()) {
                 return Err(FederationError::EvidenceUnavailable(id));

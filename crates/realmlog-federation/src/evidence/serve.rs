@@ -9,6 +9,7 @@ use realmlog_ledger::EvidenceReader;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, RealmId, encode};
 
 use super::SharedObject;
+use super::quota::estimate_stored_bytes;
 use crate::cache::{GenerationalCache, UseCounts};
 use crate::context::Context;
 use crate::topology::PeerSet;
@@ -17,6 +18,8 @@ use crate::wire::{
 };
 
 const OBJECT_CACHE_CAPACITY: usize = 1 << 15;
+/// A larger object is read for each request, which bounds the cache in bytes.
+const MAX_CACHED_OBJECT_BYTES: usize = 4 << 10;
 const OFFER_CAPACITY: usize = 1 << 16;
 const NAMED_GRANT_CAPACITY: usize = 1 << 16;
 /// How long a request waits for a follower to apply the commit that the caller already has.
@@ -127,7 +130,9 @@ impl Context {
         self.counters
             .evidence_max_builds_per_object
             .raise_to(self.evidence_source.build_counts.record_use(id));
-        objects.insert(*id, object.clone());
+        if estimate_stored_bytes(&object) <= MAX_CACHED_OBJECT_BYTES {
+            objects.insert(*id, object.clone());
+        }
         Some(object)
     }
 

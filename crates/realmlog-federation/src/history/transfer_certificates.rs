@@ -32,7 +32,7 @@ fn format_metadata_name(commit_number: u64) -> String {
 impl Context {
     /// Certifies a transfer of the own station anew, and passes on the stored certificate of another.
     pub fn serve_transfer_certificate(&self, commit: CommitReference, hash: Hash) -> Response {
-        let certificate = match self.is_own_transfer(&commit.realm, hash) {
+        let certificate = match self.is_own_transfer(&commit.realm, commit.number, hash) {
             true => self.certify_commits(&[hash]).and_then(|mut certificates| certificates.pop()),
             false => self.read_transfer_certificate(&commit.realm, commit.number),
         };
@@ -41,16 +41,19 @@ impl Context {
 
     /// Answers a node of version 0.2.0, which applies a transfer unless its station disowns it.
     pub fn serve_tenure_end(&self, end: &TenureEnd) -> Response {
-        let is_genuine = self.is_own_transfer(&end.realm, end.commit_hash);
+        let is_genuine = self.is_own_transfer(&end.realm, end.commit_number, end.commit_hash);
         let is_known = self.ledgers.get_head(&end.realm).is_some();
         if is_genuine || is_known { Response::TenureEnd { is_genuine } } else { Response::NotFound }
     }
 
-    fn is_own_transfer(&self, realm: &RealmId, hash: Hash) -> bool {
+    fn is_own_transfer(&self, realm: &RealmId, number: u64, hash: Hash) -> bool {
         let is_match =
             |own: &TransferCommit| own.hash == hash && own.former_station == self.organization;
         self.station.get().is_some_and(|station| station.has_transfer_record(&hash))
-            || self.ledgers.list_transfers(realm).is_ok_and(|all| all.iter().any(is_match))
+            || self
+                .ledgers
+                .list_transfers(realm, number..=number)
+                .is_ok_and(|all| all.iter().any(is_match))
     }
 
     fn read_transfer_certificate(&self, realm: &RealmId, number: u64) -> Option<CommitCertificate> {
@@ -85,7 +88,7 @@ impl Context {
         if self.config.confirmed_transfers.contains(&transfer.hash)
             || self.has_current_transfer_certificate(transfer)
             || (transfer.former_station == self.organization
-                && self.is_own_transfer(&transfer.realm, transfer.hash))
+                && self.is_own_transfer(&transfer.realm, transfer.number, transfer.hash))
         {
             return true;
         }
@@ -198,7 +201,7 @@ impl Context {
 
     fn list_foreign_transfers(&self) -> Vec<TransferCommit> {
         let heads = self.ledgers.list_heads().into_iter();
-        let transfers = heads.filter_map(|head| self.ledgers.list_transfers(&head.realm).ok());
+        let transfers = heads.filter_map(|head| self.ledgers.list_transfers(&head.realm, ..).ok());
         transfers
             .flatten()
             .filter(|transfer| transfer.former_station != self.organization)

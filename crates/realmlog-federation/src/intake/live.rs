@@ -152,8 +152,8 @@ impl Context {
         mut delivery: Delivery,
         requests: Vec<EvidenceRequest>,
     ) -> Result<()> {
-        let sources = self.list_evidence_sources(&delivery);
-        delivery.invalid_evidence = self.resolve_evidence(requests, &[], &sources).await?;
+        let _pin = self.pin_run_evidence(&delivery);
+        self.resolve_run_evidence(&mut delivery, requests, &[]).await?;
         let (verified, context) = (self.verify_with_evidence(delivery, &[]).await?, self.clone());
         let is_large = verified.bodies.len() > super::MAX_INLINE_ENTRIES;
         run_by_size(is_large, move || context.submit_deliveries(vec![verified])).await;

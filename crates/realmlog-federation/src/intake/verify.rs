@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use realmlog_core::{RunError, SignaturePolicy, VerifiedCommit, VerifiedRun, Verifier};
+use realmlog_core::{
+    EvidencePin, RunError, SignaturePolicy, VerifiedCommit, VerifiedRun, Verifier,
+};
 use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Hash, Rejection};
 use realmlog_transport::Link;
 
@@ -151,7 +153,7 @@ impl Context {
         let policy = self.select_signature_policy(delivery.origin);
         let (realm, number) = (delivery.get_realm(), delivery.run.certified.run.first_number);
         let workers = self.select_workers(Some(CommitReference { realm, number }));
-        let mut round_count = 0;
+        let (mut round_count, mut pin) = (0, None);
         loop {
             let (context, is_large) = (
                 self.clone(),
@@ -168,13 +170,36 @@ impl Context {
             }
             round_count += 1;
             delivery = *unverified;
-            let sources = self.list_evidence_sources(&delivery);
-            delivery.invalid_evidence = self.resolve_evidence(requests, supplied, &sources).await?;
+            pin.get_or_insert_with(|| self.pin_run_evidence(&delivery));
+            self.resolve_run_evidence(&mut delivery, requests, supplied).await?;
         }
     }
 
+    pub(super) fn pin_run_evidence(&self, delivery: &Delivery) -> EvidencePin<'_> {
+        let entries = delivery.run.certified.run.commits.iter().flat_map(|commit| &commit.entries);
+        self.evidence_cache.pin_evidence(entries.map(|entry| entry.event.evidence_id).collect())
+    }
+
+    /// Obtains the `requests` of a run whose verification lacked evidence.
+    pub(super) async fn resolve_run_evidence(
+        self: &Arc<Self>,
+        delivery: &mut Delivery,
+        requests: Vec<EvidenceRequest>,
+        supplied: &[SharedObject],
+    ) -> Result<()> {
+        // The entries' evidence is requested only once the certificate is known to hold.
+        let certificate_id = &delivery.run.certified.certificate.station_certificate;
+        let key = self.evidence_cache.find_station(certificate_id).filter(|_| requests.len() > 1);
+        let certifier =
+            key.filter(|key| !self.key_epochs.is_retired(key)).map(|key| key.organization);
+        let sources = self.list_evidence_sources(delivery);
+        delivery.invalid_evidence =
+            self.resolve_evidence(requests, supplied, &sources, certifier).await?;
+        Ok(())
+    }
+
     /// Returns the sender, its other nodes, and then other holders of the realm.
-    pub(super) fn list_evidence_sources(&self, delivery: &Delivery) -> Vec<Link> {
+    fn list_evidence_sources(&self, delivery: &Delivery) -> Vec<Link> {
         let mut sources = vec![delivery.origin.link];
         let sender = self.get_link_organization(delivery.origin.link);
         if sender != self.organization {

@@ -165,7 +165,7 @@ impl Context {
     ) -> Result<()> {
         let named_by = Some(CommitReference { realm, number: 0 });
         let requests = ids.iter().map(|id| EvidenceRequest::new(*id, named_by)).collect();
-        self.resolve_evidence(requests, supplied, &[source]).await.map(drop)
+        self.resolve_evidence(requests, supplied, &[source], None).await.map(drop)
     }
 
     /// Returns the closure of `ids` among stored and `invalid_objects`. Stored revocation entries

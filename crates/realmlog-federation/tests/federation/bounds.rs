@@ -1,5 +1,6 @@
 //! A dishonest peer's input costs a bounded amount, and stops no realm.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,13 +9,15 @@ use realmlog_federation::wire::{
     ChangeCursor, MAX_FRAME_ITEMS, Message, RunWithBodies, STREAM_CHANNEL, StreamEncoder,
     encode_compact_run,
 };
+use realmlog_federation::{FederationConfig, MisbehaviourProof};
+use realmlog_protocol::limits::MAX_SCOPE_ITEMS;
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, CommitCertificate, CommitRun, EvidenceObject, Hash, RealmId,
-    Signable, Transfer, encode,
+    Action, CertifiedRun, Commit, CommitCertificate, CommitRun, EvidenceId, EvidenceObject,
+    GrantKind, GrantTerms, Hash, RealmId, Selection, Signable, Transfer, encode,
 };
 use realmlog_transport::Link;
 
-use crate::support::{Consortium, Node, TIMEOUT, wait_until};
+use crate::support::{Consortium, Node, Organization, TIMEOUT, wait_until};
 
 /// Starts a realm of station 0, with members 1 and 2. Organization 3 is not in it.
 async fn start_realm() -> (Consortium, TestRealm) {
@@ -113,6 +116,69 @@ async fn deep_evidence_is_stored_in_groups_and_its_commit_applies() {
     let received_count = node.get_counters().evidence_objects_received as usize;
     assert!(received_count < consortium.get_keys(2).evidence.len() - AGENT_COUNT);
     consortium.wait_for_head(&realm, &[1]).await;
+}
+
+/// Appends one commit with a post by each of `count` new agents of organization 2, and returns the
+/// id of the last bundle. Each bundle has 8 KiB.
+fn append_posts_of_new_agents(
+    consortium: &mut Consortium,
+    realm: &mut TestRealm,
+    count: usize,
+) -> EvidenceId {
+    let Organization { keys, person, .. } = &mut consortium.organizations[2];
+    let realms = Selection::Only(vec![realm.id; MAX_SCOPE_ITEMS]);
+    let build_entry = |_| {
+        let list_realms = |terms: &mut GrantTerms| terms.scope.realms = realms.clone();
+        let agent = keys.add_grant(Some(person), GrantKind::Agent, list_realms).unwrap();
+        let event = realm.build_event(&agent, realm.get_root_circle(), Action::MessagePost);
+        keys.admit_event(event.sign(&agent.key))
+    };
+    let entries = Vec::from_iter((0..count).map(build_entry));
+    let last_id = entries[count - 1].event.evidence_id;
+    assert!(realm.commit_entries(entries).iter().all(Result::is_ok));
+    last_id
+}
+
+#[tokio::test]
+async fn evidence_of_runs_has_a_quota_that_stops_no_station_that_commits() {
+    let evidence_quota_bytes = NonZero::new(100 << 10).unwrap();
+    let config = FederationConfig { evidence_quota_bytes, ..FederationConfig::default() };
+    let mut consortium = Consortium::start_with_config(&[1, 1, 1], &config);
+    let (mut realm, flooded) =
+        (consortium.create_realm(0, &[1, 2]), consortium.create_realm(2, &[1]));
+    for realm in [&realm, &flooded] {
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    consortium.connect_all(&[1, 2]).await;
+
+    // Each run names 120 KiB, and follows a gap that is never filled.
+    let mut stored_run_count = 0;
+    loop {
+        let mut unapplied = flooded.clone();
+        let id = append_posts_of_new_agents(&mut consortium, &mut unapplied, 14);
+        let (keys, member) = (consortium.get_keys(2), consortium.get_gateway(1));
+        let run = CommitRun { first_number: 1_000, ..unapplied.take_run(keys).run };
+        let evidence = keys.evidence.iter().cloned().map(Arc::new).collect();
+        let proof = MisbehaviourProof::InvalidCommit { certified: keys.certify_run(run), evidence };
+        consortium.send_message(2, 1, &Message::Proof(Arc::new(proof))).await;
+        let is_stored = || member.ledgers.mirror.has_evidence(&id).unwrap();
+        let is_refused = || member.get_counters().evidence_quota_refusals > 0;
+        wait_until("the run's evidence is judged", || is_stored() || is_refused()).await;
+        if !is_stored() {
+            break;
+        }
+        stored_run_count += 1;
+        // The station's two events have raised its allowance to two runs, and the sender's is one.
+        assert!(stored_run_count <= 3);
+    }
+    assert_eq!(stored_run_count, 3);
+
+    consortium.block_links(2, &[0, 1]);
+    for _ in 0..10 {
+        append_posts_of_new_agents(&mut consortium, &mut realm, 7);
+        consortium.commit_at_station(&mut realm, 0);
+        consortium.wait_for_head(&realm, &[1]).await;
+    }
 }
 
 async fn expect_closed_session(consortium: &Consortium, messages: &[Message]) {

@@ -255,6 +255,33 @@ async fn recovery_takes_no_commit_of_a_key_that_its_own_log_has_retired() {
 }
 
 #[tokio::test]
+async fn recovery_takes_no_commit_of_a_key_that_a_recovered_commit_has_retired() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    consortium.append_posts(realm, STATION, 1);
+    let lost_run = realm.take_run(consortium.get_keys(STATION));
+    consortium.block_links(STATION, &[FORGER]);
+    consortium.block_links(MEMBER, &[FORGER]);
+    for node in [MEMBER, FORGER].map(|index| consortium.get_gateway(index)) {
+        node.store_evidence(&consortium.get_keys(STATION).evidence);
+        append_to_mirror(node, lost_run.clone());
+    }
+    forge_post(consortium, realm, retired_keys);
+    rotate_key(consortium, STATION, MEMBER).await;
+    consortium.block_links(STATION, &[]);
+
+    let station = consortium.get_gateway(STATION);
+    for peer in [MEMBER, FORGER] {
+        consortium.connect_all(&[STATION, peer]).await;
+        let peer = consortium.get_keys(peer).id;
+        station.federation.recover_from_peer(peer, Default::default()).await.unwrap();
+    }
+
+    assert_eq!(station.get_head_hash(realm), Some(realm.get_head().hash));
+}
+
+#[tokio::test]
 async fn recovery_takes_no_commit_of_another_stations_retired_key() {
     let mut fixture = Fixture::start().await;
     let (_, transfer_run) = fixture.forge_transfer(MEMBER);

@@ -16,9 +16,9 @@ impl Machine {
     ) -> Result<(), Failure> {
         let realm = run.run.realm;
         let ids = run.run.commits.iter().flat_map(Commit::list_evidence_ids);
-        self.load_required_evidence(&Vec::from_iter(
-            ids.chain([run.certificate.station_certificate]),
-        ))?;
+        let ids = Vec::from_iter(ids.chain([run.certificate.station_certificate]));
+        let _pin = self.ledger.get_evidence_cache().pin_evidence(ids.clone());
+        self.load_required_evidence(&ids)?;
         let VerifiedRun { commits, certificate, .. } = self.restore_run(run)?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
         let outcome = batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()))?;

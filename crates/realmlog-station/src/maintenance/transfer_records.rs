@@ -1,6 +1,7 @@
 //! The transfers that this station has made or accepted. They are in the replicated state, because
 //! its signature no longer proves either once the key is retired.
 
+use borsh::BorshSerialize;
 use bytes::Bytes;
 use realmlog_consensus::Priority;
 use realmlog_protocol::{
@@ -12,37 +13,45 @@ use crate::errors::convert_ledger_error;
 use crate::machine::{Command, RecordKey};
 use crate::node::Node;
 
-/// `leaf` is the hash that the station has signed: of a transfer's commit, or of an acceptance.
-fn build_record_key(leaf: &Hash) -> RecordKey {
-    RecordKey::Annotation(Domain::StateKey.hash(&("signed transfer", leaf)))
+/// A hash that the station has signed.
+#[derive(Clone, Copy, BorshSerialize)]
+pub(super) enum SignedLeaf {
+    TransferCommit(Hash),
+    Acceptance(Hash),
+}
+
+impl SignedLeaf {
+    fn to_record_key(self) -> RecordKey {
+        RecordKey::Annotation(Domain::StateKey.hash(&("signed transfer", self)))
+    }
 }
 
 impl Station {
     /// Returns whether this station has ended a tenure with the commit `commit_hash`, and has
     /// recorded that. It does so before it deletes its copy of the realm.
     pub fn has_transfer_record(&self, commit_hash: &Hash) -> bool {
-        self.node.has_signature_record(commit_hash) == Ok(true)
+        self.node.has_signature_record(SignedLeaf::TransferCommit(*commit_hash)) == Ok(true)
     }
 }
 
 impl Node {
-    fn has_signature_record(&self, leaf: &Hash) -> Result<bool, Rejection> {
-        let value = build_record_key(leaf).read_value(&self.ledgers.governed);
+    fn has_signature_record(&self, leaf: SignedLeaf) -> Result<bool, Rejection> {
+        let value = leaf.to_record_key().read_value(&self.ledgers.governed);
         Ok(value.map_err(convert_ledger_error)?.is_some())
     }
 
-    pub(super) async fn record_signature(&self, leaf: &Hash) -> Result<(), Rejection> {
+    pub(super) async fn record_signature(&self, leaf: SignedLeaf) -> Result<(), Rejection> {
         if !self.has_signature_record(leaf)? {
-            let command = Command::PutRecords(vec![(build_record_key(leaf), Bytes::new())]);
+            let command = Command::PutRecords(vec![(leaf.to_record_key(), Bytes::new())]);
             self.replicate_command(command, Priority::Normal).await?;
         }
         Ok(())
     }
 
     pub(super) async fn record_own_transfers(&self, realm: &RealmId) -> Result<(), Rejection> {
-        for transfer in self.ledgers.list_transfers(realm).map_err(convert_ledger_error)? {
+        for transfer in self.ledgers.list_transfers(realm, ..).map_err(convert_ledger_error)? {
             if transfer.former_station == self.organization {
-                self.record_signature(&transfer.hash).await?;
+                self.record_signature(SignedLeaf::TransferCommit(transfer.hash)).await?;
             }
         }
         Ok(())
@@ -81,6 +90,10 @@ impl Node {
             return Err(reject!(ReplicaBehind, "commit {number} of realm {realm} has no transfer"));
         };
         let leaf = Transfer::hash_acceptance(realm, transfer.station, transfer.tenure);
-        if self.has_signature_record(&leaf)? { Ok(()) } else { self.check_acceptance_key(action) }
+        if self.has_signature_record(SignedLeaf::Acceptance(leaf))? {
+            Ok(())
+        } else {
+            self.check_acceptance_key(action)
+        }
     }
 }

@@ -8,6 +8,7 @@ use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead};
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
 
+use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Command, Proposal};
 use crate::node::Node;
@@ -163,7 +164,7 @@ impl Node {
             reject!(UnknownRealm, "this organization has no member in realm {realm}")
         })?;
         let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
-        self.record_signature(&leaf).await?;
+        self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
         self.maintenance.request_work();
         let acceptance = self.sign_leaves(&[leaf])?.swap_remove(0);
         // The owner's organization needs the certificate to admit the transfer.

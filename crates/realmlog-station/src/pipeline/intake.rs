@@ -54,9 +54,13 @@ fn accept_frame(node: &Node, session: &Session, Frame { payload, responder }: Fr
 }
 
 /// Keeps the requests that can be verified now. The others are queued again once their evidence
-/// has arrived, so that only they wait and no signature is checked twice.
-pub(super) fn defer_requests_without_evidence(node: &Arc<Node>, requests: &mut Vec<Request>) {
-    let mut unavailable_ids = node.list_unavailable_evidence(&list_evidence_ids(requests));
+/// has arrived, so that only they wait and no signature is checked twice. `ids` is their evidence.
+pub(super) fn defer_requests_without_evidence(
+    node: &Arc<Node>,
+    requests: &mut Vec<Request>,
+    ids: &[EvidenceId],
+) {
+    let mut unavailable_ids = node.list_unavailable_evidence(ids);
     if let Some(peers) = node.peers.get().filter(|_| !unavailable_ids.is_empty()) {
         let ids = Vec::from_iter(unavailable_ids);
         peers.store_pushed_evidence(&ids);
@@ -98,7 +102,7 @@ fn get_bare_transfer(work: &Work) -> Option<&Transfer> {
     }
 }
 
-fn list_evidence_ids(requests: &[Request]) -> Vec<EvidenceId> {
+pub(super) fn list_evidence_ids(requests: &[Request]) -> Vec<EvidenceId> {
     let items = requests.iter().flat_map(|request| &request.jobs).map(|job| &job.item);
     let mut ids = list_entry_evidence(items.clone().filter_map(|item| match item {
         Work::Admitted(entry) => Some(&entry[0]),

@@ -131,7 +131,9 @@ async fn prepare_cycle(node: &Arc<Node>, batch: Batch, is_isolated: bool) -> Opt
 }
 
 fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
-    intake::defer_requests_without_evidence(node, &mut batch.requests);
+    let ids = intake::list_evidence_ids(&batch.requests);
+    let _pin = node.evidence.pin_evidence(ids.clone());
+    intake::defer_requests_without_evidence(node, &mut batch.requests, &ids);
     let mut cycle = Cycle::new(batch);
     verification::verify_peer_entries(node, &mut cycle);
     intake::refuse_noncurrent_keys(node, &mut cycle);

@@ -67,6 +67,8 @@ async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_acce
         realm.id
     });
     node.station.accept_transfer(accepted).await.unwrap();
+    let leaf = Transfer::hash_acceptance(accepted, station.organization, 1);
+    assert!(!node.station.has_transfer_record(&leaf), "a peer could have the acceptance renewed");
     commit_key(&cluster, 1, false).await;
     let is_retired = || {
         let roots = &cluster.keys.identity.verify_root().unwrap().lineage;
