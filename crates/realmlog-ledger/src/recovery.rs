@@ -203,9 +203,11 @@ impl<'a> TailReplay<'a> {
         let mut commits =
             Verifier::restore_run(self.evidence_cache, run).or_else(|unverified| {
                 // The error omits a revocation log whose station certificate is missing too.
-                for id in unverified.input.commits.iter().flat_map(Commit::list_evidence_ids) {
-                    self.load_evidence(&id)?;
-                }
+                let ids = Vec::from_iter(
+                    unverified.input.commits.iter().flat_map(Commit::list_evidence_ids),
+                );
+                let _pin = self.evidence_cache.pin_evidence(ids.clone());
+                ids.iter().try_for_each(|id| self.load_evidence(id))?;
                 Verifier::restore_run(self.evidence_cache, unverified.input)
                     .map_err(|unverified| LedgerError::MissingEvidence(unverified.error[0]))
             })?;
