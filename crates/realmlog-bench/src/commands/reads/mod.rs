@@ -5,11 +5,14 @@ mod population;
 use std::fmt;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use realmlog_client::{Client, Content, EventOrder, EventQuery, EventView, RecordListQuery};
+use realmlog_client::{
+    Client, Content, Context, Contexts, EventOrder, EventQuery, EventView, RecordListQuery,
+};
+use realmlog_protocol::Permission;
 use realmlog_testkit::{FederationOptions, LocalFederation};
 use serde::Serialize;
 
@@ -23,6 +26,13 @@ const FORWARD_PAGE_EVENTS: usize = 100;
 /// The `limit` of the other pages.
 const PAGE_ITEMS: usize = 50;
 const MAX_SAMPLE_COUNT: usize = 2_000;
+/// Of the posts, records and edits, 2 in 1,000 are edits. All circles are created at the start.
+const ACTIONS: [Permission; 4] = [
+    Permission::MessagePost,
+    Permission::RecordPut,
+    Permission::MessageEdit,
+    Permission::CircleCreate,
+];
 
 /// The arguments of `bench reads`.
 #[derive(Debug, clap::Args)]
@@ -30,6 +40,9 @@ pub struct Arguments {
     /// The length of the log, rounded up to a multiple of 1000. A third of the events write records
     #[arg(long, default_value_t = 30_000, value_parser = clap::value_parser!(u32).range(1..))]
     events: u32,
+    /// Afterwards, run this shell command in a context that reads the realm, whose name is `realm`
+    #[arg(long, value_name = "COMMAND")]
+    client_command: Option<String>,
 }
 
 /// Each latency includes the token check, the read barriers and the SDK's decoding and proof check.
@@ -45,6 +58,9 @@ pub struct Report {
     newest_page_p99_ms: f64,
     circle_page_p99_ms: f64,
     author_page_p99_ms: f64,
+    action_page_p99_ms: f64,
+    time_page_p99_ms: f64,
+    message_page_p99_ms: f64,
     record_prefix_p99_ms: f64,
     /// The reads that build the indexes. The percentiles above leave them out.
     first_use_ms: FirstUse,
@@ -73,6 +89,8 @@ struct Reads<'a> {
     /// The events of each circle, and of each author, in log order.
     circle_events: Vec<Vec<&'a WrittenEvent>>,
     author_events: Vec<Vec<&'a WrittenEvent>>,
+    /// The events of each of [`ACTIONS`].
+    action_events: [Vec<&'a WrittenEvent>; 4],
     /// The `record.put` events, in order of number and so of key.
     puts: Vec<(usize, &'a WrittenEvent)>,
 }
@@ -105,7 +123,7 @@ pub async fn run(arguments: Arguments) -> Result<Report> {
     };
     let read_prefix =
         async |rng: &mut StdRng| reads.read_record_prefix(reads.choose_put(rng).0).await;
-    Ok(Report {
+    let report = Report {
         event_count: population.events.len(),
         record_count: reads.puts.len(),
         page: timer.sample_reads(async |rng| reads.read_forward_page(rng).await).await?,
@@ -117,10 +135,45 @@ pub async fn run(arguments: Arguments) -> Result<Report> {
             .p99_ms,
         circle_page_p99_ms: timer.sample_reads(read_circle).await?.p99_ms,
         author_page_p99_ms: timer.sample_reads(read_author).await?.p99_ms,
+        action_page_p99_ms: timer
+            .sample_reads(async |rng| reads.read_action(rng).await)
+            .await?
+            .p99_ms,
+        time_page_p99_ms: timer.sample_reads(async |rng| reads.read_time(rng).await).await?.p99_ms,
+        message_page_p99_ms: timer
+            .sample_reads(async |rng| reads.read_message(rng).await)
+            .await?
+            .p99_ms,
         record_prefix_p99_ms: timer.sample_reads(read_prefix).await?.p99_ms,
         first_use_ms,
         violation_count: timer.violation_count,
-    })
+    };
+    if let Some(command) = &arguments.client_command {
+        run_client_command(command, &federation, reads.client).await?;
+    }
+    Ok(report)
+}
+
+/// Runs `command` with a context of `client`. Its output goes to standard error.
+async fn run_client_command(
+    command: &str,
+    federation: &LocalFederation,
+    client: &Client,
+) -> Result<()> {
+    let directory = federation.directory();
+    let credential_path = directory.join("reader.json");
+    client.credential().save(&credential_path)?;
+    let endpoints = federation.organization(0).get_connection_options().endpoints;
+    let mut contexts = Contexts::load(&directory.join("contexts.toml"))?;
+    let context =
+        Context { endpoints, credential_path: Some(credential_path), ca_certificate_path: None };
+    contexts.insert("reader", context);
+    contexts.save()?;
+    let mut shell = tokio::process::Command::new("sh");
+    shell.args(["-c", command]).env("REALMLOG_HOME", directory).stdout(std::io::stderr());
+    let status = shell.status().await?;
+    ensure!(status.success(), "--client-command {command:?} ended with {status}");
+    Ok(())
 }
 
 impl Timer {
@@ -159,7 +212,17 @@ impl<'a> Reads<'a> {
             );
         }
         puts.sort_unstable_by_key(|(number, _)| *number);
-        Self { population, client: &population.authors[0], circle_events, author_events, puts }
+        let action_events = ACTIONS.map(|action| {
+            Vec::from_iter(population.events.iter().filter(|event| event.action == action))
+        });
+        Self {
+            population,
+            client: &population.authors[0],
+            circle_events,
+            author_events,
+            action_events,
+            puts,
+        }
     }
 
     fn choose_put(&self, rng: &mut StdRng) -> (usize, &WrittenEvent) {
@@ -186,6 +249,31 @@ impl<'a> Reads<'a> {
         let author = Some(self.population.authors[index].credential().identity());
         let expected = self.author_events[index].iter().rev().copied();
         self.read_events(EventQuery { author, ..select_newest() }, limit, expected).await
+    }
+
+    async fn read_action(&self, rng: &mut StdRng) -> Result<bool> {
+        let index = rng.random_range(0..ACTIONS.len());
+        let query = EventQuery { action: Some(ACTIONS[index]), ..select_newest() };
+        self.read_events(query, PAGE_ITEMS, self.action_events[index].iter().rev().copied()).await
+    }
+
+    /// Reads the first events from the time of a random one.
+    async fn read_time(&self, rng: &mut StdRng) -> Result<bool> {
+        let events = &self.population.events;
+        let since = events[rng.random_range(0..events.len())].timestamp;
+        let expected = &events[events.partition_point(|event| event.timestamp < since)..];
+        let query = EventQuery { since: Some(since), ..EventQuery::default() };
+        self.read_events(query, PAGE_ITEMS, expected.iter()).await
+    }
+
+    /// Reads the edits of a random edited post, newest first, and then the post.
+    async fn read_message(&self, rng: &mut StdRng) -> Result<bool> {
+        let [_, _, edits, _] = &self.action_events;
+        let message = edits.choose(rng).and_then(|edit| edit.post);
+        let query = EventQuery { message, ..select_newest() };
+        let page = self.client.collect_events(self.population.realm, &query, PAGE_ITEMS).await?;
+        let expected = edits.iter().rev().filter(|edit| edit.post == message).map(|edit| edit.id);
+        Ok(page.events.iter().map(|event| event.event_id).eq(expected.chain(message)))
     }
 
     async fn read_events(
@@ -259,6 +347,13 @@ impl fmt::Display for Report {
             ("record prefix", self.record_prefix_p99_ms, first.record_prefix),
         ] {
             writeln!(formatter, "{name}: p99 {p99_ms:.2} ms, first use {first_ms:.0} ms")?;
+        }
+        for (name, p99_ms) in [
+            ("action page", self.action_page_p99_ms),
+            ("time page", self.time_page_p99_ms),
+            ("message page", self.message_page_p99_ms),
+        ] {
+            writeln!(formatter, "{name}: p99 {p99_ms:.2} ms")?;
         }
         let Self { event_count, record_count, violation_count, .. } = self;
         write!(

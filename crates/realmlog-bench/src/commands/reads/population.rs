@@ -4,8 +4,11 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use realmlog_client::{Client, Draft, EventQuery};
-use realmlog_protocol::{Action, CircleId, Cursor, EventId, ExpectedVersion, RealmId, Role};
+use realmlog_client::{Client, Committed, Draft, EventQuery};
+use realmlog_protocol::{
+    Action, CircleId, Cursor, EventId, ExpectedVersion, MessageReference, Permission, RealmId,
+    Role, Timestamp,
+};
 use realmlog_testkit::Organization;
 
 pub const BATCH_EVENTS: usize = 1_000;
@@ -17,6 +20,8 @@ const BODY_BYTES: usize = 256;
 const CIRCLE_COUNT: usize = 8;
 /// Each author has a 32nd of the events of the previous one. The last has 1 in 32,768.
 const AUTHOR_COUNT: usize = 4;
+/// Each batch ends with this many edits of one of its posts.
+const EDITS_PER_BATCH: usize = 2;
 
 pub struct Population {
     pub realm: RealmId,
@@ -32,6 +37,10 @@ pub struct Population {
 pub struct WrittenEvent {
     pub cursor: Cursor,
     pub id: EventId,
+    pub timestamp: Timestamp,
+    pub action: Permission,
+    /// The post that an edit changes.
+    pub post: Option<EventId>,
     /// Determines the content and a record's key. `None` for an event of the set-up.
     pub number: Option<usize>,
     pub circle_index: usize,
@@ -69,6 +78,9 @@ impl Population {
         let mut events = Vec::from_iter(set_up.iter().map(|event| WrittenEvent {
             cursor: event.cursor,
             id: event.event_id,
+            timestamp: event.timestamp,
+            action: event.action.get_permission(),
+            post: None,
             number: None,
             circle_index: circles.iter().take_while(|circle| **circle != event.circle).count(),
             author_index: 0,
@@ -97,10 +109,13 @@ async fn write_batch(
     numbers: std::ops::Range<usize>,
 ) -> Result<Vec<WrittenEvent>> {
     let mut rng = StdRng::seed_from_u64(numbers.start as u64);
+    let is_record = |number: &usize| number.is_multiple_of(RECORD_INTERVAL);
+    let posts = numbers.clone().filter(|number| !is_record(number));
+    let edit_numbers = Vec::from_iter(posts.skip(1).take(EDITS_PER_BATCH));
     let mut plans = vec![Vec::new(); AUTHOR_COUNT];
-    for number in numbers {
-        let is_record = number % RECORD_INTERVAL == 0;
-        let circle_index = if is_record { 0 } else { draw_skewed_index(&mut rng, CIRCLE_COUNT, 2) };
+    for number in numbers.filter(|number| !edit_numbers.contains(number)) {
+        let circle_index =
+            if is_record(&number) { 0 } else { draw_skewed_index(&mut rng, CIRCLE_COUNT, 2) };
         plans[draw_skewed_index(&mut rng, AUTHOR_COUNT, 5)].push((number, circle_index));
     }
     let mut events = Vec::new();
@@ -109,28 +124,59 @@ async fn write_batch(
         for &(number, circle_index) in &plan {
             let (circle, key, content) =
                 (circles[circle_index], format_key(number), format_content(number));
-            drafts.push(match number % RECORD_INTERVAL {
-                0 => {
+            drafts.push(match is_record(&number) {
+                true => {
                     author
                         .create_record_draft(realm, circle, &key, content, ExpectedVersion::Absent)
                         .await?
                 }
-                _ => Draft::new(circle, Action::MessagePost, content),
+                false => Draft::new(circle, Action::MessagePost, content),
             });
         }
         for ((number, circle_index), result) in
             plan.into_iter().zip(author.send_all(realm, drafts).await?)
         {
-            let committed = result?;
-            let (cursor, id) = (committed.get_cursor(), committed.event_id);
-            events.push(WrittenEvent {
-                cursor,
-                id,
-                number: Some(number),
-                circle_index,
-                author_index,
-            });
+            let action =
+                if is_record(&number) { Permission::RecordPut } else { Permission::MessagePost };
+            events.push(WrittenEvent::new(&result?, action, number, circle_index, author_index));
         }
     }
+    let Some(&post) = events.iter().find(|event| event.action == Permission::MessagePost) else {
+        return Ok(events);
+    };
+    let (author, circle) = (&authors[post.author_index], circles[post.circle_index]);
+    let message = MessageReference { author: author.credential().identity(), post: post.id };
+    for number in edit_numbers {
+        let committed = author.edit_message(realm, circle, message, format_content(number)).await?;
+        let edit = WrittenEvent::new(
+            &committed,
+            Permission::MessageEdit,
+            number,
+            post.circle_index,
+            post.author_index,
+        );
+        events.push(WrittenEvent { post: Some(post.id), ..edit });
+    }
     Ok(events)
+}
+
+impl WrittenEvent {
+    fn new(
+        committed: &Committed,
+        action: Permission,
+        number: usize,
+        circle_index: usize,
+        author_index: usize,
+    ) -> Self {
+        Self {
+            cursor: committed.get_cursor(),
+            id: committed.event_id,
+            timestamp: committed.receipt.header.timestamp,
+            action,
+            post: None,
+            number: Some(number),
+            circle_index,
+            author_index,
+        }
+    }
 }
