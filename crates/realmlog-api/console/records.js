@@ -30,9 +30,9 @@ export class RecordList {
     ];
   }
 
-  async refresh(head) {
+  async refresh(revision) {
     const starts = this.#starts;
-    if (this.#page?.head.commit_hash !== head.commit_hash) {
+    if (this.#page?.revision !== revision) {
       const { realm, circle } = this.selection;
       const query = { prefix: this.prefix, after: starts.at(-1), limit: PAGE_ROWS };
       let page;
@@ -41,7 +41,7 @@ export class RecordList {
         query.after = page.next;
       } while (page.next && !page.records.length && this.selection.isCurrent(this));
       if (starts !== this.#starts) return;
-      this.#page = page;
+      this.#page = { ...page, revision };
     }
     if (this.selection.isCurrent(this)) this.render();
   }

@@ -10,6 +10,8 @@ import { Timeline } from "./timeline.js";
 /** A longer member list is loaded at most once per interval. */
 const MAX_SHORT_MEMBER_COUNT = 1000;
 const MEMBERSHIP_INTERVAL_MS = 5000;
+/** Labels and display names change without a commit. */
+const NAME_INTERVAL_MS = 5000;
 
 let current = null;
 let findStaleReason = () => null;
@@ -36,7 +38,7 @@ export function selectCircle(realm, circle) {
 
 class Selection {
   #members = [];
-  #membership = { commitHash: null, time: -Infinity };
+  #membership = { revision: null, time: -Infinity };
   #view = null;
   #refreshingView = null;
   #error = null;
@@ -76,8 +78,9 @@ class Selection {
     let error = null;
     try {
       const head = await getJson(`realms/${this.realm}/head`);
-      await this.#refreshMembership(head);
-      await view.refresh(head);
+      const revision = `${head.commit_hash} ${Math.floor(performance.now() / NAME_INTERVAL_MS)}`;
+      await this.#refreshMembership(this.#members.length > MAX_SHORT_MEMBER_COUNT ? head.commit_hash : revision);
+      await view.refresh(revision);
     } catch (cause) {
       error = cause;
     }
@@ -96,17 +99,17 @@ class Selection {
     this.refresh();
   }
 
-  async #refreshMembership({ commit_hash }) {
+  async #refreshMembership(revision) {
     const time = performance.now();
     const isRecent = this.#members.length > MAX_SHORT_MEMBER_COUNT && time - this.#membership.time < MEMBERSHIP_INTERVAL_MS;
-    if (this.#membership.commitHash === commit_hash || isRecent) return;
+    if (this.#membership.revision === revision || isRecent) return;
     const path = `realms/${this.realm}/circles`;
     const { circles } = await getJson(path);
     const circle = circles.find(({ id }) => id === (this.circle ?? this.realm));
     this.#members = circle?.readable ? (await getJson(`${path}/${circle.id}/members`)).members : [];
     this.circles = circles;
     // A circle's name can arrive after its commit.
-    if (circles.every(({ name }) => name !== null)) this.#membership = { commitHash: commit_hash, time };
+    if (circles.every(({ name }) => name !== null)) this.#membership = { revision, time };
     if (this !== current) return;
     this.renderControls();
     const createCells = ({ member, role }) => [formatAuthor(member), createText("muted", role)];

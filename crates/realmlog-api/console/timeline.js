@@ -39,15 +39,15 @@ export class Timeline {
     ];
   }
 
-  /** Loads the page again if the realm has reached another commit, which may redact a row. */
-  async refresh(head) {
+  /** Loads the page again if `revision` has changed, which may redact a row or change a name. */
+  async refresh(revision) {
     const query = this.#query;
-    if (this.#page?.commitHash !== head.commit_hash) {
-      const page = await this.#fetchPage(query, head);
+    if (this.#page?.revision !== revision) {
+      const page = await this.#fetchPage(query, revision);
       if (query !== this.#query) return;
       if (query.order === "oldest" && !page.hasMore) {
         this.#selectPage(NEWEST_PAGE);
-        return this.refresh(head);
+        return this.refresh(revision);
       }
       this.#page = page;
     }
@@ -65,7 +65,7 @@ export class Timeline {
   }
 
   /** Joins the node's pages. One event beyond the last row shows whether there are more. */
-  async #fetchPage(query, head) {
+  async #fetchPage(query, revision) {
     const { realm, circle } = this.selection;
     const parameters = { ...query, circle };
     const events = [];
@@ -81,7 +81,7 @@ export class Timeline {
     hasMore ||= events.length > PAGE_ROWS;
     events.splice(PAGE_ROWS);
     if (query.order === "oldest") events.reverse();
-    return { events, hasMore, commitHash: head.commit_hash };
+    return { events, hasMore, revision };
   }
 
   #createRow(event) {

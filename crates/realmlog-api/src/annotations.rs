@@ -3,7 +3,7 @@
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use realmlog_protocol::{Domain, Hash, PersonId, PublicKey, RealmId, reject};
+use realmlog_protocol::{Domain, Hash, OrganizationId, PersonId, PublicKey, RealmId, reject};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +31,8 @@ pub(crate) enum AnnotationKey {
     EarlierRealmsRecorded,
     /// The person's change of a label with this index.
     LabelChange(PersonId, u32),
+    /// The change with this index of the display names of the organization's persons.
+    DisplayNameChange(OrganizationId, u32),
 }
 
 impl AnnotationKey {
@@ -48,6 +50,17 @@ impl ApiState {
         let bytes = self.station.read_annotation(&Domain::Annotation.hash(&key))?;
         let value = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
         Ok(value.map_err(|error| reject!(Internal, "annotation {key:?} is invalid: {error}"))?)
+    }
+
+    /// Returns the values under the consecutive indexes from `first_index`.
+    pub(crate) fn read_annotation_log<T: DeserializeOwned>(
+        &self,
+        first_index: u32,
+        get_key: impl Fn(u32) -> AnnotationKey,
+    ) -> Result<Vec<T>> {
+        (first_index..)
+            .map_while(|index| self.read_annotation(get_key(index)).transpose())
+            .collect()
     }
 
     /// Returns once this node has applied the writes. A key keeps its first value.

@@ -1,6 +1,8 @@
-//! Builds a page of events: by a scan if it has no filter, and otherwise from the search index.
+//! Builds a page of events: by a scan if that finds enough, and otherwise from the search index.
+//!
+//! Where either stops can depend on the events of hidden circles, so a page never shows it. Its cursor
+//! is its last event's, or one of the bounds of the request.
 
-use std::ops::Range;
 use std::time::Instant;
 
 use foldhash::HashSet;
@@ -25,7 +27,8 @@ pub(crate) struct PageRequest {
 /// The events of a page, which end before the first body in transit.
 struct Selection {
     events: Vec<EventView>,
-    remaining: Range<Cursor>,
+    /// Whether the range has no further event to list.
+    is_complete: bool,
     is_waiting_for_body: bool,
 }
 
@@ -59,36 +62,47 @@ impl RealmSource<'_> {
             max_bytes: MAX_PAGE_BYTES,
             deadline: Instant::now() + INDEXING_TIMEOUT,
         };
-        let Selection { events, remaining, is_waiting_for_body } = match query.message {
-            Some(post) => {
-                self.build_selection(&range, self.find_message(&range, circles, post)?)?
-            }
-            None if query.circle.is_none() && !query.needs_page() => {
-                self.scan_range(&range, circles)?
-            }
-            None => self.build_selection(&range, self.search_range(&range, circles, &query)?)?,
+        let selection = if let Some(post) = query.message {
+            self.build_selection(self.find_message(&range, circles, post)?)?
+        } else if query.circle.is_none()
+            && !query.needs_page()
+            && let Some(selection) = self.scan_range(&range, circles)?
+        {
+            selection
+        } else {
+            self.build_selection(self.search_range(&range, circles, &query)?)?
         };
+        let Selection { events, is_complete, is_waiting_for_body } = selection;
         if is_waiting_for_body && events.is_empty() {
             return Ok(None);
         }
-        let (covered, cursor) = match query.order {
-            EventOrder::Oldest => (start..remaining.start, find_cursor_before(remaining.start)),
-            EventOrder::Newest => (remaining.end..end, Some(remaining.end)),
+        let last = events.last().map(|event| event.cursor);
+        let (covered, cursor, has_more) = match query.order {
+            EventOrder::Oldest => {
+                // No cursor precedes the genesis, which every search has passed.
+                let after = last.or(query.after).unwrap_or_default();
+                let next = if is_complete { end.max(start) } else { find_start(Some(after))? };
+                (start..next, find_cursor_before(next).unwrap_or_default(), next < end)
+            }
+            EventOrder::Newest => {
+                let next = if is_complete { start } else { last.unwrap_or(end).max(start) };
+                (next..end, next, start < next)
+            }
         };
         let covered_count = match covered.is_empty() {
             true => 0,
             false => self.ledger.count_entries(&self.realm, covered)?,
         };
-        Ok(Some(EventPage {
-            head,
-            skipped_count: covered_count.saturating_sub(events.len() as u64),
-            events,
-            cursor: cursor.unwrap_or_default(),
-            has_more: !remaining.is_empty(),
-        }))
+        let skipped_count = covered_count.saturating_sub(events.len() as u64);
+        Ok(Some(EventPage { head, events, cursor, skipped_count, has_more }))
     }
 
-    fn scan_range(&self, range: &SearchRange, circles: &HashSet<CircleId>) -> Result<Selection> {
+    /// Returns `None` if most of the first events are hidden, which the index passes faster.
+    fn scan_range(
+        &self,
+        range: &SearchRange,
+        circles: &HashSet<CircleId>,
+    ) -> Result<Option<Selection>> {
         let request = ScanRequest {
             start: range.positions.start,
             end_commit: range.positions.end.commit_number,
@@ -97,8 +111,10 @@ impl RealmSource<'_> {
         };
         let mut scan = self.scan_events(&request, |circle| circles.contains(circle))?;
         let is_waiting_for_body = scan.stop_at_body_in_transit();
-        let remaining = range.select_remaining(scan.next);
-        Ok(Selection { events: scan.events, remaining, is_waiting_for_body })
+        let is_complete = scan.next >= range.positions.end;
+        let is_dense = scan.events.len() >= range.max_entries.min(scan.skipped_count as usize);
+        let selection = Selection { events: scan.events, is_complete, is_waiting_for_body };
+        Ok((is_complete || is_waiting_for_body || is_dense).then_some(selection))
     }
 
     fn search_range(
@@ -132,18 +148,15 @@ impl RealmSource<'_> {
         Ok(self.ledger.find_message_entries(&self.realm, range, event.circle, &message)?)
     }
 
-    fn build_selection(&self, range: &SearchRange, page: SearchPage) -> Result<Selection> {
-        let mut events: Vec<EventView> = Vec::new();
+    fn build_selection(&self, page: SearchPage) -> Result<Selection> {
+        let mut events = Vec::new();
         for entry in page.entries {
             let event = self.build_event_view(entry)?;
             if event.body_status == BodyStatus::Unavailable {
-                let remaining = events
-                    .last()
-                    .map_or(range.positions.clone(), |last| range.select_after_entry(last.cursor));
-                return Ok(Selection { events, remaining, is_waiting_for_body: true });
+                return Ok(Selection { events, is_complete: false, is_waiting_for_body: true });
             }
             events.push(event);
         }
-        Ok(Selection { events, remaining: page.remaining, is_waiting_for_body: false })
+        Ok(Selection { events, is_complete: page.is_complete, is_waiting_for_body: false })
     }
 }

@@ -10,6 +10,7 @@ mod annotations;
 mod body_wait;
 mod connections;
 mod denials;
+mod display_names;
 mod error;
 mod event_pages;
 mod extract;
@@ -35,11 +36,13 @@ use realmlog_station::Station;
 pub use crate::connections::ClientConnection;
 use crate::connections::Connections;
 use crate::denials::DenialLog;
+use crate::display_names::DisplayNameCache;
+pub use crate::display_names::DisplayNameSender;
 use crate::subscriptions::Hub;
 use crate::views::ViewCache;
 
 /// What the API needs to know about the rest of its node.
-pub trait NodeView: Send + Sync + 'static {
+pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     /// Returns the client URL of the Raft leader, if it is known. Called only on followers.
     fn get_leader_url(&self) -> Option<String>;
     /// Returns the directory's names, this organization's included.
@@ -92,6 +95,7 @@ struct ApiState {
     hub: Arc<Hub>,
     connections: Arc<Connections>,
     denials: DenialLog,
+    display_names: DisplayNameCache,
     views: ViewCache,
     search_index: SearchIndex,
 }
@@ -107,10 +111,12 @@ impl Api {
             node,
             connections: Arc::default(),
             denials: DenialLog::default(),
+            display_names: DisplayNameCache::default(),
             views: ViewCache::default(),
             search_index: SearchIndex::default(),
         });
         tokio::spawn(acceptance::record_earlier_realms_at_start(Arc::downgrade(&state)));
+        tokio::spawn(display_names::deliver_display_names(Arc::downgrade(&state)));
         Self { router: routes::build_router(state.clone(), extra_routes), state }
     }
 

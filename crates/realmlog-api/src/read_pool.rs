@@ -3,6 +3,8 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use axum::Json;
+use realmlog_client::EventQuery;
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use realmlog_protocol::{RealmId, reject};
 use tokio::runtime::{Builder, Runtime};
@@ -10,8 +12,10 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::ApiState;
+use crate::body_wait::BodyWait;
 use crate::error::Result;
 use crate::reader::{Reader, RealmSource};
+use crate::views::RealmResponse;
 
 const REQUEST_THREADS: usize = 2;
 const MAX_READER_THREADS: usize = 4;
@@ -36,27 +40,35 @@ pub(crate) async fn run_read<T: Send + 'static>(
 }
 
 impl Reader {
-    /// Runs `read` on another thread, after [`Reader::read_realm`] has judged what it may read.
-    pub async fn read_in_pool<T: Send + 'static>(
+    /// Like [`Reader::read_realm`] on another thread, for a `read` that may take long. `read` gets
+    /// `query` with positions in place of tokens, and is repeated while it returns `None`, which means
+    /// that a body is in transit.
+    pub async fn read_page<T: RealmResponse + Send + 'static>(
         &self,
         state: &Arc<ApiState>,
         realm: RealmId,
-        read: impl FnOnce(&RealmSource<'_>) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+        query: EventQuery,
+        read: impl Fn(&RealmSource<'_>, EventQuery) -> Result<Option<T>> + Clone + Send + 'static,
+    ) -> Result<Json<T>> {
         static PERMITS: Semaphore = Semaphore::const_new(MAX_READER_THREADS);
         static UNANSWERED: Semaphore = Semaphore::const_new(MAX_UNANSWERED_READS);
-        let _unanswered = UNANSWERED.acquire().await;
-        let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
-        let api = state.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            read(&RealmSource::open(&api, realm)?)
-        });
-        let result = task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?;
-        // A later commit than the caller's head may have redacted a body.
-        state.station.record_served(&[realm]).await?;
-        // A body may have arrived after the last barrier began.
-        self.authorize(state).await?;
-        result.map_err(|error| error.adjust_for_known_realm(&realm))
+        let wait = BodyWait::start();
+        loop {
+            self.check_mirroring(state, &realm).await?;
+            let start = self.start_read(state, realm, query).await?;
+            let unanswered = UNANSWERED.acquire().await;
+            let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
+            let (api, read, query) = (state.clone(), read.clone(), start.query);
+            let task = tokio::task::spawn_blocking(move || {
+                let _permit = permit;
+                read(&RealmSource::open(&api, realm)?, query)
+            });
+            let result = task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?;
+            if let Some(page) = self.finish_read(state, &start, result).await? {
+                return self.build_response(state, realm, page);
+            }
+            drop(unanswered);
+            wait.wait_or_fail(&realm).await?;
+        }
     }
 }

@@ -1,6 +1,5 @@
 //! Authenticates read tokens, and orders each read after a check of the reader's grants.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -8,7 +7,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use realmlog_client::MAX_TOKEN_LIFETIME;
+use realmlog_client::{EventQuery, MAX_TOKEN_LIFETIME};
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_ledger::Ledger;
 use realmlog_protocol::{
@@ -173,29 +172,77 @@ impl Reader {
         min_commit: Option<u64>,
         read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
-        let wait_result = state.wait_for_token(realm, min_commit).await;
-        let count_before_barrier = state.hub.get_commit_count(&realm);
+        let query = EventQuery { min_commit, ..EventQuery::default() };
+        let start = self.start_read(state, realm, query).await?;
+        let result = RealmSource::open(state, realm).and_then(|source| read(&source));
+        self.finish_read(state, &start, result).await
+    }
+
+    /// Waits until `realm` has every commit that `query` names, and checks the reader's grants.
+    pub async fn start_read(
+        &self,
+        state: &ApiState,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Result<ReadStart> {
+        let wait_result = state.wait_for_query(realm, query).await;
+        let content = ContentVersion::read(state, &realm);
         self.authorize(state).await?;
-        state.decode_commit(&realm, min_commit)?;
-        wait_result?;
+        let query = state.confirm_query(realm, query, wait_result)?;
         // After the barrier, which has connected this node to the siblings whose heads it needs.
         state.node.wait_for_catch_up(Some(realm)).await?;
-        let result = RealmSource::open(state, realm).and_then(|source| read(&source));
-        let order = state.hub.get_commit_count(&realm).cmp(&count_before_barrier);
+        Ok(ReadStart { realm, query, content })
+    }
+
+    /// Returns `result` once it may be sent. Takes a second barrier only if a commit or a body has
+    /// arrived since the first began.
+    pub async fn finish_read<T>(
+        &self,
+        state: &ApiState,
+        &ReadStart { realm, content, .. }: &ReadStart,
+        result: Result<T>,
+    ) -> Result<T> {
         let check_grants = async {
-            match order {
-                Ordering::Less => Err(ApiError::from_lost_realm(&realm)),
-                Ordering::Equal => Ok(()),
-                Ordering::Greater => self.authorize(state).await.map(drop),
+            match ContentVersion::read(state, &realm) {
+                current if current == content => Ok(()),
+                current if current.commit_count < content.commit_count => {
+                    Err(ApiError::from_lost_realm(&realm))
+                }
+                _ => self.authorize(state).await.map(drop),
             }
         };
         // A refusal reveals the state too.
         let record = async { Ok(state.station.record_served(&[realm]).await?) };
         futures::future::try_join(check_grants, record).await?;
-        match count_before_barrier {
+        match content.commit_count {
             0 => result,
             _ => result.map_err(|error| error.adjust_for_known_realm(&realm)),
         }
+    }
+}
+
+/// A read whose first barrier has completed.
+pub(crate) struct ReadStart {
+    realm: RealmId,
+    /// Has positions in place of tokens.
+    pub query: EventQuery,
+    /// What the node held when the barrier began.
+    content: ContentVersion,
+}
+
+/// Changes whenever a commit or a late body of a realm arrives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ContentVersion {
+    commit_count: u64,
+    missing_body_count: Option<u64>,
+}
+
+impl ContentVersion {
+    fn read(state: &ApiState, realm: &RealmId) -> Self {
+        let commit_count = state.hub.get_commit_count(realm);
+        let ledger = state.ledgers.select_ledger(realm);
+        let usage = ledger.and_then(|ledger| ledger.get_realm_usage(realm));
+        Self { commit_count, missing_body_count: usage.map(|usage| usage.missing_body_count) }
     }
 }
 

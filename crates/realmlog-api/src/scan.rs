@@ -3,7 +3,7 @@
 use realmlog_client::{BodyStatus, EventView};
 use realmlog_ledger::{EntryAccess, EntryRequest};
 use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
-use realmlog_protocol::{Action, CircleId, Cursor, Event, require};
+use realmlog_protocol::{CircleId, Cursor, Event, require};
 
 use crate::error::Result;
 use crate::reader::RealmSource;
@@ -48,14 +48,9 @@ impl RealmSource<'_> {
         is_selected: impl Fn(&CircleId) -> bool,
     ) -> Result<Scan> {
         let ScanRequest { start, end_commit, max_events, max_bytes } = *request;
-        let select_access = |event: &Event| {
-            let creates_circle =
-                matches!(event.action, Action::RealmCreate(_) | Action::CircleCreate);
-            if creates_circle || is_selected(&event.circle) {
-                EntryAccess::WithBody
-            } else {
-                EntryAccess::HeaderOnly
-            }
+        let select_access = |event: &Event| match is_selected(&event.find_body_circle()) {
+            true => EntryAccess::WithBody,
+            false => EntryAccess::HeaderOnly,
         };
         let entry_request =
             EntryRequest { start, max_entries: max_events.max(MIN_SCANNED_ENTRIES), max_bytes };

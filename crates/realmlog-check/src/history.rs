@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use realmlog_client::EventOrder;
 use realmlog_protocol::{
     Action, AgentId, Basis, CircleId, Cursor, ErrorCode, EventId, GrantId, Hash, Hold, Identity,
     OrganizationId, Permission, RealmId, RecordKey, Scope, Timestamp,
@@ -237,6 +238,8 @@ pub struct Read {
     pub filter: ReadFilter,
     /// For a page, the events after `after` and through `through` that it claims to have left out.
     pub skipped_count: Option<u64>,
+    /// For a page with more to come, the direction in which it continues.
+    pub continuation: Option<EventOrder>,
 }
 
 /// The conditions that a page put on its events.
@@ -246,6 +249,7 @@ pub struct ReadFilter {
     pub author: Option<Identity>,
     pub action: Option<Permission>,
     pub since: Option<Timestamp>,
+    pub until: Option<Timestamp>,
 }
 
 /// An event as a reader received it.

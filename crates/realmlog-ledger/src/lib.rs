@@ -67,5 +67,7 @@ pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
-pub use search::{EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache};
+pub use search::{
+    EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache, map_in_parallel,
+};
 pub use transfers::TransferCommit;

@@ -48,6 +48,7 @@ pub enum Domain {
     DirectoryRoot = 0x46,
     RealmAcceptance = 0x48,
     PersonLabel = 0x49,
+    DisplayName = 0x4a,
 }
 
 impl Domain {

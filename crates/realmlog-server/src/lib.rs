@@ -7,6 +7,7 @@ pub mod backup;
 mod client_tls;
 pub mod config;
 pub mod data_lock;
+mod display_names;
 mod expiry;
 pub mod identity;
 mod listener;

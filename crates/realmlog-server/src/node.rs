@@ -25,7 +25,7 @@ use crate::operator::{self, Faults};
 use crate::peer_contact::PeerContact;
 use crate::scrub::Scrubber;
 use crate::stalls::Stalls;
-use crate::{sibling_denials, tasks};
+use crate::{display_names, sibling_denials, tasks};
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
 const DRAIN_DURATION: Duration = Duration::from_millis(300);
@@ -91,6 +91,7 @@ pub async fn run_node(
     });
     node.federation.set_reader_probe(api.create_reader_probe());
     sibling_denials::register_handler(&node.transport, api.clone());
+    display_names::register_handler(&node.transport, api.clone());
     tasks::spawn_tasks(&node);
     node.transport.start(peer_listener);
     tokio::spawn(client_listener.serve(api));

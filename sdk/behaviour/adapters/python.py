@@ -228,8 +228,8 @@ async def put_record(_: Client, circle: Circle, key: str, value: str, **options:
 
 
 @register_operation
-async def share_name(_: Client, circle: Circle, text: str) -> Any:
-    return describe_commit(await circle.share_name(text))
+async def share_name(client: Client, realm: str, text: str) -> Any:
+    return await client.share_name(realm, text)
 
 
 @register_operation

@@ -111,6 +111,9 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
             let realm: RealmId = arguments.parse("realm")?;
             json!(client.list_realms().await?.iter().find(|view| view.id == realm))
         }
+        "share_name" => {
+            json!(client.share_name(arguments.parse("realm")?, &arguments.get_text("text")?).await?)
+        }
         "label_person" => json!(
             client.label_person(arguments.parse("person")?, &arguments.get_text("text")?).await?
         ),
@@ -263,9 +266,6 @@ async fn call_circle(
             let expected =
                 arguments.parse::<Option<_>>("expected")?.unwrap_or(ExpectedVersion::Any);
             describe_commit(client.put_record(realm, circle, &key, value, expected).await?)
-        }
-        "share_name" => {
-            describe_commit(client.share_name(realm, circle, &arguments.get_text("text")?).await?)
         }
         "get_newest_author" => {
             let query = EventQuery {

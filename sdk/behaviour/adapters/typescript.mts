@@ -122,6 +122,7 @@ const OPERATIONS: Record<string, Operation> = {
   find_listed_realm: async ({ client, realm }) =>
     (await client.listRealms()).find(({ id }) => id === realm),
 
+  share_name: ({ client, realm, text }) => client.shareName(realm, text),
   label_person: ({ client, person, text }) => client.labelPerson(person, text),
 
   get_current_cursors: ({ client }) => client.getCurrentCursors(),
@@ -156,8 +157,6 @@ const OPERATIONS: Record<string, Operation> = {
 
   put_record: async ({ circle, key, value, expected }) =>
     describeCommit(await circle.putRecord(key, value, { expected })),
-
-  share_name: async ({ circle, text }) => describeCommit(await circle.shareName(text)),
 
   get_newest_author: async ({ circle }) =>
     (await circle.listEvents({ newestFirst: true, limit: 1 })).events[0].author,

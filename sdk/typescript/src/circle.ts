@@ -4,7 +4,7 @@ import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
 import { RealmlogError } from "./errors.js";
 import { generateHex } from "./keys.js";
-import { checkCircleName, checkDisplayName, checkRecordKey, encodeText, parseId } from "./names.js";
+import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
 import { DEFAULT_PAGE_ITEMS, fetchEvents, type ListEventsOptions } from "./pages.js";
 import {
   type Action,
@@ -204,17 +204,6 @@ export class Circle {
   /** Deletes a record. */
   deleteRecord(key: string, options?: DeleteOptions): Promise<Committed> {
     return this.#writeRecord(key, null, options);
-  }
-
-  /** Shows `name` as this person's `display_name` in this circle. An empty one removes it. */
-  async shareName(name: string): Promise<Committed> {
-    const { grant, identity } = this.#session.signer.getCredential();
-    if (grant.kind !== "person") {
-      throw new RealmlogError("forbidden", "only a person can share a name");
-    }
-    checkDisplayName(name);
-    const key = `realmlog/display-name/${identity.organization}/${identity.person}`;
-    return this.#writeRecord(key, name === "" ? null : encodeContent(name), { expected: "any" });
   }
 
   /**

@@ -14,6 +14,7 @@ import {
   type Action,
   type ControlAction,
   computeHash,
+  DISPLAY_NAME,
   type Identity,
   NAME,
   PERSON_LABEL,
@@ -119,6 +120,19 @@ export class Client {
     const { signature } = this.credential.key.signObject(PERSON_LABEL, label);
     const request = { path: "/v1/labels", body: { ...label, signature } };
     return this.#signer.fetchJson(this.connection, request);
+  }
+
+  /**
+   * Shows `name` as this person's `display_name` throughout `realm`, a name or an id. An empty
+   * `name` removes it. Other organizations get it shortly after this returns.
+   */
+  async shareName(realm: string, name: string): Promise<Author> {
+    encodeText("the name", name);
+    const { id, head } = await resolveRealm(this.connection, this.#signer, realm);
+    const fields = { realm: id, text: name };
+    const { signature } = this.credential.key.signObject(DISPLAY_NAME, fields);
+    const body = { ...fields, signature, min_commit: computeMinCommit(head) };
+    return this.#signer.fetchJson(this.connection, { path: "/v1/display-names", body });
   }
 
   /** Creates a realm at the signer's organization and returns its root circle. */

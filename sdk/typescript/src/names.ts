@@ -37,13 +37,6 @@ export function checkCircleName(name: string): void {
   }
 }
 
-export function checkDisplayName(name: string): void {
-  if (encodeText("the name", name).length > MAX_NAME_BYTES || /\p{Cc}/u.test(name)) {
-    const rule = `have at most ${MAX_NAME_BYTES} bytes and no control character`;
-    throw new RealmlogError("invalid_request", `a display name must ${rule}`);
-  }
-}
-
 export function checkRecordKey(key: string): void {
   const byteCount = encodeText("the key", key).length;
   if (byteCount > MAX_KEY_BYTES || key.includes("\0")) {

@@ -238,6 +238,7 @@ export const READ_TOKEN = defineDomain(
   0x40,
   defineStruct({ evidence_id: HASH, audience: HASH, expires_at: U64 }),
 );
+export const DISPLAY_NAME = defineDomain(0x4a, defineStruct({ realm: HASH, text: STRING }));
 export const PERSON_LABEL = defineDomain(0x49, defineStruct({ person: IDENTITY, text: STRING }));
 export const REALM_ACCEPTANCE = defineDomain(0x48, defineStruct({ realm: HASH }));
 

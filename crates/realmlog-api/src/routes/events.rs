@@ -38,35 +38,14 @@ async fn list_events(
     Query(query): Query<EventQuery>,
 ) -> Result<Json<EventPage>> {
     PageRequest::new(query)?;
-    let judge_access = |source: &RealmSource<'_>| {
-        source.read_state(|state| {
-            let circles = access::select_readable_circles(state, &reader.bundle, query.circle)?;
-            Ok((circles, build_head(state)?))
-        })
+    let bundle = reader.bundle.clone();
+    let read = move |source: &RealmSource<'_>, query: EventQuery| {
+        let (circles, head) = source.read_state(|state| {
+            Ok((access::select_readable_circles(state, &bundle, query.circle)?, build_head(state)?))
+        })?;
+        source.read_event_page(&PageRequest::new(query)?, &circles, head)
     };
-    let wait = BodyWait::start();
-    loop {
-        let required_token = state.find_required_token(&realm, query);
-        let access = reader.read_realm(&state, realm, required_token, judge_access);
-        let (circles, head) =
-            access.await.map_err(|error| state.adjust_for_cursor(realm, query, error))?;
-        let request = PageRequest::new(state.decode_query(&realm, query)?)?;
-        let read = move |source: &RealmSource<'_>| {
-            let mut page = source.read_event_page(&request, &circles, head)?;
-            if let Some(page) = &mut page {
-                source.add_event_display_names(&mut page.events, Some(page.head.commit_number))?;
-            }
-            Ok(page)
-        };
-        match reader.read_in_pool(&state, realm, read).await? {
-            Some(mut page) => {
-                let authors = page.events.iter_mut().map(|event| &mut event.author);
-                reader.load_labels(&state)?.name_authors(authors);
-                return Ok(state.encode_response(&realm, page));
-            }
-            None => wait.wait_or_fail(&realm).await?,
-        }
-    }
+    reader.read_page(&state, realm, query, read).await
 }
 
 /// Returns an event with its signed header and delegation chain.
@@ -100,17 +79,14 @@ async fn get_event(
         }
         let header = entry.entry.event.clone();
         let chain = state.build_chain_view(&*state.station.resolve_bundle(&header.evidence_id)?)?;
-        let mut event = source.build_event_view(entry)?;
-        source.add_display_names(event.circle, head.commit_number, [&mut event.author])?;
-        Ok(EventDetail { head, event, header, chain })
+        Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })
     };
     let wait = BodyWait::start();
     loop {
-        let mut detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
+        let detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
         // The header alone tells a writer its outcome, and is enough to redact a message.
         if detail.event.body_status != BodyStatus::Unavailable || !wait.wait().await {
-            reader.load_labels(&state)?.name_authors([&mut detail.event.author]);
-            return Ok(state.encode_response(&realm, detail));
+            return reader.build_response(&state, realm, detail);
         }
     }
 }

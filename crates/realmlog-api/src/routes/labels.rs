@@ -1,17 +1,18 @@
-//! A person's private names for people of other organizations.
+//! A person's private names for people of other organizations, and the name that they share with a realm.
 
 use axum::Json;
-use realmlog_client::{Author, PersonLabel};
+use realmlog_client::{Author, DisplayName, PersonLabel};
 use realmlog_protocol::{GrantKind, require};
 use utoipa_axum::routes;
 
 use super::Routes;
+use crate::access;
 use crate::error::Result;
 use crate::extract::{JsonBody, State};
-use crate::reader::{LiveReader, Reader};
+use crate::reader::{LiveReader, Reader, RealmSource};
 
 pub(super) fn list_routes() -> Routes {
-    Routes::new().routes(routes!(list_labels, set_label))
+    Routes::new().routes(routes!(list_labels, set_label)).routes(routes!(set_display_name))
 }
 
 /// An agent sees a label only on an author that its scope lets it see.
@@ -19,7 +20,7 @@ fn check_person(reader: &Reader) -> Result<()> {
     require!(
         reader.bundle.grant.kind == GrantKind::Person,
         Forbidden,
-        "only a person can list or change labels"
+        "only a person can list or change labels and display names"
     );
     Ok(())
 }
@@ -52,5 +53,34 @@ async fn set_label(
     reader.store_label(&state, label.person, &label.text).await?;
     let mut view = state.build_person_view(label.person)?;
     reader.load_labels(&state)?.name_authors([&mut view]);
+    Ok(Json(view))
+}
+
+/// Sets or removes the caller's display name in a realm, and returns the caller as it is now shown.
+#[utoipa::path(post, path = "/v1/display-names", request_body = DisplayName,
+    responses((status = OK, body = Author)))]
+async fn set_display_name(
+    state: State,
+    reader: Reader,
+    JsonBody(name): JsonBody<DisplayName>,
+) -> Result<Json<Author>> {
+    let (realm, identity) = (name.realm, reader.bundle.get_identity());
+    // A former member can still remove their name.
+    if !name.text.is_empty() {
+        let check_member = |source: &RealmSource<'_>| {
+            source.read_state(|state| Ok(access::check_realm(state, &reader.bundle)?))
+        };
+        reader.read_realm(&state, realm, name.min_commit, check_member).await?;
+    }
+    let time = reader.authorize(&state).await?.get_time();
+    check_person(&reader)?;
+    require!(
+        name.is_signed_by(&reader.bundle.key),
+        InvalidSignature,
+        "the display name is not signed by the token's key"
+    );
+    state.store_display_name(realm, identity.person, name.text, time).await?;
+    let mut view = state.build_person_view(identity)?;
+    state.add_display_names(realm, [&mut view])?;
     Ok(Json(view))
 }

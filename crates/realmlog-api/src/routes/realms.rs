@@ -251,13 +251,6 @@ async fn list_members(
             since: held_since[Role::Reader as usize],
         })
     };
-    let mut members: Vec<_> = members.into_iter().map(build_view).collect::<Result<_>>()?;
-    let add_names = move |source: &RealmSource<'_>| {
-        let authors = members.iter_mut().map(|view| &mut view.member);
-        source.add_display_names(circle, head.commit_number, authors)?;
-        Ok(members)
-    };
-    let mut members = reader.read_in_pool(&state, realm, add_names).await?;
-    reader.load_labels(&state)?.name_authors(members.iter_mut().map(|view| &mut view.member));
-    Ok(state.encode_response(&realm, MemberList { head, members }))
+    let members = members.into_iter().map(build_view).collect::<Result<_>>()?;
+    reader.build_response(&state, realm, MemberList { head, members })
 }

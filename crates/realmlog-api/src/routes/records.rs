@@ -2,7 +2,7 @@
 
 use axum::Json;
 use realmlog_client::{
-    BodyStatus, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
+    BodyStatus, EventQuery, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, Cursor, RealmId, Record, StateKey, reject, require};
@@ -33,10 +33,8 @@ async fn get_record(
     let wait = BodyWait::start();
     loop {
         match reader.read_realm(&state, realm, query.min_commit, read).await? {
-            Some(mut response) if !response.record.as_ref().is_some_and(is_in_transit) => {
-                let holder = response.record.as_mut().and_then(|record| record.holder.as_mut());
-                reader.load_labels(&state)?.name_authors(holder);
-                return Ok(state.encode_response(&realm, response));
+            Some(response) if !response.record.as_ref().is_some_and(is_in_transit) => {
+                return reader.build_response(&state, realm, response);
             }
             _ => wait.wait_or_fail(&realm).await?,
         }
@@ -102,9 +100,7 @@ fn read_record(
             &entry.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?,
         )
     };
-    let mut record = record.map(build_view).transpose()?;
-    let holder = record.as_mut().and_then(|record| record.holder.as_mut());
-    source.add_display_names(circle, head.commit_number, holder)?;
+    let record = record.map(build_view).transpose()?;
     Ok(Some(RecordResponse { head, record, proof, former_station }))
 }
 
@@ -126,28 +122,6 @@ async fn list_records(
         after: query.after,
         max_records: resolve_limit(query.limit)?,
     };
-    let check_access = |source: &RealmSource<'_>| {
-        source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle)?))
-    };
-    let wait = BodyWait::start();
-    loop {
-        reader.read_realm(&state, realm, query.min_commit, check_access).await?;
-        let request = request.clone();
-        let read = move |source: &RealmSource<'_>| {
-            let mut page = source.read_record_page(&request)?;
-            if let Some(page) = &mut page {
-                let holders = page.records.iter_mut().flat_map(|record| &mut record.holder);
-                source.add_display_names(circle, page.head.commit_number, holders)?;
-            }
-            Ok(page)
-        };
-        match reader.read_in_pool(&state, realm, read).await? {
-            Some(mut page) => {
-                let holders = page.records.iter_mut().flat_map(|record| &mut record.holder);
-                reader.load_labels(&state)?.name_authors(holders);
-                return Ok(state.encode_response(&realm, page));
-            }
-            None => wait.wait_or_fail(&realm).await?,
-        }
-    }
+    let query = EventQuery { min_commit: query.min_commit, ..EventQuery::default() };
+    reader.read_page(&state, realm, query, move |source, _| source.read_record_page(&request)).await
 }

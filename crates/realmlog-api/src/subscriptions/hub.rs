@@ -212,7 +212,7 @@ impl Hub {
     }
 
     /// Returns a receiver of each realm whose members or circles change from now on.
-    pub(super) fn watch_memberships(&self) -> broadcast::Receiver<RealmId> {
+    pub fn watch_memberships(&self) -> broadcast::Receiver<RealmId> {
         self.membership_changes.subscribe()
     }
 

@@ -23,6 +23,8 @@ const MAX_RECENT_BYTES: usize = 512 << 10;
 pub(super) struct Chunk {
     /// Streams share the messages that came from [`RecentMessages`].
     pub messages: Vec<Bytes>,
+    /// The position of the last of `messages`.
+    pub last_cursor: Option<Cursor>,
     pub skipped_count: u64,
     pub next: Cursor,
     /// Whether the body of the event at `next` is in transit.
@@ -73,13 +75,17 @@ pub(super) fn render_chunk(
 ) -> Result<Chunk> {
     let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
-    source.add_event_display_names(&mut scan.events, None)?;
+    source
+        .api
+        .add_display_names(source.realm, scan.events.iter_mut().map(|event| &mut event.author))?;
     labels.name_authors(scan.events.iter_mut().map(|event| &mut event.author));
     let has_redacted_body = scan.events.iter().any(is_redacted);
     let generation = source.api.station.get_generation(&source.realm);
+    let last_cursor = scan.events.last().map(|event| event.cursor);
     let messages = scan.events.into_iter().map(|event| render_event(event, generation)).collect();
     Ok(Chunk {
         messages,
+        last_cursor,
         skipped_count: scan.skipped_count,
         next: scan.next,
         is_waiting_for_body,
@@ -125,6 +131,7 @@ impl RecentMessages {
         let end = self.end.min(Cursor { commit_number: end_commit, entry_index: 0 });
         let mut chunk = Chunk {
             messages: Vec::new(),
+            last_cursor: None,
             skipped_count: 0,
             next: end,
             is_waiting_for_body: false,
@@ -142,6 +149,7 @@ impl RecentMessages {
                 Some(bytes) => {
                     byte_count += bytes.len();
                     chunk.messages.push(bytes.clone());
+                    chunk.last_cursor = Some(*cursor);
                 }
                 None if chunk.messages.is_empty() => return Ok(None),
                 None => return Ok(Some(Chunk { next: *cursor, ..chunk })),
@@ -158,7 +166,10 @@ impl RecentMessages {
             self.start = self.messages.front().map_or(self.end, |(cursor, ..)| *cursor);
         }
         let mut scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
-        source.add_event_display_names(&mut scan.events, None)?;
+        source.api.add_display_names(
+            source.realm,
+            scan.events.iter_mut().map(|event| &mut event.author),
+        )?;
         let generation = source.api.station.get_generation(&source.realm);
         for event in scan.events {
             let (cursor, circle) = (event.cursor, event.circle);

@@ -40,6 +40,9 @@ pub(super) struct Subscriber {
     /// because a shared rendering can predate a redaction.
     first_live_commit: u64,
     position: Cursor,
+    /// The end of the last message or of a release. In between, `position` can depend on the sizes of
+    /// hidden events.
+    reported_position: Cursor,
     /// When the stream last had nothing to send.
     last_current_time: Option<Instant>,
     /// Whether a release has ended the last wait, so that the stream need not yield.
@@ -51,7 +54,10 @@ pub(super) struct Subscriber {
     body_wait: Option<BodyWait>,
     /// Whether the last chunk may reveal a commit after the release.
     has_read_redacted_body: bool,
+    /// The hidden events since the end of the last release that the stream has completed.
     skipped_count: u64,
+    /// Those before it, for the next progress message.
+    reported_skipped_count: u64,
     reported_heartbeat: Option<u64>,
 }
 
@@ -94,12 +100,11 @@ impl Subscriber {
     ) -> Result<Box<Self>> {
         find_start(query.after)?;
         reader.check_mirroring(&api, &realm).await?;
-        let wait_result = api.wait_for_token(realm, query.get_required_commit()).await;
+        let wait_result = api.wait_for_query(realm, query).await;
         let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
         let end_commit = api.hub.get_commit_count(&realm);
         let authority = Ok(Arc::new(reader.authorize(&api).await?));
-        let position = find_start(api.decode_query(&realm, query)?.after)?;
-        wait_result.map_err(|error| api.adjust_for_cursor(realm, query, error))?;
+        let position = find_start(api.confirm_query(realm, query, wait_result)?.after)?;
         api.node.wait_for_catch_up(Some(realm)).await?;
         api.hub.check_stations(&[realm]).await;
         let heartbeat_count = handle.feed.get_heartbeat_count();
@@ -115,6 +120,7 @@ impl Subscriber {
             release: Release { end_commit, authority, heartbeat_count },
             first_live_commit: end_commit,
             position,
+            reported_position: position,
             last_current_time: None,
             is_woken: false,
             readable_circles: HashSet::default(),
@@ -122,6 +128,7 @@ impl Subscriber {
             body_wait: None,
             has_read_redacted_body: false,
             skipped_count: 0,
+            reported_skipped_count: 0,
             reported_heartbeat: None,
         });
         let access = subscriber.check_access();
@@ -199,12 +206,24 @@ impl Subscriber {
         if !self.has_backlog() {
             return Ok(Vec::new());
         }
-        let Chunk { messages, skipped_count, next, is_waiting_for_body, has_redacted_body } =
-            self.read_chunk()?;
+        let Chunk {
+            messages,
+            last_cursor,
+            skipped_count,
+            next,
+            is_waiting_for_body,
+            has_redacted_body,
+        } = self.read_chunk()?;
         self.has_read_redacted_body = has_redacted_body;
         let earlier_wait = self.body_wait.filter(|_| next == self.position);
         self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
         (self.position, self.skipped_count) = (next, self.skipped_count + skipped_count);
+        if !self.has_backlog() {
+            self.reported_position = next;
+            self.reported_skipped_count += std::mem::take(&mut self.skipped_count);
+        } else if last_cursor.is_some() {
+            self.reported_position = find_start(last_cursor)?;
+        }
         Ok(messages)
     }
 
@@ -261,7 +280,7 @@ impl Subscriber {
     /// Returns the tokens with which another stream continues this one.
     pub fn get_position(&self) -> StreamPosition {
         StreamPosition {
-            after: find_cursor_before(self.position)
+            after: find_cursor_before(self.reported_position)
                 .map(|cursor| self.generation.encode_cursor(cursor)),
             min_commit: Some(
                 self.generation.encode_commit(self.release.end_commit.saturating_sub(1)),
@@ -281,7 +300,7 @@ impl Subscriber {
         Some(Progress {
             cursor,
             min_commit: min_commit?,
-            skipped_count: std::mem::take(&mut self.skipped_count),
+            skipped_count: std::mem::take(&mut self.reported_skipped_count),
             stale_reason: stale_reason.or(is_body_overdue.then_some(StaleReason::WaitingForBody)),
         })
     }

@@ -1,8 +1,8 @@
 //! Builds the API's response types from stored objects. Callers have checked access, and
 //! pass the result through `ApiState::encode_response`.
 
+mod authors;
 mod bodies;
-mod display_names;
 mod labels;
 mod names;
 mod record_pages;
@@ -19,7 +19,7 @@ use realmlog_protocol::{
     Action, CircleDescriptor, CircleId, Generation, MessageReference, RealmId,
 };
 
-use self::display_names::DisplayNameCache;
+pub(crate) use self::authors::RealmResponse;
 use self::labels::LabelCache;
 pub(crate) use self::labels::Labels;
 use self::names::NameCache;
@@ -35,7 +35,6 @@ const MAX_CACHE_ENTRIES: usize = 16_384;
 pub(crate) struct ViewCache {
     names: Mutex<Option<NameCache>>,
     descriptors: Mutex<HashMap<(RealmId, CircleId), Arc<CircleDescriptor>>>,
-    display_names: DisplayNameCache,
     labels: LabelCache,
     record_indexes: RecordIndexes,
 }

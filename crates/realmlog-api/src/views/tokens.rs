@@ -8,10 +8,10 @@ use realmlog_client::{
     RecordPage, RecordResponse, RecordView,
 };
 use realmlog_ledger::LedgerKind;
-use realmlog_protocol::{Cursor, ErrorCode, Generation, RealmId, reject};
+use realmlog_protocol::{Cursor, Generation, RealmId, reject, require};
 
 use crate::ApiState;
-use crate::error::{ApiError, Result};
+use crate::error::Result;
 use crate::reader::RealmSource;
 
 /// A response that holds positions of one realm.
@@ -81,12 +81,7 @@ impl ApiState {
         Json(response)
     }
 
-    /// Returns the commit number of the token `min_commit`. It is final only after a read barrier.
-    pub(crate) fn decode_commit(
-        &self,
-        realm: &RealmId,
-        min_commit: Option<u64>,
-    ) -> Result<Option<u64>> {
+    fn decode_commit(&self, realm: &RealmId, min_commit: Option<u64>) -> Result<Option<u64>> {
         let Some(token) = min_commit else { return Ok(None) };
         let generation = self.station.get_generation(realm);
         let number = generation.decode_commit(token)?;
@@ -96,30 +91,35 @@ impl ApiState {
         Ok(Some(number))
     }
 
-    /// Waits for the commit of the token `min_commit`. Check the token after the next read barrier.
-    pub(crate) async fn wait_for_token(
+    /// Waits for the last commit that `query` needs. Pass the result to [`Self::confirm_query`].
+    pub(crate) async fn wait_for_query(&self, realm: RealmId, query: EventQuery) -> Result<()> {
+        let query = self.decode_query(&realm, query).map_err(|_| {
+            reject!(ReplicaBehind, "this node has not applied the recovery of realm {realm}")
+        })?;
+        self.hub.wait_for_commit(realm, query.get_required_commit()).await
+    }
+
+    /// Returns `query` with positions in place of its tokens. Call it after a read barrier, which makes
+    /// the realm's generation final.
+    pub(crate) fn confirm_query(
         &self,
         realm: RealmId,
-        min_commit: Option<u64>,
-    ) -> Result<()> {
-        let number = self.decode_commit(&realm, min_commit);
-        let error =
-            |_| reject!(ReplicaBehind, "this node has not applied the recovery of realm {realm}");
-        self.hub.wait_for_commit(realm, number.map_err(error)?).await
+        query: EventQuery,
+        wait_result: Result<()>,
+    ) -> Result<EventQuery> {
+        let decoded = self.decode_query(&realm, query)?;
+        // A retry would skip the events up to such a cursor.
+        if let (Err(_), Some((cursor, position))) = (&wait_result, query.after.zip(decoded.after)) {
+            require!(
+                self.get_own_head_number(realm).is_none_or(|head| position.commit_number <= head),
+                InvalidCursor,
+                "cursor {cursor} is beyond the head of realm {realm}"
+            );
+        }
+        wait_result.map(|()| decoded)
     }
 
-    /// Returns the token of the last commit that `query` needs.
-    pub(crate) fn find_required_token(&self, realm: &RealmId, query: EventQuery) -> Option<u64> {
-        let generation = self.station.get_generation(realm);
-        // The commit before a generation's first one has a token without the offset.
-        let start = Cursor { commit_number: generation.first_commit, entry_index: 0 };
-        let is_start = query.before == Some(generation.encode_cursor(start));
-        EventQuery { before: if is_start { Some(start) } else { query.before }, ..query }
-            .get_required_commit()
-    }
-
-    /// Like [`Self::decode_commit`], for each token of `query`.
-    pub(crate) fn decode_query(&self, realm: &RealmId, query: EventQuery) -> Result<EventQuery> {
+    fn decode_query(&self, realm: &RealmId, query: EventQuery) -> Result<EventQuery> {
         let decode_cursor = |token: Option<Cursor>| -> Result<_> {
             let number = self.decode_commit(realm, token.map(|token| token.commit_number))?;
             Ok(token.zip(number).map(|(token, commit_number)| Cursor { commit_number, ..token }))
@@ -132,29 +132,11 @@ impl ApiState {
         })
     }
 
-    /// Makes `error` final if `query` starts beyond the head of the realm's station, which has issued
-    /// every cursor. A retry would skip the events up to that cursor. Call it after a read barrier.
-    pub(crate) fn adjust_for_cursor(
-        &self,
-        realm: RealmId,
-        query: EventQuery,
-        error: ApiError,
-    ) -> ApiError {
-        let find_error = || {
-            let after = match self.decode_query(&realm, query) {
-                Ok(query) => query.after?,
-                Err(error) => return Some(error),
-            };
-            let source = RealmSource::open(self, realm).ok()?;
-            let head = source.ledger.get_head(&realm)?;
-            let is_station = source.ledger.get_kind() == LedgerKind::Governed
-                && head.station == self.organization;
-            let cursor = query.after.filter(|_| is_station && after.commit_number > head.number)?;
-            Some(
-                reject!(InvalidCursor, "cursor {cursor} is beyond the head of realm {realm}")
-                    .into(),
-            )
-        };
-        (error.0.code == ErrorCode::ReplicaBehind).then(find_error).flatten().unwrap_or(error)
+    /// Returns `None` unless this is the realm's station, which has issued every cursor.
+    fn get_own_head_number(&self, realm: RealmId) -> Option<u64> {
+        let ledger = RealmSource::open(self, realm).ok()?.ledger;
+        let head = ledger.get_head(&realm)?;
+        (ledger.get_kind() == LedgerKind::Governed && head.station == self.organization)
+            .then_some(head.number)
     }
 }

@@ -1,7 +1,8 @@
 //! P6: readers get exactly the events of their circles, and nodes hold no other circle's bodies.
 
 use foldhash::HashSet;
-use realmlog_protocol::{Permission, Role};
+use realmlog_client::EventOrder;
+use realmlog_protocol::{Cursor, Permission, Role};
 
 use super::log_model::{LogEntry, LogModel, Logs, RolePeriod};
 use super::{HistoryIndex, Report, check_rule};
@@ -100,6 +101,15 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
         read.skipped_count,
         read.filter
     );
+    check_rule!(
+        report,
+        "P6 revealing_cursor",
+        has_public_cursor(read),
+        "{name} ended a page of realm {realm} for {:?} at the range {:?} to {:?}, expected its last event",
+        read.filter,
+        read.after,
+        read.through
+    );
     for entry in range.iter().filter(|entry| is_selected(history, &read.filter, entry)) {
         check_rule!(
             report,
@@ -114,11 +124,27 @@ fn check_read(history: &HistoryIndex, read: &Read, log: &LogModel, report: &mut 
     }
 }
 
+/// A page with more to come ends at its last event, or where it began. Any other cursor would show where
+/// a search had stopped among hidden events.
+fn has_public_cursor(read: &Read) -> bool {
+    let get_version = |cursor: Option<Cursor>| cursor.map(Cursor::to_record_version);
+    match (read.continuation, read.events.first().zip(read.events.last())) {
+        (None, _) => true,
+        (Some(EventOrder::Oldest), Some((_, last))) => read.through == Some(last.cursor),
+        (Some(EventOrder::Newest), Some((first, _))) => {
+            get_version(read.after) == first.cursor.to_record_version().checked_sub(1)
+        }
+        // No cursor precedes the genesis.
+        (Some(_), None) => read.after.unwrap_or_default() == read.through.unwrap_or_default(),
+    }
+}
+
 fn is_selected(history: &HistoryIndex, filter: &ReadFilter, entry: &LogEntry) -> bool {
     filter.circle.is_none_or(|circle| circle == entry.circle)
         && filter.author.is_none_or(|author| author == history.grants[&entry.sent.grant].person)
         && filter.action.is_none_or(|action| action == entry.sent.action.get_permission())
         && filter.since.is_none_or(|since| entry.read.timestamp >= since)
+        && filter.until.is_none_or(|until| entry.read.timestamp < until)
 }
 
 /// A page is judged at its head. A subscription is judged at an unreported head, which is at or

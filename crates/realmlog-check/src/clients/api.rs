@@ -275,6 +275,7 @@ impl RecordedApi {
             through,
             events,
             skipped_count: Some(page.skipped_count),
+            continuation: page.has_more.then_some(query.order),
             ..read
         });
         Ok(page)
@@ -345,8 +346,10 @@ impl RecordedApi {
                 author: query.author,
                 action: query.action,
                 since: query.since,
+                until: query.until,
             },
             skipped_count: None,
+            continuation: None,
         }
     }
 

@@ -36,6 +36,7 @@ impl Workload {
             author: rng.random_bool(0.3).then(|| self.choose_signer(rng).identity()),
             action: rng.random_bool(0.3).then(|| actions[rng.random_range(0..actions.len())]),
             since: rng.random_bool(0.2).then(|| get_current_time() - rng.random_range(0..10_000)),
+            until: rng.random_bool(0.2).then(|| get_current_time() - rng.random_range(0..5_000)),
             ..query
         };
         if rng.random_bool(0.5) {

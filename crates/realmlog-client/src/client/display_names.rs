@@ -1,36 +1,48 @@
-//! The name that a person declares to a circle's readers. It is a record under a reserved key.
+//! The name that a person shares with the members of a realm.
 
-use realmlog_protocol::{CircleId, ExpectedVersion, GrantKind, Identity, RealmId, reject};
+use realmlog_protocol::{Domain, RealmId, Signature, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-use crate::{Client, ClientError, Committed, MAX_NAME_BYTES, Result, is_valid_person_name};
+use crate::{Author, Client, Result};
 
-/// Returns the key of the record that holds the display name of `person`.
-pub fn format_display_name_key(Identity { organization, person }: Identity) -> String {
-    format!("realmlog/display-name/{organization}/{person}")
+/// A person's own name in a realm. It is signed because a read token only allows reads.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DisplayName {
+    /// A realm of which the person is a member, in any role.
+    #[schema(value_type = String)]
+    pub realm: RealmId,
+    /// Empty to remove the name.
+    pub text: String,
+    /// By the token's key, over the hash of `realm` and `text` in the domain `DisplayName`.
+    #[schema(value_type = String)]
+    pub signature: Signature,
+    /// The node judges membership at this commit or a later one.
+    pub min_commit: Option<u64>,
+}
+
+impl DisplayName {
+    /// Signs the name with a person's `key`.
+    pub fn new(realm: RealmId, text: &str, key: &SigningKey) -> Self {
+        let signature = key.sign(&Domain::DisplayName.hash(&(realm, text)));
+        Self { realm, text: text.to_owned(), signature, min_commit: None }
+    }
+
+    /// Returns whether the signature holds under `key`.
+    pub fn is_signed_by(&self, key: &VerifyingKey) -> bool {
+        key.verify(&Domain::DisplayName.hash(&(self.realm, &self.text)), &self.signature)
+    }
 }
 
 impl Client {
-    /// Shows `name` as this person's `display_name` to the readers of `circle`, in which the person
-    /// must be a writer. An empty `name` removes it.
-    pub async fn share_name(
-        &self,
-        realm: RealmId,
-        circle: CircleId,
-        name: &str,
-    ) -> Result<Committed> {
-        if self.credential().grant().kind != GrantKind::Person {
-            return Err(ClientError::Refused(reject!(Forbidden, "only a person can share a name")));
-        }
-        let key = format_display_name_key(self.credential().identity());
-        if name.is_empty() {
-            return self.delete_record(realm, circle, &key, ExpectedVersion::Any).await;
-        }
-        if !is_valid_person_name(name) {
-            let message = format!(
-                "a display name must have at most {MAX_NAME_BYTES} bytes and no control character"
-            );
-            return Err(ClientError::InvalidInput(message));
-        }
-        self.put_record(realm, circle, &key, name.to_owned(), ExpectedVersion::Any).await
+    /// Shows `name` as this person's `display_name` throughout `realm`. An empty `name` removes it.
+    /// Other organizations get it shortly after this returns.
+    pub async fn share_name(&self, realm: RealmId, name: &str) -> Result<Author> {
+        let request = DisplayName {
+            min_commit: self.get_min_commit(realm),
+            ..DisplayName::new(realm, name, self.credential().key())
+        };
+        self.post_query("/v1/display-names", &request).await
     }
 }

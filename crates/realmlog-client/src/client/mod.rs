@@ -22,7 +22,7 @@ use realmlog_protocol::{CircleId, CircleSecret, RealmId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::display_names::format_display_name_key;
+pub use self::display_names::DisplayName;
 use self::positions::RealmPosition;
 pub use self::records::RecordWrite;
 use self::shared_reads::SharedReads;

@@ -46,7 +46,7 @@ pub struct Author {
     /// In another organization, the reader's label for the person.
     pub person_name: Option<String>,
     pub agent_name: Option<String>,
-    /// The name that the person has declared to the circle. Nobody has verified it, so show it only
+    /// The name that the person has shared with the realm. Nobody has verified it, so show it only
     /// together with the organization.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub display_name: Option<String>,

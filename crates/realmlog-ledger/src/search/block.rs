@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use realmlog_protocol::{CircleId, Cursor, EvidenceId, Identity, Permission};
 use realmlog_store::StoreError;
 
-use super::SearchIndex;
+use super::{LogId, SearchIndex};
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::realm_reader::RealmReader;
 
@@ -32,12 +32,15 @@ pub(super) struct Block {
     pub signers: Vec<EvidenceId>,
     /// The person of each signer, once a search by author has needed them.
     pub authors: OnceLock<Vec<Identity>>,
-    pub start: Cursor,
     /// Where the entries after `rows` begin.
-    pub end: Cursor,
+    end: Cursor,
 }
 
 impl SearchIndex {
+    pub(super) fn has_block(&self, log_id: LogId, number: u64) -> bool {
+        self.blocks.get(&(log_id, number)).is_some()
+    }
+
     /// Returns block `number` of the reader's log with at least `row_count` rows, which must exist.
     pub(super) fn load_block(
         &self,
@@ -62,7 +65,7 @@ impl SearchIndex {
 impl Block {
     fn new(start: Cursor) -> Self {
         let (rows, circles, signers, authors) = Default::default();
-        Self { rows, circles, signers, authors, start, end: start }
+        Self { rows, circles, signers, authors, end: start }
     }
 
     /// Returns a copy that is full or reaches the reader's head.
@@ -90,7 +93,7 @@ impl Block {
         let (circles, signers) = (circles.into_values(), signers.into_values());
         let has_new_signer = signers.len() > self.signers.len();
         let authors = if has_new_signer { OnceLock::new() } else { self.authors.clone() };
-        Ok(Self { rows, circles, signers, authors, start: self.start, end })
+        Ok(Self { rows, circles, signers, authors, end })
     }
 
     fn count_heap_bytes(&self) -> usize {

@@ -1,19 +1,27 @@
 //! Pages of the entries that match a filter, in either direction.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashSet;
-use realmlog_protocol::{CircleId, Cursor, EvidenceId, Identity, Permission, RealmId, Timestamp};
+use realmlog_protocol::{
+    CircleId, Cursor, Domain, EvidenceId, Hash, Identity, Permission, RealmId, Timestamp,
+};
 use realmlog_store::StoreError;
 
-use super::SearchIndex;
 use super::block::{BLOCK_ENTRIES, Block, Row};
+use super::parallel::map_in_parallel;
+use super::{LogId, SearchIndex};
 use crate::bodies::BodyStatus;
 use crate::entry_reads::{ENTRY_BYTES_ESTIMATE, StoredEntry};
 use crate::error::LedgerError;
 use crate::ledger::Ledger;
 use crate::realm_reader::{LocatedEntry, RealmReader};
+
+/// A search that has had to build this many blocks builds the next ones ahead, in parallel.
+const MAX_SEQUENTIAL_MISSES: usize = 2;
+const PREFETCHED_BLOCKS: usize = 16;
 
 /// The part of a log that a search covers, and the size of its page.
 #[derive(Clone, Debug)]
@@ -26,7 +34,7 @@ pub struct SearchRange {
     pub max_entries: usize,
     /// The page ends with the entry that reaches this many bytes.
     pub max_bytes: usize,
-    /// The page ends at the first block boundary after this time.
+    /// The search stops at the first block boundary after this time.
     pub deadline: Instant,
 }
 
@@ -45,13 +53,26 @@ pub struct EntryFilter<'a> {
     pub until: Option<Timestamp>,
 }
 
-/// The result of a search.
+/// The result of a search. It does not say where the search stopped, which would depend on the
+/// entries outside the filter's circles.
 #[derive(Clone, Debug)]
 pub struct SearchPage {
     /// The entries with their bodies, in the order of the search.
     pub entries: Vec<StoredEntry>,
-    /// The positions that are left for the next page. Empty after the last page.
-    pub remaining: Range<Cursor>,
+    /// Whether the search has reached the end of its range. Otherwise continue after the last entry,
+    /// or without one repeat the search, which then resumes where it stopped.
+    pub is_complete: bool,
+}
+
+/// Identifies a search by its log, its first ordinal, its direction and its filter without the times.
+pub(super) type SearchKey = (LogId, u64, bool, Hash);
+
+impl EntryFilter<'_> {
+    fn compute_hash(&self) -> Hash {
+        let mut circles = Vec::from_iter(self.circles);
+        circles.sort_unstable();
+        Domain::StateKey.hash(&("search filter", circles, self.author, self.action))
+    }
 }
 
 /// Collects entries until the page is full.
@@ -62,13 +83,6 @@ pub(super) struct PageBuilder<'a> {
 }
 
 impl SearchRange {
-    /// Returns the positions that the search reaches after it has passed `boundary`.
-    pub fn select_remaining(&self, boundary: Cursor) -> Range<Cursor> {
-        let Range { start, end } = self.positions;
-        let boundary = boundary.min(end).max(start);
-        if self.is_descending { start..boundary } else { boundary..end }
-    }
-
     pub(super) fn order_items<T>(
         &self,
         mut items: impl DoubleEndedIterator<Item = T>,
@@ -78,18 +92,23 @@ impl SearchRange {
         )
     }
 
-    /// Returns the positions that the search reaches after the entry at `position`.
-    pub fn select_after_entry(&self, position: Cursor) -> Range<Cursor> {
-        let version = position.to_record_version() + u64::from(!self.is_descending);
-        self.select_remaining(Cursor::from_record_version(version))
+    /// Returns the first ordinal of `ordinals` in the order of the search, as a boundary.
+    fn get_origin(&self, ordinals: &Range<u64>) -> u64 {
+        if self.is_descending { ordinals.end } else { ordinals.start }
+    }
+
+    /// Removes from `ordinals` what the search passes on its way to `boundary`.
+    fn advance_ordinals(&self, ordinals: &mut Range<u64>, boundary: u64) {
+        match self.is_descending {
+            true => ordinals.end = boundary,
+            false => ordinals.start = boundary,
+        }
     }
 }
 
 impl<'a> PageBuilder<'a> {
     pub fn new(range: &'a SearchRange) -> Self {
-        let Range { start, end } = range.positions;
-        let remaining = range.select_remaining(if range.is_descending { start } else { end });
-        Self { range, page: SearchPage { entries: Vec::new(), remaining }, byte_count: 0 }
+        Self { range, page: SearchPage { entries: Vec::new(), is_complete: true }, byte_count: 0 }
     }
 
     /// Adds `entry` with its body, and returns whether the page is full.
@@ -105,9 +124,7 @@ impl<'a> PageBuilder<'a> {
         }
         let is_full = self.page.entries.len() + 1 >= self.range.max_entries
             || self.byte_count >= self.range.max_bytes;
-        if is_full {
-            self.page.remaining = self.range.select_after_entry(entry.position);
-        }
+        self.page.is_complete = !is_full;
         self.page.entries.push(entry);
         Ok(is_full)
     }
@@ -116,8 +133,6 @@ impl<'a> PageBuilder<'a> {
 impl SearchIndex {
     /// Returns the first entries of `range` that match `filter`. `resolve_author` returns the
     /// person of a signer, and must not write to the ledger.
-    ///
-    /// `remaining` does not depend on the properties of the entries outside `filter.circles`.
     pub fn find_entries<E: From<LedgerError>>(
         &self,
         ledger: &Ledger,
@@ -127,42 +142,76 @@ impl SearchIndex {
         resolve_author: impl Fn(&EvidenceId) -> Result<Identity, E>,
     ) -> Result<SearchPage, E> {
         let end = range.positions.end;
-        let ordinals =
-            ledger.search_log(realm, end, |reader| reader.select_ordinals(range, filter))?;
-        let mut builder = PageBuilder::new(range);
-        if ordinals.is_empty() {
-            return Ok(builder.page);
+        let (log_id, mut ordinals) = ledger.search_log(realm, end, |reader| {
+            Ok((reader.get_log_id(), reader.select_ordinals(range, filter)?))
+        })?;
+        let key = (log_id, range.get_origin(&ordinals), range.is_descending, filter.compute_hash());
+        if let Some(boundary) = self.stopped_searches.get(&key) {
+            range.advance_ordinals(&mut ordinals, *boundary);
         }
-        let numbers = ordinals.start / BLOCK_ENTRIES..ordinals.end.div_ceil(BLOCK_ENTRIES);
-        let mut numbers = range.order_items(numbers).peekable();
-        while let Some(number) = numbers.next() {
+        let log = SearchedLog { ledger, realm, end, id: log_id };
+        let (mut builder, mut miss_count) = (PageBuilder::new(range), 0);
+        while !ordinals.is_empty() {
+            let numbers = ordinals.start / BLOCK_ENTRIES..ordinals.end.div_ceil(BLOCK_ENTRIES);
+            let number = if range.is_descending { numbers.end - 1 } else { numbers.start };
+            if !self.has_block(log_id, number) {
+                miss_count += 1;
+                if miss_count > MAX_SEQUENTIAL_MISSES {
+                    self.prefetch_blocks(&log, range.order_items(numbers));
+                }
+            }
             let [first_row, end_row] = [ordinals.start, ordinals.end].map(|ordinal| {
                 ordinal.saturating_sub(number * BLOCK_ENTRIES).min(BLOCK_ENTRIES) as usize
             });
-            let (log_id, block) = ledger.search_log(realm, end, |reader| {
-                Ok((reader.get_log_id(), self.load_block(reader, number, end_row)?))
-            })?;
+            let block = log.read(|reader| self.load_block(reader, number, end_row))?;
             let rows = select_rows(&block, first_row..end_row, filter, &resolve_author)?;
-            let read_rows = |reader: &mut RealmReader| {
-                let rows = range.order_items(rows.iter());
-                (reader.get_log_id() == log_id)
-                    .then(|| reader.read_rows(rows, &mut builder))
-                    .transpose()
-            };
+            let ordered_rows = range.order_items(rows.iter());
             if !rows.is_empty()
-                && ledger
-                    .search_log(realm, end, read_rows)?
-                    .ok_or(LedgerError::UnknownRealm(*realm))?
+                && log.read(|reader| reader.read_rows(ordered_rows, &mut builder))?
             {
                 break;
             }
-            if numbers.peek().is_some() && Instant::now() >= range.deadline {
-                let boundary = if range.is_descending { block.start } else { block.end };
-                builder.page.remaining = range.select_remaining(boundary);
+            let boundary = (number + u64::from(!range.is_descending)) * BLOCK_ENTRIES;
+            range.advance_ordinals(&mut ordinals, boundary);
+            if !ordinals.is_empty() && Instant::now() >= range.deadline {
+                builder.page.is_complete = false;
+                if builder.page.entries.is_empty() {
+                    self.stopped_searches.insert(key, Arc::new(boundary), 0);
+                }
                 break;
             }
         }
         Ok(builder.page)
+    }
+
+    /// Builds the first missing blocks of `numbers` on several threads.
+    fn prefetch_blocks(&self, log: &SearchedLog, numbers: impl Iterator<Item = u64>) {
+        let numbers = numbers.take(PREFETCHED_BLOCKS);
+        let numbers = Vec::from_iter(numbers.filter(|number| !self.has_block(log.id, *number)));
+        // The search reports an error when it reaches that block.
+        map_in_parallel(&numbers, |number| {
+            log.read(|reader| self.load_block(reader, *number, 1)).is_ok()
+        });
+    }
+}
+
+/// The copy of a realm in which a search began. A search takes no lock between its reads.
+struct SearchedLog<'a> {
+    ledger: &'a Ledger,
+    realm: &'a RealmId,
+    end: Cursor,
+    id: LogId,
+}
+
+impl SearchedLog<'_> {
+    fn read<T>(
+        &self,
+        read: impl FnOnce(&mut RealmReader) -> Result<T, StoreError>,
+    ) -> Result<T, LedgerError> {
+        let value = self.ledger.search_log(self.realm, self.end, |reader| {
+            (reader.get_log_id() == self.id).then(|| read(reader)).transpose()
+        });
+        value?.ok_or(LedgerError::UnknownRealm(*self.realm))
     }
 }
 

@@ -8,17 +8,21 @@ mod cache;
 mod entries;
 mod message;
 mod ordinals;
+mod parallel;
 
 use realmlog_protocol::RealmId;
 
 use self::block::Block;
 pub use self::cache::SizedCache;
+use self::entries::SearchKey;
 pub use self::entries::{EntryFilter, SearchPage, SearchRange};
+pub use self::parallel::map_in_parallel;
 use crate::ledger::Ledger;
 use crate::realm_reader::RealmReader;
 
 /// The memory for the blocks of all realms. It holds about 8 million entries.
 const MAX_BLOCK_BYTES: usize = 128 << 20;
+const MAX_STOPPED_SEARCH_BYTES: usize = 1 << 20;
 
 /// Identifies one stored copy of a realm. Its log only grows, so an index of it stays valid.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -43,6 +47,8 @@ impl RealmReader<'_> {
 /// The indexes of the recently searched realms of any number of ledgers.
 pub struct SearchIndex {
     blocks: SizedCache<(LogId, u64), Block>,
+    /// The ordinal that each search had reached when its time ran out without a result.
+    stopped_searches: SizedCache<SearchKey, u64>,
 }
 
 impl Default for SearchIndex {
@@ -54,6 +60,9 @@ impl Default for SearchIndex {
 impl SearchIndex {
     /// Creates an index with a memory bound in bytes. The bound affects only speed.
     pub fn with_capacity(block_bytes: usize) -> Self {
-        Self { blocks: SizedCache::new(block_bytes) }
+        Self {
+            blocks: SizedCache::new(block_bytes),
+            stopped_searches: SizedCache::new(MAX_STOPPED_SEARCH_BYTES),
+        }
     }
 }

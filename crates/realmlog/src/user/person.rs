@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::files::{load_bundle, save_bundle};
-use realmlog_client::{Client, GrantQuery, GrantRequest, GrantView};
+use realmlog_client::{Author, Client, GrantQuery, GrantRequest, GrantView};
 use realmlog_protocol::{ControlAction, Grant, GrantKind, PublicKey, SigningKey, reject, require};
 use serde_json::json;
 
@@ -32,10 +32,10 @@ pub enum Command {
     },
     /// List your labels
     Labels,
-    /// Show your name, next to your id and organization, to the readers of a circle
+    /// Show your name, next to your id and organization, to the members of a realm
     ShareName {
-        /// REALM or REALM/CIRCLE, in which you are a writer
-        circle: String,
+        /// A realm of which you are a member
+        realm: String,
         /// The name to show
         #[arg(required_unless_present = "remove")]
         name: Option<String>,
@@ -89,10 +89,11 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 .output
                 .print(&json!({ "persons": views }), format_table(["LABEL", "IDENTITY"], rows))
         }
-        Command::ShareName { circle: path, name, .. } => {
-            let (realm, circle) = client.resolve_circle(&path).await?;
-            let committed = client.share_name(realm, circle, &name.unwrap_or_default()).await?;
-            session.output.print_commit(&committed)
+        Command::ShareName { realm, name, .. } => {
+            let realm = client.resolve_realm(&realm).await?;
+            let view = client.share_name(realm, &name.unwrap_or_default()).await?;
+            let author = format_author(&Author { person_name: None, ..view.clone() });
+            session.output.print(&view, format!("other organizations now see you as {author}"))
         }
         Command::Offboard(arguments) => {
             offboarding::offboard_person(arguments, &client, session).await

@@ -9,7 +9,7 @@ from typing import Literal
 from .claims import claim_pending_records
 from .connection import Request
 from .errors import RealmlogError
-from .names import check_circle_name, check_display_name, check_record_key, encode_text, parse_id
+from .names import check_circle_name, check_record_key, encode_text, parse_id
 from .pages import fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
 from .records import fetch_record, fetch_records, follow_records
@@ -213,15 +213,6 @@ class Circle:
     ) -> Committed:
         """Delete a record whose version is `expected`, which has the default of `put_record`."""
         return await self._write_record(key, None, expected, None, override_hold)
-
-    async def share_name(self, name: str) -> Committed:
-        """Show `name` as this person's `display_name` in this circle. An empty one removes it."""
-        credential = self._session.signer.get_credential()
-        if credential.grant["kind"] != "person":
-            raise RealmlogError("forbidden", "only a person can share a name")
-        check_display_name(name)
-        key = "realmlog/display-name/{organization}/{person}".format_map(credential.identity)
-        return await self._write_record(key, name.encode() or None, "any", None, False)
 
     async def update_record(
         self, record: Record, value: Content, *, hold: float | None = None

@@ -16,7 +16,15 @@ from .generation import compute_cursor, compute_min_commit
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .invitations import invite_member
 from .names import encode_text, parse_id, select_circle
-from .protocol import PERSON_LABEL, RULES_VERSION, ZERO_HASH, Domain, Fields, hash_name
+from .protocol import (
+    DISPLAY_NAME,
+    PERSON_LABEL,
+    RULES_VERSION,
+    ZERO_HASH,
+    Domain,
+    Fields,
+    hash_name,
+)
 from .realms import accept_invitation, resolve_realm
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
@@ -105,6 +113,22 @@ class Client:
         key = self.credential.key
         _, signature = sign_object(key, Domain.PERSON_LABEL, PERSON_LABEL.encode(label))
         request = Request("/v1/labels", body={**label, "signature": signature.hex()})
+        author: Author = await self._signer.fetch_json(self.connection, request)
+        return author
+
+    async def share_name(self, realm: str, name: str) -> Author:
+        """Show `name` as this person's `display_name` throughout `realm`, a name or an id.
+
+        An empty `name` removes it. Other organizations get it shortly after this returns.
+        """
+        encode_text("the name", name)
+        view = await resolve_realm(self.connection, self._signer, realm)
+        fields = {"realm": view["id"], "text": name}
+        key = self.credential.key
+        _, signature = sign_object(key, Domain.DISPLAY_NAME, DISPLAY_NAME.encode(fields))
+        min_commit = compute_min_commit(view["head"])
+        body = {**fields, "signature": signature.hex(), "min_commit": min_commit}
+        request = Request("/v1/display-names", body=body)
         author: Author = await self._signer.fetch_json(self.connection, request)
         return author
 

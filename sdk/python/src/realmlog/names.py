@@ -33,12 +33,6 @@ def check_circle_name(name: str) -> None:
         raise RealmlogError("invalid_request", f"name {name[:MAX_NAME_BYTES]!r} must {rule}")
 
 
-def check_display_name(name: str) -> None:
-    if len(encode_text("the name", name)) > MAX_NAME_BYTES or re.search("[\0-\x1f\x7f-\x9f]", name):
-        rule = f"have at most {MAX_NAME_BYTES} bytes and no control character"
-        raise RealmlogError("invalid_request", f"a display name must {rule}")
-
-
 def check_record_key(key: str) -> None:
     byte_count = len(encode_text("the key", key))
     if byte_count > MAX_KEY_BYTES or "\0" in key:

@@ -56,6 +56,7 @@ class Domain(IntEnum):
     READ_TOKEN = 0x40
     REALM_ACCEPTANCE = 0x48
     PERSON_LABEL = 0x49
+    DISPLAY_NAME = 0x4A
 
 
 def compute_hash(domain: Domain, *encoded_fields: bytes) -> str:
@@ -109,6 +110,7 @@ ACTION_VARIANTS = {
 BODY = define_struct(salt=SALT, content=BYTES)
 BODY_DIGEST = define_struct(hash=HASH, length=U32)
 RECORD_BODY = define_struct(key=STRING, value=BYTES)
+DISPLAY_NAME = define_struct(realm=HASH, text=STRING)
 PERSON_LABEL = define_struct(person=IDENTITY, text=STRING)
 CIRCLE_DESCRIPTOR = define_struct(secret=HASH, name=STRING)
 EVENT = define_struct(

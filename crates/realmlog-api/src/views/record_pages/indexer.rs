@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::time::Instant;
 
 use realmlog_client::BodyStatus;
-use realmlog_ledger::{EntryAccess, EntryRequest, StoredEntry};
+use realmlog_ledger::{EntryAccess, EntryRequest, StoredEntry, map_in_parallel};
 use realmlog_protocol::{Action, CircleId, Cursor, Event, RecordKey};
 
 use super::key_index::{KeyIndex, SortKey};
@@ -18,6 +18,7 @@ use crate::reader::RealmSource;
 pub(super) const MAX_KEY_BYTES: usize = 128 << 20;
 /// Records that one step lists under the realm's lock, or entries that it reads.
 const STEP_ITEMS: usize = 4_096;
+const PARALLEL_STEPS: usize = 4;
 
 pub(super) struct Indexer {
     circle: CircleId,
@@ -112,15 +113,25 @@ impl Indexer {
     }
 
     fn read_listed_keys(&mut self, source: &RealmSource<'_>) -> Result<IndexStatus> {
-        let versions = self.unread_versions.iter().rev().take(STEP_ITEMS);
+        let versions = self.unread_versions.iter().rev().take(PARALLEL_STEPS * STEP_ITEMS);
         let positions =
             Vec::from_iter(versions.map(|version| Cursor::from_record_version(*version)));
-        for entry in source.ledger.read_entries(&source.realm, &positions, MAX_PAGE_BYTES)? {
-            let Some(key) = source.decode_sort_key(&entry)? else {
-                return Ok(IndexStatus::WaitingForBody);
-            };
-            self.keys.insert_key(key);
-            self.unread_versions.pop();
+        let steps = Vec::from_iter(positions.chunks(STEP_ITEMS));
+        let results = map_in_parallel(&steps, |positions| source.read_sort_keys(positions));
+        let mut unread_versions = Vec::new();
+        let mut is_waiting_for_body = false;
+        for (positions, keys) in steps.iter().zip(results) {
+            let keys = keys?;
+            let unread_positions = &positions[keys.iter().flatten().count()..];
+            unread_versions
+                .extend(unread_positions.iter().map(|cursor| cursor.to_record_version()));
+            is_waiting_for_body |= keys.last() == Some(&None);
+            keys.into_iter().flatten().for_each(|key| self.keys.insert_key(key));
+        }
+        self.unread_versions.truncate(self.unread_versions.len() - positions.len());
+        self.unread_versions.extend(unread_versions.into_iter().rev());
+        if is_waiting_for_body {
+            return Ok(IndexStatus::WaitingForBody);
         }
         if self.unread_versions.is_empty() {
             self.unread_versions = Vec::new();
@@ -156,6 +167,18 @@ impl Indexer {
 }
 
 impl RealmSource<'_> {
+    /// Returns the keys of the first puts at `positions`. They end with `None` at a body in transit.
+    fn read_sort_keys(&self, positions: &[Cursor]) -> Result<Vec<Option<SortKey>>> {
+        let mut keys = Vec::new();
+        for entry in self.ledger.read_entries(&self.realm, positions, MAX_PAGE_BYTES)? {
+            keys.push(self.decode_sort_key(&entry)?);
+            if keys.last() == Some(&None) {
+                break;
+            }
+        }
+        Ok(keys)
+    }
+
     /// Returns `None` unless `entry` is a `record.put` whose body is not in transit.
     pub(super) fn decode_sort_key(&self, entry: &StoredEntry) -> Result<Option<SortKey>> {
         let Action::RecordPut { key, .. } = entry.entry.event.action else { return Ok(None) };

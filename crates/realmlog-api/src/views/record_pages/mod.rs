@@ -62,6 +62,7 @@ impl RealmSource<'_> {
     /// indexed, the page is empty and its `next` repeats the request's position.
     pub fn read_record_page(&self, request: &RecordPageRequest) -> Result<Option<RecordPage>> {
         let (deadline, circle) = (Instant::now() + INDEXING_TIMEOUT, request.circle);
+        self.read_state(|state| Ok(state.check_read(&request.bundle, &circle)?))?;
         let secret = match self.get_descriptor(circle)? {
             Err(BodyStatus::Unavailable) => return Ok(None),
             descriptor => descriptor.ok().map(|descriptor| descriptor.secret),

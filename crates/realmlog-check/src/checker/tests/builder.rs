@@ -202,6 +202,7 @@ impl HistoryBuilder {
             records: None,
             filter: Default::default(),
             skipped_count: None,
+            continuation: None,
         };
         alter(&mut read, &self.log);
         self.records.push(Record::Read(read));

@@ -6,6 +6,7 @@ mod expiry;
 mod records;
 mod served_order;
 
+use realmlog_client::EventOrder;
 use realmlog_protocol::{
     Action, AgentId, Basis, CircleScope, ErrorCode, EventId, ExpectedVersion, GrantId, Hash,
     Permission, RealmId, RecordKey, Role, Scope, Selection,
@@ -288,6 +289,23 @@ fn filtered_page_must_match_its_filter_and_reveal_no_other_circle() {
             })
         });
     }
+    // The page covers the log through the post, and the filter selects only the post.
+    for (expected, order) in
+        [(&[][..], EventOrder::Oldest), (&["P6 revealing_cursor"], EventOrder::Newest)]
+    {
+        assert_violations(expected, |history| {
+            history.add_read(|read, _| {
+                read.events.drain(..2);
+                (read.filter, read.continuation) = (filter, Some(order));
+            })
+        });
+    }
+    assert_violations(&["P6 revealing_cursor"], |history| {
+        history.add_read(|read, _| {
+            (read.filter.until, read.events) = (Some(0), Vec::new());
+            read.continuation = Some(EventOrder::Oldest);
+        })
+    });
     assert_violations(&["P6 read_by_outsider"], |history| {
         history.add_read(|read, _| {
             (read.filter.circle, read.events) = (Some(CHILD_CIRCLE), Vec::new())

@@ -53,7 +53,8 @@ async fn console_shows_live_data_as_text_until_revocation() {
     browser.click_button("circles", "tasks").await;
     let timeline = browser.wait_for_text("#timeline", &format!("{MARKUP} = {MARKUP}")).await;
     assert!(timeline.contains(&format!("result {MARKUP}")) && !timeline.contains("budget figures"));
-    bob.share_name(*realm, *tasks, "<b>Bob").await.unwrap();
+    bob.share_name(*realm, "<b>Bob").await.unwrap();
+    bob.post_message(*realm, *tasks, "hello").await.unwrap();
     browser.wait_for_text("#timeline", "@beta \"<b>Bob\"").await;
     browser.click_button("timeline", "result").await;
     assert!(

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use realmlog_client::{
-    Content, ControlSubmission, Credential, EnrolmentCode, EnrolmentOffer, MAX_REQUEST_BYTES,
-    PersonLabel, RealmAcceptance, SubmitRequest, SubmittedBody, get_time_after,
+    Content, ControlSubmission, Credential, DisplayName, EnrolmentCode, EnrolmentOffer,
+    MAX_REQUEST_BYTES, PersonLabel, RealmAcceptance, SubmitRequest, SubmittedBody, get_time_after,
 };
 use realmlog_protocol::{
     Action, ControlAction, ControlEvent, ExpectedVersion, Permission, Signable,
@@ -60,6 +60,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/acceptances": RealmAcceptance::new(*realm, credential.key()),
         "/v1/subscription": { "realms": { realm.to_string(): { "after": "0.0" } } },
         "/v1/labels": PersonLabel::new(project.bob.credential().identity(), "Bob", credential.key()),
+        "/v1/display-names": DisplayName::new(*realm, "Alice", credential.key()),
         "/v1/explain": { "realm": realm, "circle": realm, "action": { "type": "member.leave" } },
         "/v1/audit/pages": { "realm": realm, "first_commit": 0, "include_bodies": true },
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },

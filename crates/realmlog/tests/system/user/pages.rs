@@ -83,14 +83,18 @@ async fn every_query_equals_a_filter_over_the_readable_log() {
                 log.events.iter().any(|event| event.circle == *private),
                 std::ptr::eq(reader, alice)
             );
-            for _ in 0..query_count {
-                let query = create_random_query(&mut rng, &log.events);
+            let queries = (0..query_count).map(|_| create_random_query(&mut rng, &log.events));
+            let unfiltered_query = EventQuery { limit: Some(50), ..EventQuery::default() };
+            for query in Vec::from_iter(queries.chain([unfiltered_query])) {
                 let mut expected =
                     Vec::from_iter(log.events.iter().filter(|event| is_match(&query, event)));
                 if query.order == EventOrder::Newest {
                     expected.reverse();
                 }
                 let pages = list_pages(reader, *realm, query).await;
+                for page in pages.iter().filter(|page| page.has_more) {
+                    assert!(page.events.last().is_none_or(|event| event.cursor == page.cursor));
+                }
                 assert!(pages.iter().flat_map(|page| &page.events).eq(expected), "{query:?}");
             }
         }
