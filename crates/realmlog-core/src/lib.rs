@@ -30,8 +30,8 @@ pub use evidence::{
     VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
 };
 pub use realm::{
-    BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RunJob,
-    RunOutcome, StateDelta, WindowHistory,
+    BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RecordMap,
+    RunJob, RunOutcome, StateDelta, StateSnapshot, WindowHistory,
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{

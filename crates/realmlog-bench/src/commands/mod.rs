@@ -1,5 +1,6 @@
 //! The subcommands of `realmlog bench`.
 
+mod isolation;
 pub mod load;
 mod plan;
 mod reads;
@@ -38,6 +39,8 @@ pub enum Command {
     Subscriptions(subscriptions::Arguments),
     /// Measure the latency of reading a page, a record and an event
     Reads(reads::Arguments),
+    /// Measure what heavy operations and stalled clients cost the other clients of a station
+    Isolation(isolation::Arguments),
     /// Measure the check of a realm's history on one core
     Verify(crate::verify::Arguments),
 }
@@ -63,6 +66,10 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         }
         Command::Reads(arguments) => {
             let report = reads::run(arguments).await?;
+            print_report(&report, report.violation_count, json)
+        }
+        Command::Isolation(arguments) => {
+            let report = isolation::run(arguments).await?;
             print_report(&report, report.violation_count, json)
         }
         Command::Revocation(arguments) => {

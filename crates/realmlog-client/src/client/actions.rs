@@ -1,9 +1,11 @@
 //! Shorthands for the realm, circle, member and message actions.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, CircleDescriptor, CircleId, CircleSecret, Genesis, Identity, MessageReference,
-    OrganizationId, Predecessor, RealmId, Role, encode,
+    Action, CircleDescriptor, CircleId, CircleSecret, ErrorCode, Genesis, Identity,
+    MessageReference, OrganizationId, Predecessor, RealmId, Role, encode,
 };
 
 use super::RealmPosition;
@@ -11,6 +13,8 @@ use crate::{CircleView, Client, ClientError, Committed, Draft, Result};
 
 /// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
 const INITIAL_RULES_VERSION: u32 = 1;
+/// A station paces removals. It orders this many within the retry timeout, however many circles they reach.
+const REMOVAL_BATCH_EVENTS: usize = 64;
 
 impl Client {
     /// Creates a realm that `station` orders, with this client's person as its owner.
@@ -65,6 +69,47 @@ impl Client {
         member: Identity,
     ) -> Result<Committed> {
         self.send(realm, circle, Action::MemberRemove { member }, Bytes::new()).await
+    }
+
+    /// Removes all members of `organization`. If the station refuses to end so many memberships in
+    /// one event, its members are first removed one by one, the highest roles first.
+    pub async fn remove_organization(
+        &self,
+        realm: RealmId,
+        organization: OrganizationId,
+    ) -> Result<Committed> {
+        let (root, action) = (realm.get_root_circle(), Action::OrganizationRemove { organization });
+        loop {
+            let error = match self.send(realm, root, action.clone(), Bytes::new()).await {
+                Err(error) if error.code() == ErrorCode::LimitExceeded => error,
+                result => return result,
+            };
+            if let Some(rejection) = self.explain(realm, root, Some(action.clone())).await?.error {
+                return Err(ClientError::Refused(rejection));
+            }
+            let mut members = self.list_members(realm, root).await?.members;
+            members.retain(|view| view.member.organization == organization);
+            let signer = self.credential().identity();
+            members.sort_by_key(|view| (view.member.get_identity() == signer, Reverse(view.role)));
+            // The last one is left to `action`, so that the log has that event.
+            members.pop();
+            if members.is_empty() {
+                return Err(error);
+            }
+            for views in members.chunks(REMOVAL_BATCH_EVENTS) {
+                let members = views.iter().map(|view| view.member.get_identity());
+                let drafts =
+                    members.map(|member| Draft::new(root, Action::MemberRemove { member }, ""));
+                for result in self.send_all(realm, drafts.collect()).await? {
+                    match result {
+                        Err(error) if error.code() != ErrorCode::UnknownMember => {
+                            return Err(error);
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
     }
 
     /// Posts a message.

@@ -11,13 +11,16 @@ mod memory_history;
 mod open_commit;
 mod preconditions;
 mod prefetch;
+mod record_map;
 mod reducer;
+mod removals;
+mod snapshot;
 mod state_map;
 mod window_history;
 mod write_log;
 
 pub use apply::{RunJob, RunOutcome};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 pub use build::{BuildJob, BuiltCommit};
 pub use deltas::StateDelta;
 pub(crate) use history::check_basis;
@@ -27,6 +30,8 @@ use realmlog_protocol::{
     CircleId, CommitCertificate, Cursor, Event, Frontier, Identity, Membership, OrganizationId,
     RealmId, RealmSettings, StateKey, StateProof, Timestamp,
 };
+pub use record_map::RecordMap;
+pub use snapshot::StateSnapshot;
 pub use state_map::Circle;
 use state_map::StateMap;
 pub use window_history::WindowHistory;
@@ -34,7 +39,7 @@ pub use window_history::WindowHistory;
 use crate::{Head, commit_log::CommitLog, verify::EventFacts};
 
 /// The result of reducing a realm's log. Its Borsh encoding is a snapshot.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshDeserialize)]
 pub struct RealmState {
     log: CommitLog,
     map: StateMap,

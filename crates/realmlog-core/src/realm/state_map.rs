@@ -1,15 +1,15 @@
 //! A realm's authenticated key-value map, with typed indexes.
 
-use std::{collections::BTreeMap, io};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::{HashPlan, HashSlot, MapLeaf, MapProof, MerkleMap, PlanResults};
 use realmlog_protocol::{
     CircleId, CircleRecord, Domain, Frontier, Identity, Membership, OrganizationId, RealmSettings,
-    Record, RecordKey, Role, StateKey, StateValue,
+    Role, StateKey, StateValue,
 };
 
-use super::leaf_update::LeafUpdate;
+use super::{RecordMap, leaf_update::LeafUpdate};
 use crate::table::{Table, prefetch_item};
 
 /// The items of a snapshot that are decoded before they are hashed together.
@@ -28,7 +28,7 @@ pub struct Circle {
     /// The number of members of each organization that has any.
     pub member_counts: Table<OrganizationId, u32>,
     pub owner_count: usize,
-    pub records: BTreeMap<RecordKey, Record>,
+    pub records: RecordMap,
 }
 
 impl Circle {
@@ -40,7 +40,7 @@ impl Circle {
             members: Table::default(),
             member_counts: Table::default(),
             owner_count: 0,
-            records: BTreeMap::new(),
+            records: RecordMap::default(),
         }
     }
 
@@ -217,29 +217,41 @@ impl StateMap {
     }
 }
 
-/// Encodes a table as Borsh encodes a map.
-struct SortedTable<'a, K, V>(&'a Table<K, V>);
+/// A copy of a map's items, without its hashes.
+pub(super) struct MapSnapshot {
+    settings: Option<RealmSettings>,
+    frontiers: Vec<(OrganizationId, Frontier)>,
+    circles: Vec<CircleSnapshot>,
+}
 
-impl<K: BorshSerialize + Ord, V: BorshSerialize> BorshSerialize for SortedTable<'_, K, V> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut items: Vec<_> = self.0.iter().collect();
-        items.sort_unstable_by_key(|(key, _)| *key);
-        items.serialize(writer)
+type CircleSnapshot = (CircleId, CircleRecord, Vec<(Identity, Membership)>, RecordMap);
+
+impl StateMap {
+    pub fn take_snapshot(&self) -> MapSnapshot {
+        let copy_circle = |(id, circle): (&CircleId, &Circle)| {
+            (*id, circle.to_record(), copy_items(&circle.members), circle.records.clone())
+        };
+        MapSnapshot {
+            settings: self.settings,
+            frontiers: copy_items(&self.frontiers),
+            circles: self.circles.iter().map(copy_circle).collect(),
+        }
     }
 }
 
-/// Items are sorted by key, so equal states have equal snapshots. Hashes are recomputed on load.
-impl BorshSerialize for StateMap {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut circles: Vec<_> = self
-            .circles
-            .iter()
-            .map(|(id, circle)| {
-                (id, circle.to_record(), SortedTable(&circle.members), &circle.records)
-            })
-            .collect();
-        circles.sort_unstable_by_key(|(id, record, ..)| (record.depth, **id));
-        (&self.settings, SortedTable(&self.frontiers), circles).serialize(writer)
+fn copy_items<K: Copy, V: Copy>(table: &Table<K, V>) -> Vec<(K, V)> {
+    table.iter().map(|(key, value)| (*key, *value)).collect()
+}
+
+impl MapSnapshot {
+    /// Items are sorted by key, so equal states have equal encodings. Hashes are recomputed on load.
+    pub fn write_encoding(mut self, writer: &mut impl io::Write) -> io::Result<()> {
+        self.frontiers.sort_unstable_by_key(|(id, _)| *id);
+        self.circles.sort_unstable_by_key(|(id, record, ..)| (record.depth, *id));
+        for (_, _, members, _) in &mut self.circles {
+            members.sort_unstable_by_key(|(member, _)| *member);
+        }
+        (self.settings, self.frontiers, self.circles).serialize(writer)
     }
 }
 
@@ -303,9 +315,8 @@ impl SnapshotLoader {
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Hash, Signable};
+    use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Hash, RecordKey, Signable};
 
-    use super::*;
     use crate::testing::{TestOrganization, TestRealm};
 
     #[test]

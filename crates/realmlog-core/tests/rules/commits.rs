@@ -179,7 +179,7 @@ fn receipts_and_state_proofs_prove_only_their_own_subject() {
 
     let root = fixture.realm.get_root_circle();
     let record = StateValue::Record(
-        fixture.realm.state.get_root_circle().unwrap().records[&RECORD_KEY].clone(),
+        fixture.realm.state.get_root_circle().unwrap().records.get(&RECORD_KEY).unwrap().clone(),
     );
     for (key, is_present) in [
         (StateKey::Record(root, RECORD_KEY), true),

@@ -6,7 +6,7 @@ use realmlog_protocol::{ErrorCode::*, ExpectedVersion::*, limits::*, *};
 use crate::fixture::*;
 
 fn get_record_version(fixture: &Fixture) -> u64 {
-    fixture.mirror.state.get_root_circle().unwrap().records[&RECORD_KEY].version
+    fixture.mirror.state.get_root_circle().unwrap().records.get(&RECORD_KEY).unwrap().version
 }
 
 #[test]

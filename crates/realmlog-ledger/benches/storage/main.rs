@@ -126,7 +126,9 @@ fn measure_reads(ledger: &Ledger, samples: &[Sample]) -> Result<()> {
         samples.iter().filter_map(|sample| Some((sample.realm, sample.record_key?)));
     measure_latency("record", record_samples, |(realm, key)| {
         let record = ledger
-            .read_state(&realm, |state| state.get_root_circle().unwrap().records[&key].clone())
+            .read_state(&realm, |state| {
+                state.get_root_circle().unwrap().records.get(&key).unwrap().clone()
+            })
             .unwrap();
         let entry =
             ledger.read_entry(&realm, Cursor::from_record_version(record.version))?.unwrap();

@@ -1,7 +1,10 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, Rejection, reject, require};
+use realmlog_protocol::{
+    Action, ErrorCode, Event, EvidenceId, RealmId, Rejection, reject, require,
+};
+use tokio::time::Instant;
 
 use super::Lookup;
 use super::batch_order::refuse_overtaken_events;
@@ -10,7 +13,7 @@ use crate::errors::convert_ledger_error;
 use crate::machine::{Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
-use crate::scheduling::{Job, estimate_job_bytes};
+use crate::scheduling::{Job, Slot, estimate_job_bytes};
 
 pub(super) struct Sequence {
     pub proposal: EncodedProposal,
@@ -37,14 +40,28 @@ pub(super) fn build_sequence(
     let missing_ids = node.ledgers.governed.list_missing_evidence(&ids).unwrap_or(ids);
     let has_all_evidence = evidence.add_closures(&node.ledgers, missing_ids).is_ok();
     let (mut entries, mut slots) = (Vec::with_capacity(jobs.len()), Vec::with_capacity(jobs.len()));
+    let mut postponed = Vec::<(RealmId, Slot, Rejection)>::new();
     for Job { item: entry, body, slot } in jobs {
+        // The events of a request keep their order in each realm.
+        let realm = entry.get_event().realm;
+        let mut earlier =
+            postponed.iter().rev().take_while(|(_, other, _)| other.is_in_batch_of(&slot));
+        if let Some((.., rejection)) = earlier.find(|(other_realm, ..)| *other_realm == realm) {
+            postponed.push((realm, slot, rejection.clone()));
+            continue;
+        }
         if !has_all_evidence && let Err(rejection) = add_evidence(node, &mut evidence, &entry) {
             slot.send_rejection(rejection);
             continue;
         }
         let verdict = check_redaction_target(node, entry.get_event())
-            .and_then(|()| node.check_acceptance_key(&entry.get_event().action));
+            .and_then(|()| node.check_acceptance_key(&entry.get_event().action))
+            .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
+            if rejection.code == ErrorCode::Overloaded {
+                postponed.push((realm, slot, rejection));
+                continue;
+            }
             let item = Lookup::new(entry.get_event(), entry.get_event_id(), rejection);
             lookups.push(Job { item, body, slot });
             continue;
@@ -52,6 +69,7 @@ pub(super) fn build_sequence(
         slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
         entries.push((entry, body));
     }
+    postponed.into_iter().for_each(|(_, slot, rejection)| slot.send_rejection(rejection));
     let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
     Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups, undecided } })
@@ -71,6 +89,22 @@ fn check_redaction_target(node: &Node, event: &Event) -> Result<(), Rejection> {
         event.circle
     );
     Ok(())
+}
+
+fn pace_removal(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
+    let event = entry.get_event();
+    if !matches!(
+        event.action,
+        Action::MemberRemove { .. } | Action::MemberLeave | Action::OrganizationRemove { .. }
+    ) {
+        return Ok(());
+    }
+    let signer = entry.get_bundle().get_identity();
+    let count = node
+        .ledgers
+        .governed
+        .read_membership(&event.realm, |state| state.count_removed_memberships(event, &signer));
+    node.queue.removals.reserve_memberships(event.realm, count.unwrap_or(0), Instant::now())
 }
 
 fn add_evidence(

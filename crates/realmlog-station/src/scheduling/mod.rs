@@ -4,6 +4,7 @@ mod budget;
 mod dispatcher;
 mod fair_queue;
 mod lanes;
+mod removals;
 mod request;
 mod send_window;
 mod sender;

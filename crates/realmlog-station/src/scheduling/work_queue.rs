@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::lanes::Lanes;
+use super::removals::RemovalPacer;
 use super::request::{Completion, Slots};
 use super::suspects::Suspects;
 use super::{
@@ -37,6 +38,7 @@ pub(crate) struct WorkQueue {
     pub(super) changed: Notify,
     content_budget: Arc<Budget<Sender>>,
     urgent_budget: Arc<Budget<Sender>>,
+    pub removals: RemovalPacer,
     counters: Arc<Counters>,
 }
 
@@ -68,6 +70,7 @@ impl WorkQueue {
             changed: Notify::new(),
             content_budget: Budget::new(max_queued_bytes),
             urgent_budget: Budget::new(URGENT_BUDGET_BYTES),
+            removals: RemovalPacer::default(),
             counters,
         }
     }

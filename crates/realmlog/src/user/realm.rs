@@ -86,7 +86,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::RemoveOrganization { realm, organization } => {
             let organization = client.resolve_organization(&organization).await?;
-            (realm, Action::OrganizationRemove { organization })
+            let realm = client.resolve_realm(&realm.realm).await?;
+            return session
+                .output
+                .print_commit(&client.remove_organization(realm, organization).await?);
         }
     };
     let realm = client.resolve_realm(&reference.realm).await?;

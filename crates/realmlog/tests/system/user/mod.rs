@@ -18,6 +18,7 @@ mod names;
 mod pages;
 mod pipelining;
 mod record_pages;
+mod removals;
 mod sdk;
 mod staleness;
 mod subscriptions;

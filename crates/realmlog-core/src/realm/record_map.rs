@@ -1,0 +1,128 @@
+//! A circle's records, in an ordered map whose copies share their unchanged parts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use realmlog_protocol::{Record, RecordKey};
+
+/// The first write to a chunk after a clone copies at most this many records.
+const MAX_CHUNK_RECORDS: usize = 512;
+
+type Chunk = BTreeMap<RecordKey, Record>;
+
+/// Records by hashed key. A clone of millions takes under a millisecond.
+#[derive(Clone, Debug, Default)]
+pub struct RecordMap {
+    /// Each chunk has the keys from its own up to the next chunk's, and is not empty.
+    chunks: BTreeMap<RecordKey, Arc<Chunk>>,
+    length: usize,
+}
+
+impl RecordMap {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    pub fn get(&self, key: &RecordKey) -> Option<&Record> {
+        self.chunks.range(..=key).next_back()?.1.get(key)
+    }
+
+    /// Lists all records in key order.
+    pub fn iter(&self) -> impl Iterator<Item = (&RecordKey, &Record)> {
+        self.chunks.values().flat_map(|chunk| chunk.iter())
+    }
+
+    /// Lists the records within `bounds` in key order.
+    pub fn range(
+        &self,
+        bounds: (Bound<RecordKey>, Bound<RecordKey>),
+    ) -> impl Iterator<Item = (&RecordKey, &Record)> {
+        let first_chunk = match bounds.0 {
+            Bound::Included(key) | Bound::Excluded(key) => self.chunks.range(..=key).next_back(),
+            Bound::Unbounded => None,
+        };
+        let start = first_chunk.map_or(bounds.0, |(key, _)| Bound::Included(*key));
+        self.chunks.range((start, bounds.1)).flat_map(move |(_, chunk)| chunk.range(bounds))
+    }
+
+    pub(super) fn insert(&mut self, key: RecordKey, record: Record) -> Option<Record> {
+        let chunk = Arc::make_mut(match self.chunks.range_mut(..=key).next_back() {
+            Some((_, chunk)) => chunk,
+            None => self.chunks.entry(RecordKey::ZERO).or_default(),
+        });
+        let previous = chunk.insert(key, record);
+        self.length += usize::from(previous.is_none());
+        if chunk.len() > MAX_CHUNK_RECORDS
+            && let Some(&middle_key) = chunk.keys().nth(MAX_CHUNK_RECORDS / 2)
+        {
+            let upper_half = chunk.split_off(&middle_key);
+            self.chunks.insert(middle_key, Arc::new(upper_half));
+        }
+        previous
+    }
+
+    pub(super) fn remove(&mut self, key: &RecordKey) -> Option<Record> {
+        let (&chunk_key, chunk) = self.chunks.range_mut(..=key).next_back()?;
+        let previous = Arc::make_mut(chunk).remove(key)?;
+        self.length -= 1;
+        if chunk.is_empty() {
+            self.chunks.remove(&chunk_key);
+        }
+        Some(previous)
+    }
+}
+
+/// Encodes the records as Borsh encodes a map.
+impl BorshSerialize for RecordMap {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        u32::try_from(self.length).map_err(io::Error::other)?.serialize(writer)?;
+        self.iter().try_for_each(|item| item.serialize(writer))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::{BodyDigest, Domain, Hash, encode};
+
+    use super::*;
+
+    #[test]
+    fn map_and_its_earlier_clones_match_plain_maps() {
+        let get_key = |number: u64| RecordKey(Domain::RecordKey.hash(&(number % 3_000)));
+        let (mut actual, mut expected, mut clones) =
+            (RecordMap::default(), Chunk::new(), Vec::new());
+        for version in 0..15_000 {
+            let key = get_key(version);
+            // The third and fourth pass remove the lower half of the keys, and then the upper half.
+            if version / 3_000 == 2 + u64::from(key.0.0[0] >= 128) {
+                assert_eq!(actual.remove(&key), expected.remove(&key));
+            } else {
+                let record = Record {
+                    version,
+                    body: BodyDigest { hash: Hash::ZERO, length: 0 },
+                    hold: None,
+                };
+                assert_eq!(actual.insert(key, record.clone()), expected.insert(key, record));
+            }
+            if version % 500 == 0 {
+                clones.push((actual.clone(), expected.clone(), get_key(version + 7)));
+            }
+        }
+        for (actual, expected, key) in clones {
+            assert_eq!(encode(&actual), encode(&expected));
+            assert_eq!(actual.get(&key), expected.get(&key));
+            for bounds in
+                [(Bound::Excluded(key), Bound::Unbounded), (Bound::Unbounded, Bound::Included(key))]
+            {
+                assert!(actual.range(bounds).eq(expected.range(bounds)));
+            }
+        }
+    }
+}
