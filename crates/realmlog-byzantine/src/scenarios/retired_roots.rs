@@ -158,9 +158,22 @@ pub async fn check_retired_root_resume(harness: &Harness, seed: u64) -> Result<(
     harness.expect_realm(target, &fixture.get_head(), Expected::Stopped(None)).await
 }
 
-/// A relay offers a transfer under the station's retired key. The station says nothing about it,
-/// and the transfer counts only once the relay has a certificate of the current key.
 pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<()> {
+    tokio::try_join!(
+        check_transfer_confirmation(harness, derive_seed(seed, "relayed"), false),
+        check_transfer_confirmation(harness, derive_seed(seed, "earlier build"), true),
+    )
+    .map(drop)
+}
+
+/// A relay offers a transfer under the station's retired key, and the station says nothing about it.
+/// It counts once the relay has the current key's certificate or, if `is_earlier_build`, once the
+/// station serves the commit.
+async fn check_transfer_confirmation(
+    harness: &Harness,
+    seed: u64,
+    is_earlier_build: bool,
+) -> Result<()> {
     let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
     let relay = harness.start_peer(seed, "relay").await?;
     let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
@@ -170,6 +183,7 @@ pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<
     present_keys(&station, &current, target).await?;
     fixture.transfer_realm().await?;
     let transfer_hash = fixture.get_head().compute_hash();
+    let transfer_run = retired.certify_run(fixture.realm.run.clone());
     fixture.commit_posts(1).await?;
     fixture.add_evidence(&current);
     relay.serve_evidence(target.id(), &fixture.list_evidence());
@@ -190,7 +204,12 @@ pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<
     refusal.await.context(Violation::InvalidAccepted)?;
     harness.expect_realm(target, &head, Expected::NotAhead).await?;
 
-    offer_history(&current).await?;
+    if is_earlier_build {
+        let mut exchange = station.lock_exchange(target.id());
+        exchange.is_earlier_build = true;
+        exchange.served_runs.insert(head.realm, vec![transfer_run]);
+    }
+    offer_history(if is_earlier_build { &retired } else { &current }).await?;
     harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
 

@@ -12,7 +12,7 @@ use realmlog_transport::Link;
 
 use super::fetch::ObjectMap;
 use super::gathering::{Gathering, MAX_GATHERED_BYTES, estimate_bytes, list_dependency_requests};
-use super::quota::{Payer, estimate_stored_bytes};
+use super::quota::Payer;
 use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, is_key, is_large_request};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -88,11 +88,11 @@ impl Context {
                     return Err(FederationError::EvidenceUnavailable(request.id));
                 }
             }
-            let byte_count = slice.iter().map(|object| estimate_stored_bytes(object)).sum();
-            self.charge_fetch(payer, request.id, byte_count)?;
+            self.charge_fetch(payer, request.id, 0)?;
             let (context, slice) = (self.clone(), slice.to_vec());
             let is_large = slice.len() > MAX_SMALL_REQUEST_OBJECTS;
-            let store = move || context.store_evidence(&slice, SignaturePolicy::Verify);
+            let store =
+                move || context.store_evidence(&slice, SignaturePolicy::Verify, Some(payer));
             invalid_objects.extend(workers.run_job(is_large, store).await?);
         }
         Ok(invalid_objects)

@@ -6,6 +6,7 @@ use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 
 use super::SharedObject;
+use super::quota::{Payer, estimate_stored_bytes};
 use crate::context::Context;
 use crate::error::Result;
 
@@ -22,18 +23,20 @@ impl Context {
         if objects.is_empty() {
             return Vec::new();
         }
-        let result = self.store_evidence(&HashedEvidence::hash_objects(objects), policy);
+        let result = self.store_evidence(&HashedEvidence::hash_objects(objects), policy, None);
         result
             .inspect_err(|error| tracing::warn!(%error, "cannot store pushed evidence"))
             .unwrap_or_default()
     }
 
     /// Checks `objects`, dependencies first, and stores the valid ones. Those that are invalid or
-    /// lack a dependency are staged in memory and returned.
+    /// lack a dependency are staged in memory and returned. `payer` is charged only for new objects,
+    /// so that a relay cannot spend a station's allowance by repeating its runs.
     pub(super) fn store_evidence(
         &self,
         objects: &[HashedEvidence],
         policy: SignaturePolicy,
+        payer: Option<Payer>,
     ) -> Result<Vec<SharedObject>> {
         let dependencies = objects.iter().flat_map(|object| object.list_dependencies());
         for dependency in HashSet::from_iter(dependencies) {
@@ -62,6 +65,10 @@ impl Context {
                 self.evidence_fetcher.stage_object(object);
                 rejected_objects.push(object.get_object().clone());
             }
+        }
+        if let (Some(payer), Some(first)) = (payer, new_objects.first()) {
+            let byte_count = new_objects.iter().map(|object| estimate_stored_bytes(object)).sum();
+            self.charge_fetch(payer, first.get_id(), byte_count)?;
         }
         self.write_evidence(new_objects.iter().map(|object| (object.get_id(), &***object)))?;
         self.handle_new_evidence(&new_objects, policy);

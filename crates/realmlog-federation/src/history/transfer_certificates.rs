@@ -8,19 +8,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::TransferCommit;
-use realmlog_protocol::{CommitCertificate, Hash, RealmId, decode, encode};
+use realmlog_protocol::{
+    CommitCertificate, Hash, KeyEpoch, OrganizationId, RealmId, decode, encode,
+};
 use realmlog_transport::{Link, TransportError};
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::wire::{CommitReference, PageRequest, Request, Response, TenureEnd, decode_page};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const ROTATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_REFRESH_DELAY: Duration = Duration::from_millis(500);
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(600);
 const CONCURRENT_REFRESH_COUNT: usize = 16;
@@ -162,75 +167,54 @@ impl Context {
         Ok(page.certified.certificate)
     }
 
-    /// Obtains a current certificate of every transfer whose station has rotated its key, at the
-    /// start and after each rotation.
+    /// Keeps one task for each other organization that has rotated its key, and restarts it after
+    /// each further rotation.
     pub async fn refresh_transfer_certificates(self: Arc<Self>) {
-        let directory = self.transport.directory();
-        let list_key_epochs = || {
-            let records = directory.list_organizations().into_iter();
-            let epochs =
-                records.map(|record| (record.id, directory.get_required_key_epoch(&record)));
-            Vec::from_iter(epochs.filter(|(_, key_epoch)| *key_epoch > Default::default()))
-        };
+        let (directory, mut tasks) = (self.transport.directory(), HashMap::default());
         loop {
-            let key_epochs = list_key_epochs();
-            let has_rotated = |transfer: &TransferCommit| {
-                key_epochs.iter().any(|(organization, _)| *organization == transfer.former_station)
-            };
-            let refresh = async {
-                if !key_epochs.is_empty() {
-                    let context = self.clone();
-                    let list = move || context.list_foreign_transfers();
-                    let mut transfers = self.workers.run_job(true, list).await;
-                    transfers.retain(has_rotated);
-                    self.fetch_until_current(transfers).await;
+            for record in directory.list_organizations() {
+                let key_epoch = directory.get_required_key_epoch(&record);
+                let task_epoch =
+                    tasks.get(&record.id).map_or_else(KeyEpoch::default, |(epoch, _)| *epoch);
+                if key_epoch != task_epoch && record.id != self.organization {
+                    let task = tokio::spawn(self.clone().refresh_transfers_of(record.id));
+                    tasks.insert(record.id, (key_epoch, AbortOnDropHandle::new(task)));
                 }
-                std::future::pending().await
-            };
-            let wait_for_rotation = async {
-                while list_key_epochs() == key_epochs {
-                    sleep(2 * MIN_REFRESH_DELAY).await;
-                }
-            };
-            tokio::select! {
-                () = refresh => {}
-                () = wait_for_rotation => {}
             }
+            sleep(ROTATION_POLL_INTERVAL).await;
         }
     }
 
-    fn list_foreign_transfers(&self) -> Vec<TransferCommit> {
-        let heads = self.ledgers.list_heads().into_iter();
-        let transfers = heads.filter_map(|head| self.ledgers.list_transfers(&head.realm, ..).ok());
-        transfers
-            .flatten()
-            .filter(|transfer| transfer.former_station != self.organization)
-            .collect()
-    }
-
-    /// A station publishes a new key before it signs with it, and may be unreachable for long.
-    async fn fetch_until_current(self: &Arc<Self>, mut transfers: Vec<TransferCommit>) {
+    /// Never ends: `station` publishes a new key before it signs with it and may be unreachable for
+    /// long, and this node can get a realm from a sibling or a snapshot at any time.
+    async fn refresh_transfers_of(self: Arc<Self>, station: OrganizationId) {
         let mut delay = MIN_REFRESH_DELAY;
-        while !transfers.is_empty() {
-            let attempts = transfers.into_iter().map(|transfer| self.clone().try_refresh(transfer));
-            let attempts = stream::iter(attempts).buffer_unordered(CONCURRENT_REFRESH_COUNT);
-            transfers = attempts.collect::<Vec<_>>().await.into_iter().flatten().collect();
+        loop {
+            let context = self.clone();
+            let list = move || context.list_uncertified_transfers(&station);
+            let transfers = stream::iter(self.workers.run_job(true, list).await);
+            let refresh = |transfer| self.clone().refresh_transfer(transfer);
+            transfers.for_each_concurrent(CONCURRENT_REFRESH_COUNT, refresh).await;
             sleep(delay).await;
             delay = MAX_REFRESH_DELAY.min(2 * delay);
         }
     }
 
-    /// Returns `transfer` if it still lacks a current certificate.
-    async fn try_refresh(self: Arc<Self>, transfer: TransferCommit) -> Option<TransferCommit> {
-        tokio::task::consume_budget().await;
-        if self.has_current_transfer_certificate(&transfer) {
-            return None;
-        }
+    /// Lists the transfers by `station` of which this node has no current certificate.
+    fn list_uncertified_transfers(&self, station: &OrganizationId) -> Vec<TransferCommit> {
+        let realms = self.ledgers.list_realms_of_organization(station).into_iter();
+        let transfers = realms.filter_map(|realm| self.ledgers.list_transfers(&realm, ..).ok());
+        let is_uncertified = |transfer: &TransferCommit| {
+            transfer.former_station == *station && !self.has_current_transfer_certificate(transfer)
+        };
+        transfers.flatten().filter(is_uncertified).collect()
+    }
+
+    async fn refresh_transfer(self: Arc<Self>, transfer: TransferCommit) {
         for link in self.list_certificate_sources(&transfer) {
             if matches!(self.fetch_transfer_certificate(&transfer, link).await, Ok(true)) {
-                return None;
+                return;
             }
         }
-        Some(transfer)
     }
 }
