@@ -83,10 +83,17 @@ pub struct RelayConfig {
     pub min_organization_count: usize,
     /// A realm is relayed once its events per second times its organizations reach this value.
     pub min_deliveries_per_second: u64,
+    /// A realm gets a third level of delivery if a station or relay would otherwise send more of it.
+    /// The default is a quarter of 1 Gbit/s, which leaves room for circle bodies and for catching up.
+    pub max_bytes_per_second: u64,
 }
 
 impl Default for RelayConfig {
     fn default() -> Self {
-        Self { min_organization_count: 32, min_deliveries_per_second: 10_000 }
+        Self {
+            min_organization_count: 32,
+            min_deliveries_per_second: 10_000,
+            max_bytes_per_second: 32_000_000,
+        }
     }
 }

@@ -125,7 +125,7 @@ impl Context {
 
     /// Returns the station of `realm` and some connected members, which may all hold its data.
     pub fn list_fallback_sources(&self, realm: &RealmId) -> Vec<Link> {
-        let members = self.list_connected_successors(realm, MAX_FALLBACK_MEMBERS);
+        let members = self.sample_connected_members(realm, MAX_FALLBACK_MEMBERS);
         let organizations = self.get_mirrored_station(realm).into_iter().chain(members);
         organizations.map(Link::Organization).collect()
     }

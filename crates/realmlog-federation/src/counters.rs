@@ -54,6 +54,7 @@ define_counters! {
     history_pages_fetched: "History pages received.",
     history_pages_served: "History pages sent.",
     history_bytes_served: "Bytes of history pages sent.",
+    history_requests_refused: "History requests refused because enough callers or bytes were being served.",
     bodies_discarded: "Bodies that did not match their event's digest.",
     bodies_fetched: "Bodies stored after their commit was applied.",
     evidence_objects_received: "Evidence objects received from any node, duplicates included.",

@@ -23,8 +23,15 @@ impl Context {
             Some(own) if own.number >= head.number => head
                 .state_digest
                 .is_some_and(|digest| (own.number, own.state_digest) != (head.number, digest)),
-            _ => {
-                if matches!(kind, HeadsKind::Relayed | HeadsKind::Comparison) {
+            own => {
+                let is_station = own.is_some_and(|own| link == Link::Organization(own.station));
+                let is_pushed = match kind {
+                    HeadsKind::Relayed | HeadsKind::Comparison => true,
+                    // The station has a new gateway. Its relays pull, and forward what they apply.
+                    HeadsKind::Complete => is_station && self.live_runs.is_relayed(&head.realm),
+                    HeadsKind::Changed => false,
+                };
+                if is_pushed {
                     self.await_pushed_head(link, *head, kind == HeadsKind::Relayed);
                 } else if self.record_announced_head(link, head) {
                     self.initial_heads.record_head(head.realm, link, head.number);

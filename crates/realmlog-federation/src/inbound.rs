@@ -1,10 +1,13 @@
 //! The transport handlers: decodes messages and requests, and dispatches them.
 
+mod page_admission;
+
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use page_admission::PageAdmission;
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode, reject};
 use realmlog_transport::{Frame, Handler, Link, NodeId, Responder, Session};
@@ -13,31 +16,27 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::context::Context;
 use crate::error::Result;
 use crate::evidence::{Urgency, is_large_request};
-use crate::history::PageBudgets;
 use crate::intake::PushedData;
 use crate::token_bucket::TokenBucket;
 use crate::wire::{
-    ByteMessage, ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, REQUEST_CHANNEL, Request,
-    Response, STREAM_CHANNEL,
+    ByteMessage, ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, PageRequest, REQUEST_CHANNEL,
+    Request, Response, STREAM_CHANNEL,
 };
 
-/// The memory that the tasks started by one link's messages and requests may hold.
+/// The memory that the tasks started by one link's messages and requests may hold, apart from history.
 const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
 /// The same for all bulk links of one organization, which chooses their number.
 const TASK_BUDGET_BYTES_PER_BULK_PEER: usize = 4 * TASK_BUDGET_BYTES_PER_LINK;
 const QUEUED_FRAME_OVERHEAD_BYTES: usize = 128;
 const MIN_TASK_BYTES: usize = 4 << 10;
 const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
-/// How long a history request waits for memory. It is below the caller's shortest timeout.
-const PAGE_BUDGET_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct InboundStreams {
     /// Per peer, every head up to this cursor is applied here or has a claim.
     cursors: Mutex<HashMap<Link, ChangeCursor>>,
     task_budgets: Mutex<HashMap<Link, Arc<Semaphore>>>,
-    /// Bounds unsent pages over all callers: every member of a wide realm may pull at once.
-    served_pages: PageBudgets,
+    page_admission: PageAdmission,
     /// Limits the messages of a few bytes whose cost grows with the number of realms.
     listing_quotas: Mutex<HashMap<OrganizationId, TokenBucket<64, 4>>>,
 }
@@ -273,7 +272,13 @@ impl Context {
             Request::MirroredHeads if !self.admit_listing(caller) => {
                 return responder.respond(&encode(&Response::Unavailable));
             }
-            Request::History(page) => page.max_bytes.clamp(1, MAX_PAGE_BYTES) as usize,
+            Request::History(page) => {
+                return self.spawn_task(context.answer_page_request(
+                    session.clone(),
+                    *page,
+                    responder,
+                ));
+            }
             Request::Bodies { cursors, .. } => {
                 (cursors.len() * RESERVED_BYTES_PER_BODY).min(MAX_PAGE_BYTES as usize)
             }
@@ -286,32 +291,46 @@ impl Context {
         let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {
             return responder.respond(&encode(&Response::Unavailable));
         };
-        let session = session.clone();
         self.spawn_task(async move {
-            let mut page_reservation = None;
-            if matches!(request, Request::History(_)) && caller != context.organization {
-                let budgets = &context.inbound.served_pages;
-                let reserve = budgets.reserve_bytes(caller, byte_count as u32, true);
-                match tokio::time::timeout(PAGE_BUDGET_TIMEOUT, reserve).await {
-                    Ok(reserved) => page_reservation = reserved,
-                    Err(_) => return responder.respond(&encode(&Response::Unavailable)),
-                }
-            }
-            context.intake_queue.apply_received_copies().await;
-            if let Request::Evidence(requests) = &request {
-                context.wait_for_naming_commit(&caller, requests).await;
-            }
-            let workers = context.select_workers(request.get_first_commit());
-            let worker_context = context.clone();
-            let serve = move || worker_context.serve_request(&caller, request);
-            // Even short pages leave this thread: a restarted node asks for hundreds at once.
-            responder.respond(&workers.run_job(byte_count > 0, serve).await);
+            responder.respond(&context.build_response(caller, request, byte_count > 0).await);
             drop(reservation);
-            if page_reservation.is_some() {
-                // A session that closes has discarded the page.
-                let _ = session.wait_until_sent().await;
-            }
         });
+    }
+
+    async fn answer_page_request(
+        self: Arc<Self>,
+        session: Session,
+        page: PageRequest,
+        responder: Responder,
+    ) {
+        let caller = session.peer().organization;
+        // Only other members have other sources. Of those, a relay's own targets have no better
+        // one, and a whole group waits for a relay.
+        let is_exempt = !self.is_current_receiver(&page.realm, &caller)
+            || self.is_next_hop(&page.realm, &caller);
+        let admission = self.inbound.page_admission.admit_request(caller, &page, is_exempt);
+        let Some(_admission) = admission.await else {
+            self.counters.history_requests_refused.add(1);
+            return responder.respond(&encode(&Response::Unavailable));
+        };
+        // Even short pages leave this thread: a restarted node asks for hundreds at once.
+        responder.respond(&self.build_response(caller, Request::History(page), true).await);
+        // A session that closes has discarded the page.
+        let _ = session.wait_until_sent().await;
+    }
+
+    async fn build_response(
+        self: &Arc<Self>,
+        caller: OrganizationId,
+        request: Request,
+        is_large: bool,
+    ) -> Vec<u8> {
+        self.intake_queue.apply_received_copies().await;
+        if let Request::Evidence(requests) = &request {
+            self.wait_for_naming_commit(&caller, requests).await;
+        }
+        let (workers, context) = (self.select_workers(request.get_first_commit()), self.clone());
+        workers.run_job(is_large, move || context.serve_request(&caller, request)).await
     }
 
     fn serve_request(&self, caller: &OrganizationId, request: Request) -> Vec<u8> {

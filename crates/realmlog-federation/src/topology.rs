@@ -1,5 +1,6 @@
 //! Which organizations share which realms with this one, and the links that follow from that.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -147,11 +148,12 @@ impl Context {
         }
     }
 
-    /// Returns up to `count` connected members that follow the own organization in id order,
-    /// without the station. Each organization thus prefers different ones.
-    pub fn list_connected_successors(&self, realm: &RealmId, count: usize) -> Vec<OrganizationId> {
+    /// Returns up to `count` connected members other than the station, from a random position in id
+    /// order. Commits that a few members hold thus reach all others in a few rounds.
+    pub fn sample_connected_members(&self, realm: &RealmId, count: usize) -> Vec<OrganizationId> {
         let Some(audience) = self.topology.get_audience(realm) else { return Vec::new() };
-        let start = audience.organizations.partition_point(|id| *id < self.organization);
+        let start =
+            RandomState::new().hash_one(realm) as usize % audience.organizations.len().max(1);
         let (before, after) = audience.organizations.split_at(start);
         let members = after.iter().chain(before).copied().filter(|id| *id != audience.station);
         let is_connected = |id: &_| self.transport.get_session(Link::Organization(*id)).is_some();

@@ -4,18 +4,23 @@
 //! about what it takes once decoded. A second instance counts the pages that this node serves, by
 //! caller, until they are sent.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::OrganizationId;
+use realmlog_transport::{Link, TransportError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
+use crate::error::Result;
 use crate::wire::MAX_PAGE_BYTES;
 
 const SHARED_BYTES: usize = 128 << 20;
 const MAX_BYTES_PER_SOURCE: usize = 80 << 20;
-/// Unanswered requests. A source refuses those beyond 48 MiB, requests for evidence included.
+/// Unanswered requests. A source of version 0.1 refuses those beyond 48 MiB, with those for evidence.
 const MAX_REQUESTED_BYTES_PER_SOURCE: usize = 32 << 20;
 /// What each source can use even while others hold all of `SHARED_BYTES`.
 const GUARANTEED_BYTES_PER_SOURCE: usize = MAX_PAGE_BYTES as usize;
@@ -54,6 +59,8 @@ pub(crate) struct PageBudgets {
     shared: Arc<Semaphore>,
     pub(super) small_page_writers: Semaphore,
     by_source: Mutex<HashMap<OrganizationId, SourceBudget>>,
+    /// When the last page arrived on each link.
+    arrival_times: Mutex<HashMap<Link, Instant>>,
 }
 
 impl Default for PageBudgets {
@@ -62,6 +69,7 @@ impl Default for PageBudgets {
             shared: Arc::new(Semaphore::new(SHARED_BYTES)),
             small_page_writers: Semaphore::new(MAX_SMALL_PAGE_WRITERS),
             by_source: Mutex::default(),
+            arrival_times: Mutex::default(),
         }
     }
 }
@@ -73,35 +81,88 @@ impl PageBudgets {
         source: OrganizationId,
         byte_count: u32,
     ) -> Option<OwnedSemaphorePermit> {
-        let requested = self.by_source.lock().entry(source).or_default().requested.clone();
-        requested.acquire_many_owned(byte_count).await.ok()
+        acquire_bytes(self.get_budget(source).requested, byte_count, true).await
     }
 
     /// Reserves `byte_count`. Without `may_wait` it returns `None` if the budget is in use.
-    pub(crate) async fn reserve_bytes(
+    pub(super) async fn reserve_bytes(
         &self,
         source: OrganizationId,
         byte_count: u32,
         may_wait: bool,
     ) -> Option<Reservation> {
-        let SourceBudget { limit, guaranteed, .. } =
-            self.by_source.lock().entry(source).or_default().clone();
-        let acquire = async |budget: Arc<Semaphore>| match may_wait {
-            true => budget.acquire_many_owned(byte_count).await.ok(),
-            false => budget.try_acquire_many_owned(byte_count).ok(),
-        };
-        let within_limit = acquire(limit).await?;
-        tokio::select! {
+        let budget = self.get_budget(source);
+        let within_limit = acquire_bytes(budget.limit, byte_count, may_wait).await?;
+        self.reserve_memory(budget.guaranteed, within_limit, may_wait).await
+    }
+
+    /// Returns `None` at once if `caller` is at its limit, and otherwise waits for memory.
+    pub(crate) async fn reserve_served_bytes(
+        &self,
+        caller: OrganizationId,
+        byte_count: u32,
+    ) -> Option<Reservation> {
+        let budget = self.get_budget(caller);
+        let within_limit = acquire_bytes(budget.limit, byte_count, false).await?;
+        self.reserve_memory(budget.guaranteed, within_limit, true).await
+    }
+
+    async fn reserve_memory(
+        &self,
+        guaranteed: Arc<Semaphore>,
+        within_limit: OwnedSemaphorePermit,
+        may_wait: bool,
+    ) -> Option<Reservation> {
+        let acquire = |budget| acquire_bytes(budget, within_limit.num_permits() as u32, may_wait);
+        let memory = tokio::select! {
             biased;
-            Some(memory) = acquire(guaranteed) => Some(Reservation([within_limit, memory])),
-            Some(memory) = acquire(self.shared.clone()) => Some(Reservation([within_limit, memory])),
-            else => None,
+            Some(memory) = acquire(guaranteed) => memory,
+            Some(memory) = acquire(self.shared.clone()) => memory,
+            else => return None,
+        };
+        Some(Reservation([within_limit, memory]))
+    }
+
+    fn get_budget(&self, source: OrganizationId) -> SourceBudget {
+        self.by_source.lock().entry(source).or_default().clone()
+    }
+
+    /// Awaits `call`, which requests a page on `link`, until no page has arrived on that link for
+    /// `timeout`. Pages arrive one after another, so a slow link delays the later ones but loses none.
+    pub(super) async fn wait_for_page<T>(
+        &self,
+        link: Link,
+        timeout: Duration,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (mut call, mut deadline) = (pin!(call), Instant::now() + timeout);
+        while Instant::now() < deadline {
+            if let Ok(result) = timeout_at(deadline, &mut call).await {
+                return result
+                    .inspect(|_| _ = self.arrival_times.lock().insert(link, Instant::now()));
+            }
+            deadline =
+                self.arrival_times.lock().get(&link).map_or(deadline, |time| *time + timeout);
         }
+        Err(TransportError::Timeout(timeout).into())
+    }
+}
+
+async fn acquire_bytes(
+    budget: Arc<Semaphore>,
+    byte_count: u32,
+    may_wait: bool,
+) -> Option<OwnedSemaphorePermit> {
+    match may_wait {
+        true => budget.acquire_many_owned(byte_count).await.ok(),
+        false => budget.try_acquire_many_owned(byte_count).ok(),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
     use realmlog_protocol::Hash;
 
     use super::*;
@@ -118,5 +179,16 @@ mod tests {
             assert!(reservations.len() > count_before);
         }
         assert_eq!(reservations.len(), 10 + SHARED_BYTES / MAX_PAGE_BYTES as usize);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_page_times_out_only_if_no_other_arrives_on_its_link() {
+        let (budgets, timeout) = (PageBudgets::default(), Duration::from_secs(8));
+        let receive_after = |(index, seconds)| {
+            let call = tokio::time::sleep(Duration::from_secs(seconds)).map(Ok);
+            budgets.wait_for_page(Link::Sibling(index), timeout, call).map(|result| result.is_ok())
+        };
+        let results = join_all([(0, 7), (0, 14), (0, 21), (0, 30), (1, 14)].map(receive_after));
+        assert_eq!(results.await, [true, true, true, false, false]);
     }
 }

@@ -26,8 +26,11 @@ const MAX_PAGES_PER_THREAD: usize = 24;
 /// The window after the first page. It then doubles with each page that arrives.
 const INITIAL_WINDOW: usize = 8;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
+/// How long a link may deliver no page at all.
 const SMALL_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a page may wait behind others.
+const MAX_PAGE_DURATION: Duration = Duration::from_secs(60);
 
 /// What is known of a page before it is verified.
 struct Arrival {
@@ -125,7 +128,9 @@ impl Context {
         } else {
             let source = self.get_link_organization(origin.link);
             let _permit = self.page_budgets.reserve_request(source, request.max_bytes).await;
-            self.call_peer(origin.link, &Request::History(request), timeout).await?
+            let request = Request::History(request);
+            let call = self.call_peer(origin.link, &request, MAX_PAGE_DURATION);
+            self.page_budgets.wait_for_page(origin.link, timeout, call).await?
         };
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
         self.counters.history_pages_fetched.add(1);

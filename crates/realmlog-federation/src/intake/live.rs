@@ -11,6 +11,7 @@ use realmlog_transport::Link;
 
 use super::Delivery;
 use super::verify::VerifyFailure;
+use crate::cache::GenerationalCache;
 use crate::context::Context;
 use crate::error::Result;
 use crate::wire::EvidenceRequest;
@@ -21,6 +22,9 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 const MAX_WAITING_BYTES_PER_PEER: usize = 16 << 20;
 /// How long a peer's runs are verified at low priority after its last bad one.
 const ISOLATION_DURATION: Duration = Duration::from_secs(10);
+/// A realm counts as relayed for this long after a run from a relay. It covers an election.
+const RELAYED_DURATION: Duration = Duration::from_secs(10);
+const RELAYED_REALM_CAPACITY: usize = 1_024;
 
 /// Memory in use, in total and per peer.
 #[derive(Default)]
@@ -58,9 +62,16 @@ pub(crate) struct LiveRuns {
     waiting: Mutex<(HashMap<RealmId, WaitingRuns>, ByteBudget)>,
     /// Peers that have sent a bad run, and until when each is verified in a batch of its own.
     isolated_links: Mutex<HashMap<Link, Instant>>,
+    /// When an organization other than its certifier last pushed a run of each realm.
+    relayed_at: Mutex<GenerationalCache<RealmId, Instant, RELAYED_REALM_CAPACITY>>,
 }
 
 impl LiveRuns {
+    /// Returns whether the runs of `realm` have recently arrived through a relay.
+    pub fn is_relayed(&self, realm: &RealmId) -> bool {
+        self.relayed_at.lock().get(realm).is_some_and(|time| time.elapsed() < RELAYED_DURATION)
+    }
+
     pub fn is_waiting_for_evidence(&self, realm: &RealmId) -> bool {
         self.get_first_waiting_number(realm).is_some()
     }
@@ -130,6 +141,8 @@ impl Context {
                 Ok(delivery) => {
                     if delivery.run.original.is_some() {
                         self.live_runs.isolate_link(link, Instant::now());
+                    } else if link != Link::Organization(delivery.run.certifier.organization) {
+                        self.live_runs.relayed_at.lock().insert(realm, Instant::now());
                     }
                     verified.push(delivery);
                 }

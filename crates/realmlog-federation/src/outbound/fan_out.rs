@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_core::RealmState;
+use realmlog_core::{Circle, RealmState};
 use realmlog_ledger::AppliedCommit;
-use realmlog_protocol::{Body, CircleId, CommitCertificate, Cursor, OrganizationId, encode};
+use realmlog_protocol::{
+    Body, CircleId, CommitCertificate, Cursor, OrganizationId, RealmId, encode,
+};
 use realmlog_transport::Link;
 
 use super::streams::{MESSAGE_TARGET_BYTES, OutboundStream};
@@ -15,7 +17,10 @@ use crate::wire::{Message, encode_applied_run};
 
 /// A larger run is announced instead of pushed, and pulled in pages.
 const MAX_PUSHED_RUN_BYTES: usize = 4 << 20;
-const ESTIMATED_ENTRY_BYTES: usize = 1_024;
+/// The size of an entry without its body in the compact encoding.
+const TYPICAL_ENTRY_BYTES: usize = 400;
+/// The same if the dictionary lacks its values.
+const MAX_ENTRY_BYTES: usize = 1_024;
 
 pub(super) type Streams = HashMap<Link, OutboundStream>;
 
@@ -26,23 +31,27 @@ pub(super) struct OutgoingRun<'a> {
     pub state: &'a RealmState,
 }
 
-impl OutgoingRun<'_> {
-    /// Yields every entry's position and circle, and its body if `receiver` is entitled to it.
-    fn list_bodies(
-        &self,
-        receiver: &OrganizationId,
-    ) -> impl Iterator<Item = (Cursor, CircleId, Option<&Body>)> {
-        self.commits.iter().flat_map(move |applied| {
-            list_entries(&applied.commit).map(move |(cursor, entry)| {
-                let circle = entry.get_event().get_body_circle(entry.get_event_id());
+/// The bodies of a run in each circle but the root, which are all that a relay can lack.
+pub(super) type CircleBodies<'a> = Vec<(&'a Circle, Vec<(Cursor, &'a Body)>)>;
+
+impl<'a> OutgoingRun<'a> {
+    /// Yields every entry's position, circle and body.
+    fn list_bodies(&self) -> impl Iterator<Item = (Cursor, CircleId, Option<&'a Body>)> {
+        self.commits.iter().flat_map(|applied| {
+            list_entries(&applied.commit).map(|(cursor, entry)| {
                 let body = applied.bodies.get(cursor.entry_index as usize).and_then(Option::as_ref);
-                (
-                    cursor,
-                    circle,
-                    body.filter(|_| is_entitled_to_circle(self.state, receiver, &circle)),
-                )
+                (cursor, entry.get_event().get_body_circle(entry.get_event_id()), body)
             })
         })
+    }
+
+    pub fn group_circle_bodies(&self) -> CircleBodies<'a> {
+        let (root, mut bodies) = (self.state.get_realm().get_root_circle(), HashMap::default());
+        for (cursor, circle, body) in self.list_bodies().filter(|(_, circle, _)| *circle != root) {
+            bodies.entry(circle).or_insert_with(Vec::new).extend(body.map(|body| (cursor, body)));
+        }
+        let find_circle = |(id, bodies)| Some((self.state.get_circle(&id)?, bodies));
+        bodies.into_iter().filter_map(find_circle).collect()
     }
 
     /// Returns false for an organization that the state no longer includes.
@@ -55,10 +64,18 @@ pub(super) fn count_events(commits: &[Arc<AppliedCommit>]) -> usize {
     commits.iter().map(|applied| applied.commit.get_entries().len()).sum()
 }
 
-pub(super) fn is_too_large_to_push(commits: &[Arc<AppliedCommit>]) -> bool {
+fn count_body_bytes(commits: &[Arc<AppliedCommit>]) -> usize {
     let bodies = commits.iter().flat_map(|applied| &applied.bodies).flatten();
-    let body_bytes: usize = bodies.map(|body| body.content.len()).sum();
-    body_bytes + count_events(commits) * ESTIMATED_ENTRY_BYTES > MAX_PUSHED_RUN_BYTES
+    bodies.map(|body| body.content.len()).sum()
+}
+
+/// Returns the typical size of `commits` on a stream, with all bodies.
+pub(super) fn estimate_bytes(commits: &[Arc<AppliedCommit>]) -> usize {
+    count_body_bytes(commits) + count_events(commits) * TYPICAL_ENTRY_BYTES
+}
+
+pub(super) fn is_too_large_to_push(commits: &[Arc<AppliedCommit>]) -> bool {
+    count_body_bytes(commits) + count_events(commits) * MAX_ENTRY_BYTES > MAX_PUSHED_RUN_BYTES
 }
 
 impl Context {
@@ -83,7 +100,9 @@ impl Context {
         stream.announced_numbers.remove(&realm);
         let run = OutgoingRun { commits, ..*run };
         let mut body_bytes = 0;
-        let bodies = run.list_bodies(receiver).map(|(_, _, body)| body);
+        let bodies = run.list_bodies().map(|(_, circle, body)| {
+            body.filter(|_| is_entitled_to_circle(run.state, receiver, &circle))
+        });
         let bodies = bodies.inspect(|body| body_bytes += body.map_or(0, |body| body.content.len()));
         encode_applied_run(
             run.commits,
@@ -104,22 +123,22 @@ impl Context {
     pub(super) fn send_bodies_past_relay(
         &self,
         streams: &mut Streams,
-        run: &OutgoingRun<'_>,
-        relay: &OrganizationId,
-        receiver: &OrganizationId,
+        realm: RealmId,
+        circle_bodies: &CircleBodies<'_>,
+        [relay, receiver]: [&OrganizationId; 2],
     ) {
-        let bodies = run.list_bodies(receiver).filter_map(|(cursor, circle, body)| {
-            body.filter(|_| !is_entitled_to_circle(run.state, relay, &circle))
-                .map(|body| (cursor, body.clone()))
+        let circles = circle_bodies.iter().filter(|(circle, _)| {
+            !circle.member_counts.contains_key(relay) && circle.member_counts.contains_key(receiver)
         });
-        let bodies: Vec<_> = bodies.collect();
+        let bodies = circles.flat_map(|(_, bodies)| bodies);
+        let bodies = Vec::from_iter(bodies.map(|(cursor, body)| (*cursor, Body::clone(body))));
         if let Some(stream) =
             streams.get_mut(&Link::Organization(*receiver)).filter(|_| !bodies.is_empty())
         {
             self.counters
                 .live_body_bytes_sent
                 .add(bodies.iter().map(|(_, body)| body.content.len()).sum());
-            let payload = encode(&Message::Bodies { realm: run.state.get_realm(), bodies });
+            let payload = encode(&Message::Bodies { realm, bodies });
             self.counters.live_bytes_sent.add(payload.len());
             stream.send_payload(&payload);
         }

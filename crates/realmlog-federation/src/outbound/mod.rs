@@ -11,6 +11,7 @@ mod siblings;
 mod streams;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -38,6 +39,8 @@ struct OutboundState {
     published_cursor: ChangeCursor,
     /// Governed realms that are wide enough for relays and have recent commits.
     wide_realms: HashMap<RealmId, relay::WideRealm>,
+    /// Since when this node has had a session with another organization.
+    first_session_at: Option<Instant>,
     duties: relay_duties::RelayDuties,
     /// Whether streams have buffered runs for those duties.
     has_relayed_runs: bool,

@@ -1,5 +1,6 @@
 //! Publishes the governed ledger: after each cycle, one run per realm under one signature.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -149,10 +150,16 @@ impl Context {
         let mut skipped = Vec::new();
         self.ledgers.governed.read_state(&head.realm, |state| {
             let run = OutgoingRun { commits, certificate, state };
+            let circle_bodies = LazyCell::new(|| run.group_circle_bodies());
             for receiver in &audience.organizations {
                 match wide_realm.and_then(|realm| realm.find_relay(receiver)) {
                     _ if !run.is_visible_to(receiver) => skipped.push(*receiver),
-                    Some(relay) => self.send_bodies_past_relay(streams, &run, relay, receiver),
+                    Some(relay) => self.send_bodies_past_relay(
+                        streams,
+                        head.realm,
+                        &circle_bodies,
+                        [relay, receiver],
+                    ),
                     None => self.buffer_run(streams, &run, receiver),
                 }
             }

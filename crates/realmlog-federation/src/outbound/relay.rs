@@ -1,4 +1,4 @@
-//! One level of relays for wide, busy realms: the station's plan, and forwarding as a relay.
+//! Relays for wide, busy realms: the station's plan, and forwarding as a relay.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,9 +11,9 @@ use realmlog_transport::Link;
 use tokio::time::sleep_until;
 
 use super::OutboundState;
-use super::fan_out::{OutgoingRun, Streams, count_events, is_too_large_to_push};
+use super::fan_out::{OutgoingRun, Streams, count_events, estimate_bytes, is_too_large_to_push};
 use super::relay_duties::IntakePosition;
-use super::relay_plan::{Action, Input, RelayPlan};
+use super::relay_plan::{Action, Input, RelayPlan, compute_fan_out, order_by_preference};
 use crate::context::Context;
 use crate::topology::Audience;
 use crate::wire::{HeadsKind, Message, REQUEST_CHANNEL, Request};
@@ -28,8 +28,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUIET_INTERVALS: u32 = 4;
 /// A realm that has had no commit for this many intervals is forgotten.
 const MAX_IDLE_INTERVALS: u32 = 10;
-/// Members that report their relay are served directly up to this rate, about 0.7 Gbit/s.
-const MAX_DIRECT_DELIVERIES_PER_SECOND: f64 = 125_000.0;
+/// A new gateway plans with members that have not connected yet for this long, so that their order
+/// of arrival does not decide the tree.
+const RECONNECTION_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) struct WideRealm {
     head: RealmHead,
@@ -37,8 +38,11 @@ pub(super) struct WideRealm {
     /// The head at the last check of the relays.
     checked_number: u64,
     interval_event_count: u64,
+    interval_byte_count: usize,
     /// The highest recent rate, which decays by a tenth per interval.
-    events_per_second: f64,
+    bytes_per_second: f64,
+    /// The hops from the station to the last members: 2 or 3.
+    level_count: u32,
     /// Planning intervals since the last one in which the realm was busy enough for relays.
     quiet_interval_count: u32,
     idle_interval_count: u32,
@@ -52,10 +56,12 @@ impl WideRealm {
             announced_number,
             checked_number: announced_number,
             interval_event_count: 0,
-            events_per_second: 0.0,
+            interval_byte_count: 0,
+            bytes_per_second: 0.0,
+            level_count: 2,
             quiet_interval_count: 0,
             idle_interval_count: 0,
-            plan: RelayPlan::new(head.realm),
+            plan: RelayPlan::default(),
         }
     }
 
@@ -63,25 +69,23 @@ impl WideRealm {
     pub fn find_relay(&self, receiver: &OrganizationId) -> Option<&OrganizationId> {
         self.plan.find_relay(receiver)
     }
+
+    /// Returns the size of one copy of the realm's runs per second, the current interval included.
+    fn get_byte_rate(&self) -> f64 {
+        let interval_rate = self.interval_byte_count as f64 / PLANNING_INTERVAL.as_secs_f64();
+        self.bytes_per_second.max(interval_rate)
+    }
 }
 
 impl Context {
     /// Passes `input` to the plan of `realm`, and carries out its actions.
-    fn send_plan_input(
-        self: &Arc<Self>,
-        streams: &mut Streams,
-        realm: &mut WideRealm,
-        input: Input,
-    ) {
+    fn send_plan_input(self: &Arc<Self>, realm: &mut WideRealm, input: Input) {
         for action in realm.plan.handle(input, Instant::now()) {
             match action {
                 Action::Assign { relay, targets } => {
-                    if let Some(stream) = streams.get_mut(&Link::Organization(relay)) {
-                        stream.send_message(&Message::AssignRelay {
-                            realm: realm.head.realm,
-                            targets,
-                        });
-                    }
+                    // An overflowed stream would drop the message.
+                    let message = Message::AssignRelay { realm: realm.head.realm, targets };
+                    self.send_message(Link::Organization(relay), &message);
                 }
                 Action::Probe(member) => self.start_probe(realm.head.realm, member),
             }
@@ -95,12 +99,36 @@ impl Context {
         let call = session.map(|session| session.call(REQUEST_CHANNEL, &request, PROBE_TIMEOUT));
         let context = self.clone();
         self.spawn_task(async move {
-            OptionFuture::from(call).await;
-            let OutboundState { streams, wide_realms, .. } = &mut *context.outbound.state.lock();
-            if let Some(realm) = wide_realms.get_mut(&realm) {
-                context.send_plan_input(streams, realm, Input::ProbeEnded(member));
+            let input = match OptionFuture::from(call).await {
+                Some(Ok(_)) => Input::ProbeAnswered(member),
+                _ => Input::ProbeFailed(member),
+            };
+            if let Some(realm) = context.outbound.state.lock().wide_realms.get_mut(&realm) {
+                context.send_plan_input(realm, input);
             }
         });
+    }
+
+    /// Repeats the assignments of `member`, whose session has started.
+    pub(super) fn start_relaying_with(
+        self: &Arc<Self>,
+        state: &mut OutboundState,
+        member: OrganizationId,
+    ) {
+        state.first_session_at.get_or_insert_with(Instant::now);
+        for realm in state.wide_realms.values_mut() {
+            self.send_plan_input(realm, Input::Connected(member));
+        }
+    }
+
+    /// Returns whether `organization` receives `realm` from this node as part of a relay tree.
+    pub fn is_next_hop(&self, realm: &RealmId, organization: &OrganizationId) -> bool {
+        let (station, state) = (self.get_mirrored_station(realm), self.outbound.state.lock());
+        let targets = station.as_ref().and_then(|id| state.duties.list_targets(id, realm));
+        let is_direct =
+            |wide: &WideRealm| !wide.plan.is_empty() && wide.find_relay(organization).is_none();
+        targets.into_iter().flatten().any(|target| target == organization)
+            || state.wide_realms.get(realm).is_some_and(is_direct)
     }
 
     /// Replaces `member`, whose session has ended, wherever it is a relay, and stops relaying for it.
@@ -109,12 +137,15 @@ impl Context {
         state: &mut OutboundState,
         member: OrganizationId,
     ) {
+        if !state.streams.keys().any(|link| matches!(link, Link::Organization(_))) {
+            state.first_session_at = None;
+        }
         if state.duties.has_station(&member) {
             state.duties.withdraw_station(&member, self.get_received_position());
             self.intake_queue.request_batch();
         }
         for realm in state.wide_realms.values_mut() {
-            self.send_plan_input(&mut state.streams, realm, Input::Disconnected(member));
+            self.send_plan_input(realm, Input::Disconnected(member));
         }
     }
 
@@ -139,11 +170,15 @@ impl Context {
         let realm = realm.or_insert_with(|| WideRealm::new(*head, previous_number));
         (realm.head, realm.idle_interval_count) = (*head, 0);
         realm.interval_event_count += count_events(commits) as u64;
-        // A burst must not reach every member directly before the interval ends.
-        if realm.plan.is_empty()
-            && self.compute_relay_load(realm, audience.organizations.len()) >= 1.0
-        {
-            self.revise_plan(&mut state.streams, realm);
+        realm.interval_byte_count += estimate_bytes(commits);
+        // A burst must not fill the station's link before the interval ends.
+        let member_count = audience.organizations.len();
+        let is_outgrown = match realm.plan.is_empty() {
+            true => self.compute_relay_load(realm, member_count) >= 1.0,
+            false => self.select_level_count(realm, member_count) > realm.level_count,
+        };
+        if is_outgrown {
+            self.revise_plan(&state.streams, state.first_session_at, realm);
         }
     }
 
@@ -174,9 +209,10 @@ impl Context {
     pub fn bypass_relay(self: &Arc<Self>, target: OrganizationId, realm: &RealmId) {
         let state = &mut *self.outbound.state.lock();
         if let Some(realm) = state.wide_realms.get_mut(realm) {
-            let max_fan_out = MAX_DIRECT_DELIVERIES_PER_SECOND / realm.events_per_second.max(1.0);
+            let max_rate = 2.0 * self.config.relay.max_bytes_per_second as f64;
+            let max_fan_out = max_rate / realm.get_byte_rate().max(1.0);
             let report = Input::Report { target, max_fan_out: max_fan_out as usize };
-            self.send_plan_input(&mut state.streams, realm, report);
+            self.send_plan_input(realm, report);
         }
     }
 
@@ -263,7 +299,7 @@ impl Context {
                 for realm in state.wide_realms.values_mut() {
                     let has_sent_runs = realm.checked_number != realm.head.number;
                     realm.checked_number = realm.head.number;
-                    self.send_plan_input(&mut state.streams, realm, Input::Check { has_sent_runs });
+                    self.send_plan_input(realm, Input::Check { has_sent_runs });
                 }
                 state.wide_realms.values().any(|realm| !realm.plan.is_empty())
             };
@@ -282,10 +318,10 @@ impl Context {
             self.announce_relayed_heads(state);
             state.wide_realms.retain(|_, realm| {
                 realm.idle_interval_count += 1;
-                self.revise_plan(&mut state.streams, realm);
-                let event_count = std::mem::take(&mut realm.interval_event_count) as f64;
-                realm.events_per_second = (event_count / PLANNING_INTERVAL.as_secs_f64())
-                    .max(0.9 * realm.events_per_second);
+                self.revise_plan(&state.streams, state.first_session_at, realm);
+                realm.bytes_per_second *= 0.9;
+                realm.bytes_per_second = realm.get_byte_rate();
+                (realm.interval_event_count, realm.interval_byte_count) = (0, 0);
                 realm.idle_interval_count <= MAX_IDLE_INTERVALS
             });
             if state.wide_realms.is_empty() {
@@ -294,26 +330,52 @@ impl Context {
         }
     }
 
-    fn revise_plan(self: &Arc<Self>, streams: &mut Streams, realm: &mut WideRealm) {
+    fn revise_plan(
+        self: &Arc<Self>,
+        streams: &Streams,
+        first_session_at: Option<Instant>,
+        realm: &mut WideRealm,
+    ) {
         let audience = self.topology.get_audience(&realm.head.realm);
-        let mut members =
-            audience.map(|audience| audience.organizations.clone()).unwrap_or_default();
-        members.retain(|id| {
-            streams.get(&Link::Organization(*id)).is_some_and(|stream| !stream.is_overflowed)
-        });
-        let load = self.compute_relay_load(realm, members.len());
+        let members = audience.as_ref().map_or(&[][..], |audience| &audience.organizations);
+        let is_reconnecting =
+            first_session_at.is_none_or(|time| time.elapsed() < RECONNECTION_DURATION);
+        let is_unavailable = |id: &OrganizationId| {
+            let stream = streams.get(&Link::Organization(*id));
+            stream.map_or(!is_reconnecting, |stream| stream.is_overflowed)
+        };
+        let unavailable = &Vec::from_iter(members.iter().copied().filter(is_unavailable));
+        let available_count = members.len() - unavailable.len();
+        let load = self.compute_relay_load(realm, available_count);
         realm.quiet_interval_count = if load < 0.25 { realm.quiet_interval_count + 1 } else { 0 };
         let is_busy = match realm.plan.is_empty() {
             true => load >= 1.0,
             false => realm.quiet_interval_count <= MAX_QUIET_INTERVALS,
         };
-        if !is_busy
-            || members.len() < self.config.relay.min_organization_count
-            || realm.idle_interval_count > MAX_IDLE_INTERVALS
-        {
-            members.clear();
-        }
-        self.send_plan_input(streams, realm, Input::Members(&members));
+        let is_relayed = is_busy
+            && available_count >= self.config.relay.min_organization_count
+            && realm.idle_interval_count <= MAX_IDLE_INTERVALS;
+        let members =
+            &if is_relayed { self.order_members(&realm.head.realm, members) } else { Vec::new() };
+        let level_count = self.select_level_count(realm, members.len());
+        realm.level_count = level_count;
+        self.send_plan_input(realm, Input::Members { members, unavailable, level_count });
+    }
+
+    fn order_members(&self, realm: &RealmId, members: &[OrganizationId]) -> Vec<OrganizationId> {
+        let member_counts = self.ledgers.governed.read_membership(realm, |state| {
+            let counts = &state.get_root_circle()?.member_counts;
+            Some(members.iter().map(|id| (*id, counts.get(id).copied().unwrap_or(0))).collect())
+        });
+        order_by_preference(realm, member_counts.flatten().unwrap_or_default())
+    }
+
+    /// A third level adds a hop, so it is used only while two would exceed `max_bytes_per_second`,
+    /// and until they would need half of it.
+    fn select_level_count(&self, realm: &WideRealm, member_count: usize) -> u32 {
+        let rate = realm.get_byte_rate() * compute_fan_out(member_count, 2) as f64;
+        let max_rate = self.config.relay.max_bytes_per_second as f64;
+        if rate > max_rate / if realm.level_count == 2 { 1.0 } else { 2.0 } { 3 } else { 2 }
     }
 
     /// Returns the deliveries of the current interval as a multiple of those that start relaying.

@@ -82,7 +82,7 @@ impl OutboundStream {
 }
 
 impl Context {
-    pub fn open_outbound_stream(&self, session: &Session) {
+    pub fn open_outbound_stream(self: &Arc<Self>, session: &Session) {
         let mut state = self.outbound.state.lock();
         let stream = OutboundStream {
             session: session.clone(),
@@ -97,6 +97,9 @@ impl Context {
             comparison_round: state.comparison_round,
         };
         state.streams.insert(session.link(), stream);
+        if let Link::Organization(peer) = session.link() {
+            self.start_relaying_with(&mut state, peer);
+        }
     }
 
     pub fn close_outbound_stream(self: &Arc<Self>, link: Link) {

@@ -1,7 +1,9 @@
 //! Wide realms are delivered through relays, which cannot leak or withhold anything.
 
 use realmlog_core::testing::TestRealm;
-use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message};
+use realmlog_federation::wire::{
+    AnnouncedHead, HeadsKind, MAX_PAGE_BYTES, Message, PageRequest, Request, Response,
+};
 use realmlog_federation::{FederationConfig, RelayConfig};
 use realmlog_protocol::{Action, CircleId};
 
@@ -13,9 +15,15 @@ const MEMBERS: [usize; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 
 /// Returns a realm whose plan has three relays of two targets each, and those relays.
 async fn start_relayed_realm() -> (Consortium, TestRealm, Vec<usize>) {
-    let relay = RelayConfig { min_organization_count: 8, min_deliveries_per_second: 0 };
-    let mut consortium =
-        Consortium::start_with_config(&[1; 9], &FederationConfig { relay, ..Default::default() });
+    let relay = RelayConfig {
+        min_organization_count: 8,
+        min_deliveries_per_second: 0,
+        ..Default::default()
+    };
+    let mut consortium = Consortium::start_with_config(
+        &[2, 1, 1, 1, 1, 1, 1, 1, 1],
+        &FederationConfig { relay, ..Default::default() },
+    );
     let mut realm = consortium.create_realm(0, &MEMBERS);
     consortium.connect_all(&[&MEMBERS[..], &[0]].concat()).await;
     let mut relays = Vec::new();
@@ -121,4 +129,55 @@ async fn a_pull_during_the_grace_period_does_not_hide_a_withholding_relay() {
     consortium
         .wait_for_nodes(&[1], "reports its relay", |node| node.get_counters().relay_bypasses == 1)
         .await;
+}
+
+/// A member whose relay is over a second late pulls by itself, so the change of gateway is repeated
+/// until one is not slowed down by the machine's load.
+#[tokio::test]
+async fn after_a_change_of_gateway_only_the_relays_pull_from_the_station() {
+    let (mut consortium, mut realm, relays) = start_relayed_realm().await;
+    let change_gateways = async {
+        for node_index in [1, 0].into_iter().cycle() {
+            consortium.commit_posts(&mut realm, 0, 1);
+            consortium.wait_for_head(&realm, &MEMBERS).await;
+            consortium.block_links(0, &MEMBERS);
+            consortium.change_gateway(0, node_index);
+            let count_pages = || consortium.get_gateway(0).get_counters().history_pages_served;
+            let count_before = count_pages();
+            consortium.commit_posts(&mut realm, 0, 1);
+            consortium.block_links(0, &[]);
+            consortium.wait_for_head(&realm, &MEMBERS).await;
+            if count_pages() - count_before == relays.len() as u64 {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, change_gateways).await.expect("no target pulls from the station");
+}
+
+#[tokio::test]
+async fn a_member_that_a_busy_station_refuses_catches_up_from_other_members() {
+    let mut consortium = Consortium::start(&[1; 5]);
+    let mut realm = consortium.create_realm(0, &[1, 2, 3, 4]);
+    consortium.connect_all(&[0, 1, 2, 3, 4]).await;
+    consortium.wait_for_head(&realm, &[1, 2, 3, 4]).await;
+    consortium.block_links(4, &[0, 1, 2, 3]);
+    consortium.commit_posts(&mut realm, 0, 40);
+    consortium.wait_for_head(&realm, &[1, 2, 3]).await;
+
+    let page =
+        PageRequest { realm: realm.id, first_number: 0, last_number: 0, max_bytes: MAX_PAGE_BYTES };
+    let occupy_slots = async || {
+        for member in [1, 2, 3] {
+            let response = consortium.send_request(member, 0, &Request::History(page)).await;
+            assert!(matches!(response, Response::History(_) | Response::Unavailable));
+        }
+    };
+    occupy_slots().await;
+    consortium.block_links(4, &[]);
+    tokio::select! {
+        () = consortium.wait_for_head(&realm, &[4]) => {}
+        () = async { loop { occupy_slots().await } } => {}
+    }
+    assert!(consortium.get_gateway(0).get_counters().history_requests_refused > 0);
 }

@@ -127,6 +127,7 @@ impl Context {
                 FailureKind::Disconnected
             }
             (FederationError::RetiredKey, _) => FailureKind::RetiredKey,
+            (FederationError::Unavailable, _) => FailureKind::Busy,
             _ if error.is_transient() => FailureKind::Transient,
             _ => FailureKind::Refused,
         };

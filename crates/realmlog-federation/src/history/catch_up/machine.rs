@@ -24,6 +24,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long a source that is not authoritative may pull. It doubles with each round without progress.
 const MIN_PULL_DURATION: Duration = Duration::from_secs(2);
 const MAX_PULL_DURATION: Duration = Duration::from_secs(32);
+/// Such a pull is not cancelled before this while it applies [`MIN_FAST_EVENTS`] per
+/// [`MIN_PULL_DURATION`], since that would discard its pages in flight.
+const MAX_FAST_PULL_DURATION: Duration = Duration::from_secs(8);
+const MIN_FAST_EVENTS: u64 = 1_024;
 /// A dry run that is cancelled leaves nothing behind, so each such timeout doubles the time for the
 /// next one from any source, at most this often.
 const MAX_DRY_RUN_DOUBLINGS: u32 = 9;
@@ -59,6 +63,8 @@ pub(super) enum FailureKind {
     Disconnected,
     /// The source may succeed later.
     Transient,
+    /// The source serves other members, which can then supply the commits.
+    Busy,
     /// The source lacks the commits or has sent invalid ones.
     Refused,
     /// The source's commits rely on a retired key.
@@ -174,6 +180,8 @@ struct Round {
     first_number: u64,
     /// Whether the claim is authoritative and the round began within [`FALLBACK_DELAY`].
     is_early: bool,
+    /// Whether the claimant was too busy.
+    is_busy: bool,
     /// The routes that have not been tried.
     routes: VecDeque<PullRoute>,
     /// How the claimant's last pull failed.
@@ -185,6 +193,7 @@ struct Round {
 struct Pull {
     route: PullRoute,
     first_number: u64,
+    first_event_count: u64,
     started_at: Instant,
     result: Option<Result<(), PullFailure>>,
 }
@@ -337,7 +346,11 @@ impl CatchUpMachine {
                     deadline
                 } else {
                     let duration = MIN_PULL_DURATION * (1 << claim.failure_count.min(8));
-                    pull.started_at + duration.min(MAX_PULL_DURATION)
+                    let event_count =
+                        observation.event_count.saturating_sub(pull.first_event_count);
+                    let earned_count = (event_count / MIN_FAST_EVENTS).min(u8::MAX.into()) as u32;
+                    let earned = MAX_FAST_PULL_DURATION.min(MIN_PULL_DURATION * (1 + earned_count));
+                    pull.started_at + duration.clamp(earned, MAX_PULL_DURATION)
                 }
             }
         };
@@ -368,6 +381,12 @@ impl CatchUpMachine {
             round.routes.push_front(PullRoute::Retired(source));
         }
         if pull.route.get_source() == Some(round.claimant) {
+            if failure.kind == FailureKind::Busy
+                && !std::mem::replace(&mut round.is_busy, true)
+                && std::mem::take(&mut round.is_early)
+            {
+                round.routes.extend(list_routes(&observation.members, round.claimant, observation));
+            }
             round.failure_kind = failure.kind;
             self.last_error = Some(failure.message);
         }
@@ -406,8 +425,9 @@ impl CatchUpMachine {
         // The commit under a current key may lie beyond the gap.
         let last_number =
             if matches!(route, PullRoute::Retired(_)) { claim.last_number } else { last_number };
-        let first_number = observation.next_number;
-        self.pull = Some(Pull { route, first_number, started_at: now, result: None });
+        let (first_number, first_event_count) = (observation.next_number, observation.event_count);
+        self.pull =
+            Some(Pull { route, first_number, first_event_count, started_at: now, result: None });
         actions.push(Action::Pull { route, last_number });
         self.supervise_pull(observation, now, actions)
     }
@@ -435,12 +455,13 @@ impl CatchUpMachine {
             || has_advanced
             || round.has_dry_run_timeout
             || (observation.next_number == 0
-                && (round.failure_kind == FailureKind::Transient
+                && (matches!(round.failure_kind, FailureKind::Transient | FailureKind::Busy)
                     || claim.failure_count < MAX_UNKNOWN_REALM_FAILURES));
         claim.failure_count = if has_advanced { 1 } else { claim.failure_count.saturating_add(1) };
         let delay = MIN_RETRY_DELAY * (1 << (claim.failure_count - 1).min(8));
         // The early rounds of an authoritative claim have already used the shorter delays.
-        let has_asked_members = observation.is_authoritative(claim.source) && !has_advanced;
+        let has_asked_members =
+            observation.is_authoritative(claim.source) && !has_advanced && !round.is_busy;
         let min_delay = if has_asked_members { FALLBACK_DELAY } else { MIN_RETRY_DELAY };
         claim.retry_at = now + delay.clamp(min_delay, MAX_RETRY_DELAY);
         if !may_be_true
@@ -459,14 +480,10 @@ fn plan_round(claim: &Claim, last_number: u64, is_early: bool, observation: &Obs
     routes.extend(observation.has_governed_copy.then_some(PullRoute::Governed));
     routes.extend(is_large.then_some(PullRoute::Bulk(claim.source)));
     routes.push_back(PullRoute::Direct(claim.source));
-    let asks_members = observation.is_authoritative(claim.source) && !is_early;
-    let members = observation.members.iter().filter(|_| asks_members);
-    let others = observation.station.iter().chain(members).filter(|other| **other != claim.source);
-    routes.extend(
-        others
-            .filter(|other| observation.accepts_source(**other))
-            .map(|other| PullRoute::Direct(*other)),
-    );
+    routes.extend(list_routes(observation.station.as_slice(), claim.source, observation));
+    if observation.is_authoritative(claim.source) && !is_early {
+        routes.extend(list_routes(&observation.members, claim.source, observation));
+    }
     Round {
         claimant: claim.source,
         first_number: observation.next_number,
@@ -474,5 +491,16 @@ fn plan_round(claim: &Claim, last_number: u64, is_early: bool, observation: &Obs
         failure_kind: FailureKind::Transient,
         has_dry_run_timeout: false,
         is_early,
+        is_busy: false,
     }
+}
+
+fn list_routes(
+    sources: &[Link],
+    claimant: Link,
+    observation: &Observation,
+) -> impl Iterator<Item = PullRoute> {
+    let is_usable =
+        move |source: &&Link| **source != claimant && observation.accepts_source(**source);
+    sources.iter().filter(is_usable).map(|source| PullRoute::Direct(*source))
 }

@@ -25,6 +25,7 @@ enum Behaviour {
     Slow,
     Silent,
     Refusing,
+    Busy,
     Disconnected,
     /// Ends each pull successfully without a commit.
     Empty,
@@ -153,6 +154,7 @@ impl Simulation {
                 (round_trip, Err(FailureKind::RetiredKey))
             }
             Behaviour::Silent => (REQUEST_TIMEOUT, Err(FailureKind::Transient)),
+            Behaviour::Busy => (round_trip, Err(FailureKind::Busy)),
             Behaviour::Disconnected => (Duration::ZERO, Err(FailureKind::Disconnected)),
             Behaviour::Empty => (Duration::ZERO, Ok(0)),
             _ => (round_trip, Err(FailureKind::Refused)),
@@ -319,6 +321,34 @@ fn members_are_asked_only_if_the_station_stays_disconnected() {
         assert_eq!(routes.pop(), Some(PullRoute::Direct(get_link(expected_source))));
         assert!(routes.iter().all(|route| *route == PullRoute::Direct(get_link(STATION))));
         simulation.assert_idle_at_head(0);
+    }
+}
+
+#[test]
+fn members_are_asked_at_once_if_the_station_is_busy() {
+    let mut simulation = Simulation::new(0, &[Behaviour::Busy, Behaviour::Refusing, RELIABLE]);
+
+    simulation.send_claim(STATION, 100);
+    simulation.run_for(Duration::from_millis(700));
+
+    let expected = [STATION, 1, 2].map(|index| (PullRoute::Direct(get_link(index)), 100));
+    assert_eq!(simulation.list_pulls(), expected);
+    assert!(simulation.machine.is_idle());
+}
+
+#[test]
+fn a_member_keeps_its_turn_for_a_limited_time_while_it_supplies_many_events() {
+    for (events_per_second, expected_seconds) in [(100, 2), (1_000, 8)] {
+        let mut simulation = Simulation::new(0, &[RELIABLE, Behaviour::Slow]);
+
+        simulation.send_claim(1, HEAD_NUMBER);
+        let seconds = (0..20).find(|_| {
+            simulation.run_for(Duration::from_secs(1));
+            simulation.observation.event_count += events_per_second;
+            simulation.actions.contains(&Action::CancelPull)
+        });
+
+        assert_eq!(seconds, Some(expected_seconds));
     }
 }
 

@@ -1,16 +1,18 @@
-//! The station's division of one realm's members into groups, each served through a relay. It has no
-//! I/O, lock or clock.
+//! The station's division of one realm's members into groups, each served through a relay. A relay
+//! receives from the station or, in a tree of three levels, from another relay. It has no I/O, lock
+//! or clock.
 //!
-//! A relay is replaced if it receives the realm much later than the other relays, which **probes**
-//! behind its runs show, or if most of its targets **report** it. A change affects one group, and the
-//! station's fan-out stays within a limit. See `journal/relays.md`.
+//! A relay is replaced if it receives much later than the other relays, which **probes** behind the
+//! station's frames show, or if most of its targets **report** it. A change affects one group and its
+//! parent, and the station's fan-out stays within a limit. See `journal/relays.md`.
 
-use std::hash::BuildHasher;
+mod layout;
+
 use std::time::{Duration, Instant};
 
-use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
-use realmlog_protocol::{OrganizationId, RealmId};
+pub(super) use layout::{compute_fan_out, order_by_preference};
+use realmlog_protocol::OrganizationId;
 
 /// How long a report counts. Its target may be served directly, and cannot report again.
 const REPORT_DURATION: Duration = Duration::from_secs(10);
@@ -19,13 +21,22 @@ const REPORT_DELAY: Duration = Duration::from_secs(2);
 /// A relay is slow if its probe takes this long, and [`SLOW_RELAY_FACTOR`] times the median relay's.
 const MIN_SLOW_DURATION: Duration = Duration::from_millis(240);
 const SLOW_RELAY_FACTOR: u32 = 3;
-/// How long a replaced relay cannot become one again by answering a probe.
+/// If the median probe takes this long, the station's own link is full, and a report adds no copy.
+const CONGESTED_PROBE_DURATION: Duration = Duration::from_millis(500);
+/// How long a replaced relay does not become one again.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Input<'a> {
-    /// The members to serve through relays, which are none if the realm needs no relays.
-    Members(&'a [OrganizationId]),
+    /// The members to serve through relays, the best relay first, or none if the realm needs no
+    /// relays. The `unavailable` ones are only targets. `level_count` is the most hops to a member.
+    Members {
+        members: &'a [OrganizationId],
+        unavailable: &'a [OrganizationId],
+        level_count: u32,
+    },
+    /// A new session, on which a relay needs its assignment again.
+    Connected(OrganizationId),
     Disconnected(OrganizationId),
     /// `target` says that its relay has stalled. The station can send `max_fan_out` copies.
     Report {
@@ -36,8 +47,9 @@ pub(super) enum Input<'a> {
     Check {
         has_sent_runs: bool,
     },
-    /// The call of an [`Action::Probe`] has ended, with an answer or a timeout.
-    ProbeEnded(OrganizationId),
+    /// The call of an [`Action::Probe`] has been answered.
+    ProbeAnswered(OrganizationId),
+    ProbeFailed(OrganizationId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,15 +64,19 @@ type Assignments = HashMap<OrganizationId, Vec<OrganizationId>>;
 
 #[derive(Default)]
 struct Group {
+    /// The group whose relay serves this group's relay, or `None` for the station.
+    parent: Option<usize>,
     /// The relay, and then the others in the order in which they would replace it.
     members: Vec<OrganizationId>,
-    replaced_at: Option<Instant>,
+    /// When the relay was replaced, or reported its own relay.
+    changed_at: Option<Instant>,
     /// The targets that have reported this relay, and when.
     accusers: Vec<(OrganizationId, Instant)>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Member {
+    is_unavailable: bool,
     reported_at: Option<Instant>,
     is_served_directly: bool,
     demoted_at: Option<Instant>,
@@ -74,10 +90,17 @@ impl Member {
     fn get_delay(&self, now: Instant) -> Duration {
         self.probed_at.map_or(Duration::ZERO, |time| now - time)
     }
+
+    fn can_relay(&self, now: Instant) -> bool {
+        !self.is_unavailable && self.demoted_at.is_none_or(|time| now >= time + DEMOTION_DURATION)
+    }
 }
 
+#[derive(Default)]
 pub(super) struct RelayPlan {
-    realm: RealmId,
+    fan_out: usize,
+    level_count: u32,
+    /// Those without a parent come first.
     groups: Vec<Group>,
     members: HashMap<OrganizationId, Member>,
     /// What the relays have been told.
@@ -86,22 +109,33 @@ pub(super) struct RelayPlan {
 }
 
 impl RelayPlan {
-    pub fn new(realm: RealmId) -> Self {
-        let (members, assignments, relays_by_target) = Default::default();
-        Self { realm, groups: Vec::new(), members, assignments, relays_by_target }
-    }
-
     pub fn handle(&mut self, input: Input<'_>, now: Instant) -> Vec<Action> {
         let mut actions = Vec::new();
         let may_have_changed = match input {
-            Input::Members(members) => self.set_members(members, now),
-            Input::Disconnected(member) => self.retain_members(|other| *other != member),
+            Input::Members { members, unavailable, level_count } => {
+                self.set_members(members, unavailable, level_count, now);
+                true
+            }
+            Input::Connected(id) => {
+                self.members.entry(id).and_modify(|member| member.is_unavailable = false);
+                let targets = self.assignments.get(&id).cloned();
+                actions.extend(targets.map(|targets| Action::Assign { relay: id, targets }));
+                false
+            }
+            Input::Disconnected(id) => {
+                self.members.entry(id).and_modify(|member| member.is_unavailable = true);
+                self.replace_unavailable_relays(now)
+            }
             Input::Report { target, max_fan_out } => self.handle_report(target, max_fan_out, now),
             Input::Check { has_sent_runs } => {
                 self.start_probes(has_sent_runs, now, &mut actions);
                 false
             }
-            Input::ProbeEnded(member) => self.end_probe(member, now),
+            Input::ProbeAnswered(id) => self.end_probe(id, now),
+            Input::ProbeFailed(id) => {
+                self.members.entry(id).and_modify(|member| member.probed_at = None);
+                false
+            }
         };
         if may_have_changed {
             self.revise_assignments(&mut actions);
@@ -122,133 +156,210 @@ impl RelayPlan {
         self.relays_by_target.keys()
     }
 
-    /// Makes the groups hold exactly `members`, about the square root of their count in each. New
-    /// members join in an order that differs per realm, which spreads the work of relaying.
-    fn set_members(&mut self, members: &[OrganizationId], now: Instant) -> bool {
-        for member in self.members.values_mut() {
+    /// Makes the groups hold exactly `members`. A new member joins the smallest group.
+    fn set_members(
+        &mut self,
+        members: &[OrganizationId],
+        unavailable: &[OrganizationId],
+        level_count: u32,
+        now: Instant,
+    ) {
+        let [expected, unavailable] = [members, unavailable].map(HashSet::from_iter);
+        for (id, member) in &mut self.members {
+            member.is_unavailable = unavailable.contains(id) || !expected.contains(id);
             if member.reported_at.take_if(|time| now >= *time + REPORT_DURATION).is_some() {
                 member.is_served_directly = false;
             }
         }
-        let mut new_members: HashSet<_> = members.iter().copied().collect();
-        self.retain_members(|member| new_members.remove(member));
-        let mut new_members = Vec::from_iter(new_members);
-        new_members.sort_by_cached_key(|id| FixedState::default().hash_one((self.realm, id)));
-        let group_size = members.len().isqrt() + 1;
-        for member in new_members {
-            self.members.insert(member, Member::default());
-            match self.groups.iter_mut().find(|group| group.members.len() < group_size) {
-                Some(group) => group.members.push(member),
-                None => self.groups.push(Group { members: vec![member], ..Group::default() }),
+        self.replace_unavailable_relays(now);
+        self.members.retain(|id, _| expected.contains(id));
+        let mut new_members = members.to_vec();
+        new_members.retain(|id| !self.members.contains_key(id));
+        for id in &new_members {
+            let is_unavailable = unavailable.contains(id);
+            self.members.insert(*id, Member { is_unavailable, ..Member::default() });
+        }
+        let has_lost_relay = self.groups.iter().any(|group| !expected.contains(&group.members[0]));
+        let fan_out = compute_fan_out(members.len(), level_count);
+        if (self.fan_out, self.level_count) != (fan_out, level_count)
+            || has_lost_relay
+            || self.groups.is_empty()
+        {
+            (self.fan_out, self.level_count) = (fan_out, level_count);
+            new_members = members.to_vec();
+            new_members.sort_by_key(|id| !self.members[id].can_relay(now));
+            let parents = layout::list_parents(members.len(), fan_out);
+            let relays = new_members.drain(..parents.len());
+            let build_group =
+                |(relay, parent)| Group { parent, members: vec![relay], ..Group::default() };
+            self.groups = relays.zip(parents).map(build_group).collect();
+        }
+        for group in &mut self.groups {
+            group.members.retain(|id| expected.contains(id));
+        }
+        let mut target_counts =
+            Vec::from_iter((0..self.groups.len()).map(|index| self.list_children(index).count()));
+        for id in new_members {
+            let index = (0..self.groups.len()).min_by_key(|index| target_counts[*index]);
+            let index = index.expect("a tree with a member has a group");
+            target_counts[index] += 1;
+            self.groups[index].members.push(id);
+        }
+    }
+
+    /// Lists the members that the relay of group `index` serves, unless the station does.
+    fn list_children(&self, index: usize) -> impl Iterator<Item = &OrganizationId> {
+        let groups = self.groups.iter().filter(move |group| group.parent == Some(index));
+        groups.map(|group| &group.members[0]).chain(&self.groups[index].members[1..])
+    }
+
+    /// Lists the members that can replace the relay of group `index` without relaying already: those
+    /// of its own group, and then those of the groups below it.
+    fn list_successors(&self, index: usize, now: Instant) -> impl Iterator<Item = &OrganizationId> {
+        let below = self.groups.iter().filter(move |group| group.parent == Some(index));
+        let members = [&self.groups[index]].into_iter().chain(below);
+        members
+            .flat_map(|group| &group.members[1..])
+            .filter(move |id| self.members[id].can_relay(now))
+    }
+
+    /// Returns the index of the group of `id`, and its index in that group.
+    fn find_position(&self, id: &OrganizationId) -> Option<(usize, usize)> {
+        self.groups.iter().enumerate().find_map(|(group_index, group)| {
+            Some((group_index, group.members.iter().position(|other| other == id)?))
+        })
+    }
+
+    /// Returns whether a relay was replaced.
+    fn replace_unavailable_relays(&mut self, now: Instant) -> bool {
+        let mut is_replaced = false;
+        for index in 0..self.groups.len() {
+            if self.members[&self.groups[index].members[0]].is_unavailable {
+                is_replaced |= self.replace_relay_with_next(index, now);
             }
         }
-        true
+        is_replaced
     }
 
-    /// Returns whether a member was removed.
-    fn retain_members(&mut self, mut is_retained: impl FnMut(&OrganizationId) -> bool) -> bool {
-        let member_count = self.members.len();
-        self.members.retain(|id, _| is_retained(id));
-        self.groups.retain_mut(|group| {
-            group.members.retain(|id| self.members.contains_key(id));
-            !group.members.is_empty()
-        });
-        self.members.len() < member_count
-    }
-
-    /// A target can be slow itself, or lie, so only most of a group can replace its relay. The target
-    /// is served directly while the fan-out is below `max_fan_out`, and otherwise by another relay.
+    /// A target can be slow itself, or lie, so only most of a relay's targets can replace it. The
+    /// target is served directly while the fan-out is below `max_fan_out`, and otherwise by another relay.
     fn handle_report(&mut self, target: OrganizationId, max_fan_out: usize, now: Instant) -> bool {
+        let Some((own_index, member_index)) = self.find_position(&target) else { return false };
+        let is_relay = member_index == 0;
+        let index = if is_relay { self.groups[own_index].parent } else { Some(own_index) };
+        let top_count = self.groups.partition_point(|group| group.parent.is_none());
         let direct_count = self.members.values().filter(|member| member.is_served_directly).count();
-        let index = self.groups.iter().position(|group| group.members[1..].contains(&target));
+        let is_served_directly = top_count + direct_count < max_fan_out
+            && self.compute_median_delay(now) < CONGESTED_PROBE_DURATION;
         let member = self.members.get_mut(&target).filter(|member| member.reported_at.is_none());
         let Some((index, member)) = index.zip(member) else { return false };
-        member.reported_at = Some(now);
-        member.is_served_directly = self.groups.len() + direct_count < max_fan_out;
-        let (is_served_directly, group) = (member.is_served_directly, &mut self.groups[index]);
-        if group.replaced_at.is_some_and(|replaced_at| now < replaced_at + REPORT_DELAY) {
+        (member.reported_at, member.is_served_directly) = (Some(now), is_served_directly);
+        if is_relay {
+            // The reports of its own targets have the same cause.
+            self.groups[own_index].changed_at = Some(now);
+        }
+        let group = &mut self.groups[index];
+        if group.changed_at.is_some_and(|changed_at| now < changed_at + REPORT_DELAY) {
             return true;
         }
         group.accusers.retain(|(_, time)| now < *time + REPORT_DURATION);
         group.accusers.push((target, now));
-        let has_left = |(id, _): &&(OrganizationId, _)| !group.members.contains(id);
-        let target_count = group.members.len() - 1 + group.accusers.iter().filter(has_left).count();
-        if 2 * group.accusers.len() > target_count {
-            self.replace_relay(index, 1, now);
+        let accusers = Vec::from_iter(group.accusers.iter().map(|(id, _)| *id));
+        let other_count = self.list_children(index).filter(|id| !accusers.contains(id)).count();
+        if accusers.len() > other_count {
+            self.replace_relay_with_next(index, now);
+        } else if !is_served_directly && is_relay {
+            self.groups[own_index].parent = Some((index + accusers.len()) % top_count);
         } else if !is_served_directly {
-            group.members.retain(|id| *id != target);
-            let next_index = (index + group.accusers.len()) % self.groups.len();
+            self.groups[index].members.remove(member_index);
+            let next_index = (index + accusers.len()) % self.groups.len();
             self.groups[next_index].members.push(target);
         }
         true
     }
 
-    /// Probes each relay, and the members that could replace a slow one.
+    /// Probes each relay, and some members that could replace a slow one.
     fn start_probes(&mut self, has_sent_runs: bool, now: Instant, actions: &mut Vec<Action>) {
-        let slow_duration = self.compute_slow_duration(now);
-        for group in &self.groups {
-            let is_slow = self.members[&group.members[0]].get_delay(now) >= slow_duration;
-            let count = if is_slow { group.members.len() } else { usize::from(has_sent_runs) };
-            for id in &group.members[..count] {
-                if let Some(member) = self.members.get_mut(id)
-                    && member.probed_at.is_none()
-                {
-                    member.probed_at = Some(now);
-                    actions.push(Action::Probe(*id));
-                }
+        let (slow_duration, mut ids) = (self.compute_slow_duration(now), Vec::new());
+        for (index, group) in self.groups.iter().enumerate() {
+            ids.extend(has_sent_runs.then_some(group.members[0]));
+            if self.members[&group.members[0]].get_delay(now) >= slow_duration {
+                ids.extend(self.list_successors(index, now).take(self.fan_out));
+            }
+        }
+        for id in ids {
+            if let Some(member) = self.members.get_mut(&id).filter(|it| it.probed_at.is_none()) {
+                member.probed_at = Some(now);
+                actions.push(Action::Probe(id));
             }
         }
     }
 
-    /// The first member that answers in time replaces a relay that is still slow.
+    /// The first member that answers in time replaces a relay above it that is still slow.
     fn end_probe(&mut self, id: OrganizationId, now: Instant) -> bool {
         let Some(member) = self.members.get_mut(&id) else { return false };
         let Some(probed_at) = member.probed_at.take() else { return false };
         member.last_probe_duration = now - probed_at;
-        let is_eligible = member.demoted_at.is_none_or(|time| now >= time + DEMOTION_DURATION);
-        let position = self.groups.iter().enumerate().find_map(|(group_index, group)| {
-            Some((group_index, group.members.iter().position(|other| *other == id)?))
-        });
-        let Some((group_index, member_index @ 1..)) = position else { return false };
+        let can_relay = member.can_relay(now);
+        let Some((own_index, 1..)) = self.find_position(&id) else { return false };
         let slow_duration = self.compute_slow_duration(now);
-        let relay_delay = self.members[&self.groups[group_index].members[0]].get_delay(now);
-        let is_replaced =
-            is_eligible && relay_delay >= slow_duration && now - probed_at < slow_duration / 2;
-        if is_replaced {
-            self.replace_relay(group_index, member_index, now);
+        if !can_relay || now - probed_at >= slow_duration / 2 {
+            return false;
         }
-        is_replaced
+        let is_slow = |index: &usize| {
+            self.members[&self.groups[*index].members[0]].get_delay(now) >= slow_duration
+        };
+        let index = self.groups[own_index].parent.into_iter().chain([own_index]).find(is_slow);
+        index.inspect(|index| self.replace_relay(*index, id, now)).is_some()
     }
 
-    /// All relays receive the same runs, so a burst or a busy station delays them alike.
+    /// A burst or a busy station delays all relays alike.
     fn compute_slow_duration(&self, now: Instant) -> Duration {
+        MIN_SLOW_DURATION.max(SLOW_RELAY_FACTOR * self.compute_median_delay(now))
+    }
+
+    /// Returns the median over the relays that receive from the station, which have the same runs
+    /// ahead of their probes.
+    fn compute_median_delay(&self, now: Instant) -> Duration {
         let get_delay = |group: &Group| {
             let relay = &self.members[&group.members[0]];
             relay.get_delay(now).max(relay.last_probe_duration)
         };
-        let mut delays = Vec::from_iter(self.groups.iter().map(get_delay));
+        let top_groups = self.groups.iter().take_while(|group| group.parent.is_none());
+        let mut delays = Vec::from_iter(top_groups.map(get_delay));
         delays.sort_unstable();
-        let median = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        MIN_SLOW_DURATION.max(SLOW_RELAY_FACTOR * median)
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    fn replace_relay(&mut self, group_index: usize, successor_index: usize, now: Instant) {
-        let group = &mut self.groups[group_index];
-        let successor = group.members.remove(successor_index);
+    /// Returns `false` if no member can replace the relay of group `index`.
+    fn replace_relay_with_next(&mut self, index: usize, now: Instant) -> bool {
+        let others = (0..self.groups.len()).flat_map(|other| self.list_successors(other, now));
+        let successor = self.list_successors(index, now).chain(others).next().copied();
+        successor.inspect(|successor| self.replace_relay(index, *successor, now)).is_some()
+    }
+
+    /// The former relay becomes the last member of the group that `successor` leaves.
+    fn replace_relay(&mut self, index: usize, successor: OrganizationId, now: Instant) {
+        let Some((successor_group, member_index)) = self.find_position(&successor) else { return };
+        self.groups[successor_group].members.remove(member_index);
+        let group = &mut self.groups[index];
         let former = std::mem::replace(&mut group.members[0], successor);
-        group.members.push(former);
         group.accusers.clear();
-        group.replaced_at = Some(now);
-        self.members.entry(former).or_default().demoted_at = Some(now);
+        group.changed_at = Some(now);
+        self.groups[successor_group].members.push(former);
+        // A member whose session has ended has done nothing wrong.
+        let former = self.members.entry(former).or_default();
+        former.demoted_at = (!former.is_unavailable).then_some(now).or(former.demoted_at);
     }
 
     /// Tells the relays what has changed.
     fn revise_assignments(&mut self, actions: &mut Vec<Action>) {
         let is_relayed = |id: &OrganizationId| !self.members[id].is_served_directly;
-        let list_targets =
-            |group: &Group| group.members[1..].iter().copied().filter(is_relayed).collect();
+        let build_assignment = |(index, group): (usize, &Group)| {
+            (group.members[0], self.list_children(index).copied().filter(is_relayed).collect())
+        };
         let assignments: Assignments =
-            self.groups.iter().map(|group| (group.members[0], list_targets(group))).collect();
+            self.groups.iter().enumerate().map(build_assignment).collect();
         if assignments == self.assignments {
             return;
         }

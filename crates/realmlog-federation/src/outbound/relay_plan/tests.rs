@@ -1,4 +1,4 @@
-use realmlog_protocol::Domain;
+use realmlog_protocol::{Domain, RealmId};
 
 use super::*;
 
@@ -8,6 +8,8 @@ const CHECK_INTERVAL_MS: u64 = 50;
 struct Simulation {
     plan: RelayPlan,
     members: Vec<OrganizationId>,
+    unavailable: Vec<OrganizationId>,
+    level_count: u32,
     assignments: Assignments,
     /// Each with the time of its answer.
     probes: Vec<(OrganizationId, u64)>,
@@ -17,9 +19,15 @@ struct Simulation {
 
 impl Simulation {
     fn start(seed: u64, member_count: u32) -> Self {
+        Self::start_with_levels(seed, member_count, 2)
+    }
+
+    fn start_with_levels(seed: u64, member_count: u32, level_count: u32) -> Self {
         let create_id = |index| OrganizationId(Domain::Grant.hash(&(seed, index)));
         let mut simulation = Self {
-            plan: RelayPlan::new(RealmId::ZERO),
+            plan: RelayPlan::default(),
+            unavailable: Vec::new(),
+            level_count,
             members: (0..member_count).map(create_id).collect(),
             assignments: Assignments::default(),
             probes: Vec::new(),
@@ -45,7 +53,8 @@ impl Simulation {
     }
 
     fn send_members(&mut self) {
-        self.send_input(Input::Members(&self.members.clone()));
+        let (members, unavailable) = (&self.members.clone(), &self.unavailable.clone());
+        self.send_input(Input::Members { members, unavailable, level_count: self.level_count });
     }
 
     fn send_report(&mut self, target: OrganizationId, max_fan_out: usize) {
@@ -57,7 +66,7 @@ impl Simulation {
             self.time_ms += 1;
             let now = self.time_ms;
             let ended = Vec::from_iter(self.probes.extract_if(.., |(_, time)| *time <= now));
-            ended.into_iter().for_each(|(id, _)| _ = self.send_input(Input::ProbeEnded(id)));
+            ended.into_iter().for_each(|(id, _)| _ = self.send_input(Input::ProbeAnswered(id)));
             if now.is_multiple_of(CHECK_INTERVAL_MS) {
                 let members = self.send_input(Input::Check { has_sent_runs: true });
                 self.probes.extend(members.iter().map(|id| (*id, now + get_delay_ms(id))));
@@ -74,13 +83,14 @@ impl Simulation {
         self.assignments.iter().filter(|(id, targets)| before.get(id) != Some(targets)).count()
     }
 
-    /// Every member gets the realm from the station, or from one relay that does and knows of it.
+    /// Every member gets the realm from the station, or from one relay that knows of it, in few hops.
     fn assert_coverage(&self) {
         for member in &self.members {
             let assigned = self.assignments.iter().filter(|(_, targets)| targets.contains(member));
             let relays = Vec::from_iter(assigned.map(|(relay, _)| relay));
             assert_eq!(relays, Vec::from_iter(self.plan.find_relay(member)));
-            assert!(relays.iter().all(|relay| self.plan.find_relay(relay).is_none()));
+            let path = std::iter::successors(Some(member), |id| self.plan.find_relay(id));
+            assert!(path.take(9).count() <= self.level_count as usize);
         }
     }
 }
@@ -91,8 +101,9 @@ fn slow_relays_are_replaced_by_fast_members_and_other_groups_stay() {
     for seed in 0..50 {
         let mut simulation = Simulation::start(seed, 59);
         simulation.run_for(500 + seed, |_| 50);
-        let (before, slow_members) =
-            (simulation.assignments.clone(), simulation.members[..6].to_vec());
+        let before = simulation.assignments.clone();
+        let slow_members =
+            Vec::from_iter(simulation.members.iter().copied().skip(seed as usize % 10).step_by(10));
         let slow_count = slow_members.iter().filter(|id| before.contains_key(id)).count();
         simulation.run_for(400, |id| if slow_members.contains(id) { 2_000 } else { 50 });
 
@@ -176,7 +187,89 @@ fn a_member_that_leaves_changes_only_its_group() {
         let before = simulation.assignments.clone();
         simulation.send_input(Input::Disconnected(member));
         simulation.members.retain(|other| *other != member);
+        simulation.send_members();
         assert_eq!(simulation.count_changed_groups(&before), 1);
         simulation.assert_coverage();
     }
+}
+
+#[test]
+fn every_sender_has_about_the_same_fan_out() {
+    for (level_count, expected) in [(2, 17), (3, 7)] {
+        let simulation = Simulation::start_with_levels(1, 299, level_count);
+        let target_counts = Vec::from_iter(simulation.assignments.values().map(Vec::len));
+        assert_eq!(299 - target_counts.iter().sum::<usize>(), expected);
+        assert_eq!(target_counts.iter().max(), Some(&expected));
+        simulation.assert_coverage();
+    }
+}
+
+#[test]
+fn a_relay_gets_its_assignment_when_it_connects_and_loses_it_if_it_does_not() {
+    let mut simulation = Simulation::start_with_levels(1, 299, 3);
+    let (before, [late, absent]) =
+        (simulation.assignments.clone(), [0, 1].map(|index| simulation.members[index]));
+    simulation.assignments.remove(&late);
+    simulation.send_input(Input::Connected(late));
+    assert_eq!(simulation.assignments, before);
+
+    simulation.unavailable.push(absent);
+    simulation.send_members();
+    assert!(simulation.plan.find_relay(&absent).is_some());
+    assert!(!simulation.assignments.contains_key(&absent));
+    simulation.assert_coverage();
+}
+
+#[test]
+fn a_slow_relay_at_either_level_is_replaced() {
+    for (index, changed_count) in [(0, 1), (20, 2)] {
+        let mut simulation = Simulation::start_with_levels(1, 299, 3);
+        let (before, slow) = (simulation.assignments.clone(), simulation.members[index]);
+        simulation.run_for(400, |id| if *id == slow { 2_000 } else { 50 });
+        assert!(before.contains_key(&slow) && !simulation.assignments.contains_key(&slow));
+        assert_eq!(simulation.count_changed_groups(&before), changed_count);
+        simulation.assert_coverage();
+    }
+}
+
+#[test]
+fn reports_add_no_copy_while_the_link_of_the_station_is_full() {
+    let mut simulation = Simulation::start(1, 299);
+    simulation.run_for(1_000, |_| 900);
+    simulation.members.clone().into_iter().for_each(|id| simulation.send_report(id, 1_000));
+    assert_eq!(simulation.plan.list_targets().count(), 299 - 17);
+}
+
+#[test]
+fn any_sequence_of_inputs_leaves_every_member_covered() {
+    for seed in 0..100_u64 {
+        let mut simulation = Simulation::start_with_levels(seed, 5 + seed as u32, 3);
+        let (all_members, mut state) = (simulation.members.clone(), seed);
+        for _ in 0..200 {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let (draw, id) = (state >> 60, all_members[(state >> 33) as usize % all_members.len()]);
+            match draw {
+                0..8 => simulation.send_report(id, draw as usize * 2),
+                8 | 9 => _ = simulation.send_input(Input::Disconnected(id)),
+                10 => simulation.run_for(300, |other| if *other == id { 900 } else { 20 }),
+                11 | 12 => simulation.time_ms += 3_000,
+                _ => {
+                    simulation.level_count = if draw == 13 { 2 + seed as u32 % 2 } else { 3 };
+                    simulation.members = all_members.clone();
+                    simulation.members.retain(|other| *other != id);
+                    simulation.send_members();
+                }
+            }
+            simulation.assert_coverage();
+        }
+    }
+}
+
+#[test]
+fn large_organizations_but_not_the_largest_are_preferred_as_relays() {
+    let members = Simulation::start(1, 320).members;
+    let counts = Vec::from_iter(members.iter().copied().zip((1..=320).rev()));
+    let order = order_by_preference(&RealmId::ZERO, counts);
+    assert!(order[..80].iter().all(|id| members[10..90].contains(id)));
+    assert_eq!(order[310..], members[..10]);
 }
