@@ -141,8 +141,11 @@ impl Node {
         let is_below_reserve = rustix::fs::statvfs(&self.config.directory).is_ok_and(|usage| {
             usage.f_bavail.saturating_mul(usage.f_frsize) < self.config.reserved_disk_bytes
         });
-        let is_full =
-            is_log_out_of_space || is_below_reserve || self.config.disk.get_faults().is_full;
+        let is_full = is_log_out_of_space
+            || is_below_reserve
+            || self.config.disk.get_budget().get_level()
+                == realmlog_store::disk::BudgetLevel::Exhausted
+            || self.config.disk.get_faults().is_full;
         if self.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
             tracing::warn!(is_full, "free disk space crossed the reserve");
         }

@@ -1,7 +1,7 @@
 //! Bodies: storing them after their commit, and reading them.
 
 use realmlog_protocol::{Body, Cursor};
-use realmlog_store::{BodyLocation, Result};
+use realmlog_store::{BodyLocation, Result, filter_local};
 
 use crate::commit_record::{SALT_BYTES, select_body_log};
 use crate::content::Content;
@@ -25,21 +25,50 @@ pub enum BodyStatus {
     Redacted,
 }
 
+impl BodyStatus {
+    /// Returns the body if it is present.
+    pub fn get_present(&self) -> Option<&Body> {
+        if let Self::Present(body) = self { Some(body) } else { None }
+    }
+}
+
 impl RealmReader<'_> {
     /// Reads the body of `entry`, if it is stored and not redacted.
     pub fn read_body(&mut self, entry: &LocatedEntry) -> Result<Option<Body>> {
-        let Some(location) = self.locate_body(entry)? else { return Ok(None) };
-        if self.view.has_redactions && self.content.state.lock().erasures.hides_body(&location) {
+        match self.read_stored_body(entry)? {
+            Some(BodyStatus::Present(body)) => Ok(Some(body)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns `None` if the local files have no body for `entry`, and no source is asked for it.
+    fn read_stored_body(&mut self, entry: &LocatedEntry) -> Result<Option<BodyStatus>> {
+        let event = &entry.stored.entry.event;
+        if let Some(location) = self.locate_body(entry)? {
+            if self.view.has_redactions && self.content.state.lock().erasures.hides_body(&location)
+            {
+                return Ok(None);
+            }
+            if let Some(bytes) = filter_local(self.reader.read_body(&location))? {
+                return Ok(bytes.and_then(|bytes| {
+                    let (salt, content) = (*bytes.first_chunk()?, bytes.slice(SALT_BYTES..));
+                    Some(BodyStatus::Present(Body { salt, content }))
+                }));
+            }
+        } else if event.body.is_none()
+            || entry.position.commit_number >= self.view.remote_commit_count
+        {
             return Ok(None);
         }
-        Ok(self.reader.read_body(&location)?.and_then(|bytes| {
-            Some(Body { salt: *bytes.first_chunk()?, content: bytes.slice(SALT_BYTES..) })
-        }))
+        match self.is_redacted(event)? {
+            true => Ok(Some(BodyStatus::Redacted)),
+            false => self.read_remote_body(entry.position).map(Some),
+        }
     }
 
     pub fn read_body_status(&mut self, entry: &LocatedEntry) -> Result<BodyStatus> {
-        Ok(match self.read_body(entry)? {
-            Some(body) => BodyStatus::Present(body),
+        Ok(match self.read_stored_body(entry)? {
+            Some(status) => status,
             None if self.is_redacted(&entry.stored.entry.event)? => BodyStatus::Redacted,
             None if self.is_body_gone(entry)? => BodyStatus::Gone,
             None => BodyStatus::Unavailable,
@@ -80,10 +109,11 @@ impl RealmReader<'_> {
         })
     }
 
-    /// Returns whether `entry` has a body that was never stored and is not redacted.
+    /// Returns whether `entry` has a body that was never stored, is not redacted and is not remote.
     pub fn is_body_missing(&mut self, entry: &LocatedEntry) -> Result<bool> {
         let event = &entry.stored.entry.event;
         Ok(event.body.is_some()
+            && entry.position.commit_number >= self.view.remote_commit_count
             && self.locate_body(entry)?.is_none()
             && !self.is_redacted(event)?)
     }
@@ -98,7 +128,8 @@ impl Content {
         body: &Body,
     ) -> Result<bool> {
         let mut reader = RealmReader::starting_at(self, realm, position.commit_number);
-        let Some(entry) = reader.peek_entry(position, true)? else { return Ok(false) };
+        let entry = filter_local(reader.peek_entry(position, true))?;
+        let Some(entry) = entry.flatten() else { return Ok(false) };
         let event = &entry.stored.entry.event;
         if event.check_body(Some(body)).is_err() || !reader.is_body_missing(&entry)? {
             return Ok(false);

@@ -137,6 +137,7 @@ impl Builder<'_> {
         let (states, histories): (Vec<_>, Vec<_>) = realms
             .iter_mut()
             .map(|realm| self.content.split_realm(realm, Some(&absent_keys)))
+            .map(|(state, history)| (state, history.restrict_to_local_bases()))
             .unzip();
         let jobs =
             states.into_iter().zip(&histories).zip(inputs).map(|((state, history), input)| {

@@ -108,7 +108,11 @@ impl Ledger {
         let mut content = self.shared.content.write();
         content.failure.get_or_init(|| "replacing the ledger's content failed".to_owned());
         replace_files()?;
+        let source = content.remote.source.get().cloned();
         *content = Content::open(directory, *kind, evidence_cache, disk, options)?;
+        if let Some(source) = source {
+            content.remote.source.get_or_init(|| source);
+        }
         Ok(())
     }
 }

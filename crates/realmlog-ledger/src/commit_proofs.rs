@@ -4,7 +4,6 @@ use realmlog_crypto::{MountainProof, MountainRange};
 use realmlog_protocol::{Hash, RealmId};
 use realmlog_store::StoreError;
 
-use crate::commit_record::parse_predecessor;
 use crate::content::Content;
 use crate::error::Result;
 use crate::keys::Key;
@@ -91,7 +90,7 @@ impl RealmReader<'_> {
     /// Reads the hash of commit `number` from its successor. Both numbers are before the head.
     fn read_commit_hash(&mut self, number: u64, last_number: u64) -> Result<Hash, StoreError> {
         let successor = self.read_first_chunk(number + 1, last_number + 1)?;
-        parse_predecessor(&successor.record.payload).ok_or_else(|| {
+        successor.get_previous_hash().ok_or_else(|| {
             self.content.build_corruption_error(format!("commit {} is truncated", number + 1))
         })
     }

@@ -24,6 +24,7 @@ use crate::keys::{Key, REALM_STATE_NAMESPACE};
 use crate::ledger::LedgerKind;
 use crate::missing_bodies::MissingBodies;
 use crate::realm::{Realm, ResidentState, SharedRealm};
+use crate::remote::{RemoteReads, forbid_remote_wait};
 
 /// The checkpointed state that belongs to no single realm.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -57,6 +58,7 @@ pub(crate) struct Content {
     pub missing_bodies: Mutex<MissingBodies>,
     /// Ids that are known to be in the store.
     pub stored_evidence: Mutex<RecentIdSet>,
+    pub remote: Arc<RemoteReads>,
     /// Each write holds it shared, and the beginning of a checkpoint holds it exclusively.
     pub write_gate: RwLock<()>,
     /// Serializes the creation of realms and the numbering of control records.
@@ -93,6 +95,7 @@ impl Content {
 
     /// Calls `read` with the realm's lock held. Its state may be unloaded.
     pub fn inspect_realm<R>(&self, id: &RealmId, read: impl FnOnce(&Realm) -> R) -> Option<R> {
+        let _scope = forbid_remote_wait();
         self.get_realm(id).map(|realm| read(&realm.read()))
     }
 
@@ -121,7 +124,7 @@ impl Content {
         read: impl FnOnce(&Realm, &RealmState) -> R,
     ) -> Result<R> {
         let shared = self.get_realm(id).ok_or(LedgerError::UnknownRealm(*id))?;
-        let mut realm = shared.read();
+        let (_scope, mut realm) = (forbid_remote_wait(), shared.read());
         loop {
             if let Some(state) = realm.get_loaded_state()
                 && !(needs_delta && realm.has_state_delta())
@@ -180,6 +183,8 @@ impl Content {
         let mut realm = shared.write();
         realm.is_dropped = true;
         self.set_early_redactions(&mut realm, None);
+        self.set_remote_prefix(&mut realm, None);
+        self.remote.forget_realm(id);
         self.changes.lock().remove_realm(&realm);
         let locations = realm.summary.view.start_location..end_location;
         self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));

@@ -128,6 +128,8 @@ impl Ledger {
     ) -> Result<MissingBodyPage> {
         let page = self.read_log(realm, start.commit_number, |reader| {
             let mut bodies = Vec::new();
+            let commit_number = reader.view.remote_commit_count;
+            let start = start.max(Cursor { commit_number, entry_index: 0 });
             let next = reader.scan_entries(start, |reader, entry| {
                 let event = &entry.stored.entry.event;
                 if let (Some(digest), None) = (event.body, entry.stored.body)
@@ -234,7 +236,7 @@ impl Ledger {
         self.shared.read(|content| {
             content
                 .inspect_realm(realm, |realm| {
-                    RealmReader::starting_at(content, realm, first_number)
+                    RealmReader::starting_at(content, realm, first_number).with_remote_history()
                 })
                 .map_or(Ok(None), |mut reader| read(&mut reader))
         })

@@ -104,9 +104,9 @@ impl Content {
     ) -> Result<Vec<BodyLocation>> {
         let mut reader = self.store.create_reader();
         let mut bodies = Vec::new();
-        while !realm.unscanned_locations.is_empty() && *remaining_bytes > 0 {
-            let record = reader.read_record(realm.unscanned_locations.start)?;
-            realm.unscanned_locations.start = record.next_location;
+        while *remaining_bytes > 0
+            && let Some(record) = reader.read_next_record(&mut realm.unscanned_locations)?
+        {
             *remaining_bytes = remaining_bytes.saturating_sub(record.payload.len() as u64);
             let find_realm = |start| (start == realm.start_location).then_some(realm.id);
             if let Some((id, record_bodies)) =

@@ -22,6 +22,7 @@ pub struct LedgerHistory<'a> {
     view: &'a RealmView,
     recent_commits: &'a VecDeque<RecentCommit>,
     pub(crate) absent_keys: Option<&'a AbsentKeys>,
+    min_basis: u64,
     /// The last commit read from the store, since V6 and V7 ask for the same basis.
     last_read: Cell<Option<(u64, RecentCommit)>>,
     error: Cell<Option<StoreError>>,
@@ -38,9 +39,15 @@ impl<'a> LedgerHistory<'a> {
             view,
             recent_commits,
             absent_keys: None,
+            min_basis: 0,
             last_read: Cell::new(None),
             error: Cell::new(None),
         }
+    }
+
+    /// Refuses every basis that only some replicas still have.
+    pub(crate) fn restrict_to_local_bases(self) -> Self {
+        Self { min_basis: self.view.remote_commit_count.saturating_sub(1), ..self }
     }
 
     /// Returns the storage error behind a [`Pending::HistoryUnavailable`], if there was one.
@@ -50,6 +57,17 @@ impl<'a> LedgerHistory<'a> {
 
     /// Finds an event in commit `basis_number` or later.
     pub(crate) fn find_event(&self, id: &EventId, basis_number: u64) -> Result<Option<Cursor>> {
+        if basis_number.saturating_add(1) >= self.view.remote_commit_count {
+            return self.find_local_event(id, basis_number);
+        }
+        Ok(self.create_reader().find_event(id, 0)?.map(|entry| entry.position))
+    }
+
+    fn create_reader(&self) -> RealmReader<'a> {
+        RealmReader::new(self.content, self.view).with_remote_history()
+    }
+
+    fn find_local_event(&self, id: &EventId, basis_number: u64) -> Result<Option<Cursor>> {
         if basis_number > self.view.head.number {
             return Ok(None);
         }
@@ -78,9 +96,7 @@ impl<'a> LedgerHistory<'a> {
         if let Some((_, commit)) = self.last_read.get().filter(|(read, _)| *read == number) {
             return Ok(commit);
         }
-        let chunk = RealmReader::new(self.content, self.view).read_first_chunk(number, number)?;
-        let commit =
-            RecentCommit { summary: chunk.header.summary, location: chunk.record.location };
+        let commit = self.create_reader().locate_commit(number)?;
         self.last_read.set(Some((number, commit)));
         Ok(commit)
     }
@@ -103,7 +119,17 @@ impl History for LedgerHistory<'_> {
     }
 
     fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending> {
-        let position = self.find_event(event_id, basis_number);
-        Ok(position.map_err(|error| self.record_error(error))?.is_some())
+        // A verdict cannot rest on a source's claim that it has no such event.
+        let remote_numbers = basis_number + 1..self.view.remote_commit_count;
+        let is_found = self.find_local_event(event_id, basis_number).and_then(|position| {
+            Ok(position.is_some()
+                || (!remote_numbers.is_empty()
+                    && self.create_reader().find_event_in(remote_numbers, event_id)?.is_some()))
+        });
+        is_found.map_err(|error| self.record_error(error))
+    }
+
+    fn get_min_basis(&self) -> u64 {
+        self.min_basis
     }
 }

@@ -269,7 +269,10 @@ impl RealmReader<'_> {
         Ok(decoded)
     }
 
-    fn find_late_certificate(&self, number: u64) -> Result<Option<CommitCertificate>, StoreError> {
+    pub fn find_late_certificate(
+        &self,
+        number: u64,
+    ) -> Result<Option<CommitCertificate>, StoreError> {
         if !self.view.has_late_certificates {
             return Ok(None);
         }

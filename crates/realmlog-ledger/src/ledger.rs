@@ -43,6 +43,11 @@ pub struct LedgerOptions {
     /// by default, because it destroys data: turn it on where a retention policy requires it. See
     /// `journal/body-erasure.md`.
     pub message_retention: Option<Duration>,
+    /// The size of the spans in which history is released.
+    pub span_bytes: u64,
+    /// A mirror releases no commit that is younger, both by the node's clock and by the time of its
+    /// realm's head. Above the basis window, no valid commit needs a released one.
+    pub min_local_history: Duration,
 }
 
 impl Default for LedgerOptions {
@@ -54,6 +59,8 @@ impl Default for LedgerOptions {
             mirror_checkpoint_interval: Duration::from_secs(60),
             idle_realm_timeout: Duration::from_secs(300),
             message_retention: None,
+            span_bytes: 4 * DEFAULT_SEGMENT_BYTES,
+            min_local_history: Duration::from_secs(15 * 60),
         }
     }
 }

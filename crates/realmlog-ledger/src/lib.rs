@@ -37,6 +37,7 @@ mod realm_reader;
 mod realm_writer;
 mod recovery;
 mod redactions;
+mod remote;
 mod revocation_archive;
 mod revocation_log;
 mod scrub;
@@ -65,6 +66,7 @@ pub use missing_bodies::{RepairPlan, RepairScope};
 pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
+pub use remote::{ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey, allow_remote_wait};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
 pub use search::{

@@ -1,5 +1,5 @@
-//! The background work of a ledger: mirror checkpoints, index merges, erasure, retention, and
-//! unloading idle realms.
+//! The background work of a ledger: mirror checkpoints, index merges, erasure, retention,
+//! releasing history, and unloading idle realms.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,6 +13,10 @@ use crate::error::LedgerError;
 use crate::ledger::{LedgerKind, Shared};
 use crate::priority::{ThreadPriority, lower_thread_priority};
 use crate::realm::{ResidentState, list_member_fingerprints};
+use crate::remote::ReleaseProgress;
+
+/// How often the disk budget is compared with the ledger's spans.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Owns the thread, and stops and joins it when dropped.
 pub(crate) struct MaintenanceThread {
@@ -89,7 +93,13 @@ impl Shared {
         let mut erasure = Schedule::new(self.options.maintenance_interval);
         let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
         let mut unloading = Schedule::new(self.options.idle_realm_timeout);
+        let mut release_progress = ReleaseProgress::default();
         while !is_stopping.load(Ordering::Acquire) {
+            let mut has_released = false;
+            self.run_task("release", |content| {
+                has_released = self.release_history(content, &mut release_progress)?;
+                Ok(())
+            });
             let is_erasure_due = erasure.restart_if_due(false);
             if is_erasure_due {
                 self.run_task("erasure", Content::erase_queued_bodies);
@@ -113,7 +123,9 @@ impl Shared {
             if unloading.restart_if_due(false) {
                 self.lock_content().unload_idle_realms();
             }
-            thread::park_timeout(erasure.get_remaining_time());
+            if !has_released {
+                thread::park_timeout(erasure.get_remaining_time().min(RELEASE_INTERVAL));
+            }
         }
         self.run_task("flush", |content| content.store.flush());
     }

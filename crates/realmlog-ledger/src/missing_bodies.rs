@@ -256,7 +256,8 @@ impl Ledger {
         self.shared.read(|content| -> Result<_> {
             let check_cursor = |stored: &Realm, cursor: Cursor| {
                 let mut reader = RealmReader::starting_at(content, stored, cursor.commit_number);
-                if let Some(entry) = reader.read_entry(cursor)?
+                if let Some(entry) =
+                    realmlog_store::filter_local(reader.read_entry(cursor))?.flatten()
                     && reader.is_body_missing(&entry)?
                 {
                     return Ok(Some(cursor));

@@ -79,6 +79,9 @@ pub(crate) struct RealmView {
     pub late_body_commits: Range<u64>,
     pub has_late_certificates: bool,
     pub has_redactions: bool,
+    /// The length of the remote prefix, which the ledger's state saves.
+    #[borsh(skip)]
+    pub remote_commit_count: u64,
 }
 
 /// The part of a realm that is always in memory.

@@ -2,21 +2,45 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
-use realmlog_protocol::{Cursor, Event, EventId};
-use realmlog_store::{Record, Result, SEQUENCE_GROUP_SIZE, StoreReader};
+use realmlog_protocol::{Cursor, Event, EventId, Hash};
+use realmlog_store::{Record, Result, SEQUENCE_GROUP_SIZE, StoreReader, filter_local};
 
 use crate::commit_record::{
-    Chunk, ChunkEntry, ChunkHeader, ChunkParts, MAX_CHUNK_ENTRIES, decode_chunk, decode_chunk_parts,
+    Chunk, ChunkEntry, ChunkHeader, ChunkParts, MAX_CHUNK_ENTRIES, decode_chunk,
+    decode_chunk_parts, parse_predecessor,
 };
 use crate::content::Content;
 use crate::keys::Key;
 use crate::realm::{Realm, RealmView, RecentCommit};
+use crate::remote::{RemoteBlock, RemoteKey};
 
-/// A verified record that holds a chunk.
+/// A verified chunk that is not decoded yet.
 pub(crate) struct ChunkRecord {
     pub header: ChunkHeader,
-    pub record: Record,
+    pub source: ChunkSource,
+}
+
+pub(crate) enum ChunkSource {
+    Local(Record),
+    Remote(Arc<RemoteBlock>),
+}
+
+impl ChunkRecord {
+    pub fn get_local_record(&self) -> Option<&Record> {
+        if let ChunkSource::Local(record) = &self.source { Some(record) } else { None }
+    }
+
+    /// Returns the hash of the previous commit, from the first chunk of a commit after 0.
+    pub fn get_previous_hash(&self) -> Option<Hash> {
+        match &self.source {
+            ChunkSource::Local(record) => parse_predecessor(&record.payload),
+            ChunkSource::Remote(block) => {
+                Some(block.get_commit(self.header.commit_number)?.previous_hash)
+            }
+        }
+    }
 }
 
 /// One decoded entry and where it was found.
@@ -44,6 +68,9 @@ pub(crate) struct RealmReader<'a> {
     pub content: &'a Content,
     pub view: RealmView,
     pub reader: StoreReader<'a>,
+    /// Whether released commits are fetched. Otherwise lookups miss them, and reads fail.
+    pub may_fetch: bool,
+    pub remote_block: Option<Arc<RemoteBlock>>,
     /// The commits for which `candidates` is complete.
     located_numbers: Range<u64>,
     /// Commit numbers with possible locations, in ascending order.
@@ -53,7 +80,20 @@ pub(crate) struct RealmReader<'a> {
 impl<'a> RealmReader<'a> {
     pub fn new(content: &'a Content, view: &RealmView) -> Self {
         let (view, reader) = (view.clone(), content.store.create_reader());
-        Self { content, view, reader, located_numbers: 0..0, candidates: Vec::new() }
+        let (remote_block, candidates) = (None, Vec::new());
+        Self {
+            content,
+            view,
+            reader,
+            may_fetch: false,
+            remote_block,
+            located_numbers: 0..0,
+            candidates,
+        }
+    }
+
+    pub fn with_remote_history(self) -> Self {
+        Self { may_fetch: true, ..self }
     }
 
     /// Creates a reader that needs no index lookup to start at a recent `first_number`.
@@ -72,6 +112,10 @@ impl<'a> RealmReader<'a> {
     /// Reads the first chunk of commit `number`, which is at most `last_number` and the head's.
     /// The caller may go on to read through `last_number`.
     pub fn read_first_chunk(&mut self, number: u64, last_number: u64) -> Result<ChunkRecord> {
+        let position = Cursor { commit_number: number, entry_index: 0 };
+        if self.has_fetched_commit(number) {
+            return self.read_remote_chunk(position);
+        }
         if !self.located_numbers.contains(&number) {
             self.locate_commits(number, last_number)?;
         }
@@ -86,8 +130,15 @@ impl<'a> RealmReader<'a> {
             }
             index += 1;
         }
-        let realm = self.view.head.realm;
-        let reason = format!("commit {number} of realm {realm} is not in the index");
+        self.read_absent_chunk(position)
+    }
+
+    /// Handles a chunk of the log that the local files lack.
+    fn read_absent_chunk(&mut self, position: Cursor) -> Result<ChunkRecord> {
+        if self.content.store.get_compacted_end() > self.view.start_location {
+            return self.read_remote_chunk(position);
+        }
+        let reason = format!("entry {position} of realm {} is not stored", self.view.head.realm);
         Err(self.content.build_corruption_error(reason))
     }
 
@@ -96,12 +147,12 @@ impl<'a> RealmReader<'a> {
         if !chunk.header.has_continuation {
             return Ok(None);
         }
-        let next = self.read_chunk_record(chunk.record.next_location)?;
-        next.map(Some).ok_or_else(|| {
-            let (number, realm) = (chunk.header.commit_number, self.view.head.realm);
-            let reason = format!("commit {number} of realm {realm} is incomplete");
-            self.content.build_corruption_error(reason)
-        })
+        let next =
+            chunk.get_local_record().map(|record| self.read_chunk_record(record.next_location));
+        match next.transpose()?.flatten() {
+            None => self.read_absent_chunk(chunk.header.get_cursor(MAX_CHUNK_ENTRIES)).map(Some),
+            found => Ok(found),
+        }
     }
 
     /// Reads the chunk that would hold `position`, or else the last chunk of its commit.
@@ -125,10 +176,19 @@ impl<'a> RealmReader<'a> {
     }
 
     pub fn decode_chunk(&mut self, chunk: &ChunkRecord) -> Result<Chunk> {
-        let (realm, location) = (self.view.head.realm, chunk.record.location);
-        self.reader.decode_record(&chunk.record, |input, dictionary| {
-            decode_chunk(realm, location, input, dictionary)
-        })
+        match self.decode_local_chunk(chunk)? {
+            Some(decoded) => Ok(decoded),
+            None => self.decode_remote_chunk(chunk.header),
+        }
+    }
+
+    /// Returns `None` if `chunk` is remote, or has been released since its record was read.
+    fn decode_local_chunk(&mut self, chunk: &ChunkRecord) -> Result<Option<Chunk>> {
+        let Some(record) = chunk.get_local_record() else { return Ok(None) };
+        let realm = self.view.head.realm;
+        filter_local(self.reader.decode_record(record, |input, dictionary| {
+            decode_chunk(realm, record.location, input, dictionary)
+        }))
     }
 
     pub fn read_entry(&mut self, position: Cursor) -> Result<Option<LocatedEntry>> {
@@ -140,15 +200,22 @@ impl<'a> RealmReader<'a> {
         Ok(entries.find(|entry| entry.position == position))
     }
 
-    /// Finds an event whose chunk is not before `min_location`.
+    /// Finds an event whose chunk is remote or not before `min_location`.
     pub fn find_event(&mut self, id: &EventId, min_location: u64) -> Result<Option<LocatedEntry>> {
         let content = self.content;
         let min_location = min_location.max(self.view.start_location);
-        content.store.find_by_key(content.hash_key(Key::Event(id)), min_location, |location| {
+        let key = content.hash_key(Key::Event(id));
+        let local_entry = content.store.find_by_key(key, min_location, |location| {
             let Some(chunk) = self.read_chunk_record(location)? else { return Ok(None) };
-            let mut entries = self.decode_chunk(&chunk)?.into_located_entries();
+            let mut entries =
+                self.decode_local_chunk(&chunk)?.into_iter().flat_map(Chunk::into_located_entries);
             Ok(entries.find(|entry| entry.stored.entry.event.compute_id() == *id))
-        })
+        })?;
+        if local_entry.is_some() {
+            return Ok(local_entry);
+        }
+        let numbers = self.find_remote_commits(RemoteKey::Event(*id))?;
+        self.find_event_in(numbers.iter().copied(), id)
     }
 
     /// Like [`Self::read_entry`] with fewer reads. The admission is not valid. The event's circle,
@@ -169,7 +236,7 @@ impl<'a> RealmReader<'a> {
         }
     }
 
-    /// Lists the matching entries of the chunks indexed under `key`, without valid admissions.
+    /// Lists the matching entries of the local chunks indexed under `key`, without valid admissions.
     ///
     /// `is_candidate` sees entries whose circle, evidence id and basis digest may be zero. They are
     /// read only for candidates, and `is_match` must verify those that the caller uses.
@@ -195,8 +262,8 @@ impl<'a> RealmReader<'a> {
             entries.extend(self.peek_events(&chunk, mask).filter(is_selected));
             if entries.len() == previous_count {
                 // Only the checksum tells a mismatch from a damaged value.
-                entries
-                    .extend(self.decode_chunk(&chunk)?.into_located_entries().filter(is_selected));
+                let decoded = self.decode_local_chunk(&chunk)?.into_iter();
+                entries.extend(decoded.flat_map(Chunk::into_located_entries).filter(is_selected));
             }
             Ok(None::<()>)
         })?;
@@ -209,21 +276,29 @@ impl<'a> RealmReader<'a> {
         chunk: &ChunkRecord,
         mask: u16,
     ) -> impl Iterator<Item = LocatedEntry> + use<> {
-        let (realm, location) = (self.view.head.realm, chunk.record.location);
-        let decoded = self.reader.decode_unverified(&chunk.record, |input, dictionary| {
-            decode_chunk_parts(realm, location, ChunkParts::Events(mask), input, dictionary)
+        let realm = self.view.head.realm;
+        let decoded = chunk.get_local_record().and_then(|record| {
+            self.reader.decode_unverified(record, |input, dictionary| {
+                decode_chunk_parts(
+                    realm,
+                    record.location,
+                    ChunkParts::Events(mask),
+                    input,
+                    dictionary,
+                )
+            })
         });
         decoded.into_iter().flat_map(Chunk::into_located_entries)
     }
 
-    /// Returns `None` unless the record at `location` is a chunk of this realm up to the head.
+    /// Returns `None` unless the record at `location` is a local chunk of this realm up to the head.
     pub fn read_chunk_record(&mut self, location: u64) -> Result<Option<ChunkRecord>> {
-        let record = self.reader.read_record(location)?;
+        let Some(record) = self.reader.read_local_record(location)? else { return Ok(None) };
         let header = ChunkHeader::parse(&record.payload).filter(|header| {
             header.realm_start == self.view.start_location
                 && header.commit_number <= self.view.head.number
         });
-        Ok(header.map(|header| ChunkRecord { header, record }))
+        Ok(header.map(|header| ChunkRecord { header, source: ChunkSource::Local(record) }))
     }
 
     fn locate_commits(&mut self, first_number: u64, last_number: u64) -> Result<()> {

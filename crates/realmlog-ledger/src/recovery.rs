@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RecursiveRwLock, RwLock};
 use realmlog_core::{CommitError, EvidenceCache, Pending, VerifiedCommit, Verifier};
 use realmlog_protocol::{Commit, CommitRun, EvidenceId, Hash, RealmId};
 use realmlog_store::disk::Disk;
-use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreReader};
+use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreError, StoreReader};
 
 use crate::changes::ChangeLog;
 use crate::commit_facts::CommitFacts;
@@ -19,18 +19,20 @@ use crate::evidence_closure::{EvidenceReloader, load_closure};
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
 use crate::realm::{Realm, ResidentState};
+use crate::remote::RemoteReads;
 use crate::side_record::SideRecord;
 
 impl Content {
     pub fn open(
         directory: &Path,
         kind: LedgerKind,
-        evidence_cache: &EvidenceCache,
+        evidence_cache: &Arc<EvidenceCache>,
         disk: &Disk,
         options: &LedgerOptions,
     ) -> Result<Self> {
         let store = Store::open(directory, disk.clone(), options.segment_bytes)?;
-        let content = Self::load_checkpoint(store, kind)?;
+        let content = Self::load_checkpoint(store, kind, RemoteReads::new(evidence_cache.clone()))?;
+        content.load_remote_prefixes();
         content.load_early_redactions()?;
         content.load_missing_bodies()?;
         let ends = match kind {
@@ -42,7 +44,7 @@ impl Content {
     }
 
     /// Reads each realm's summary. States are loaded when they are first used.
-    fn load_checkpoint(store: Store, kind: LedgerKind) -> Result<Self> {
+    fn load_checkpoint(store: Store, kind: LedgerKind, remote: Arc<RemoteReads>) -> Result<Self> {
         let mut changes = ChangeLog::new();
         let mut realms = HashMap::default();
         for id in store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
@@ -64,6 +66,7 @@ impl Content {
             changes: Mutex::new(changes),
             missing_bodies: Mutex::default(),
             stored_evidence: Mutex::default(),
+            remote,
             write_gate: RwLock::new(()),
             creation_lock: Mutex::new(()),
             failure: OnceLock::new(),
@@ -252,7 +255,11 @@ impl<'a> TailReplay<'a> {
         loop {
             let (state, history) = self.content.split_realm(realm, None);
             let verdict = state.apply_commit(commit, &history);
-            history.into_result()?;
+            match history.into_result() {
+                // The commit arrives again once its basis can be fetched.
+                Err(StoreError::RemoteUnavailable(_)) => return Ok(verdict),
+                result => result?,
+            }
             match &verdict {
                 Err(CommitError::Pending(Pending::MissingEvidence(id)))
                     if reloader.reload_evidence(self.content, self.evidence_cache, id)? => {}

@@ -3,17 +3,20 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
 use realmlog_protocol::{
-    Action, CircleId, Cursor, Event, EventId, MessageReference, RealmId, Timestamp, decode, encode,
+    Action, CircleId, Cursor, Event, EventId, MessageId, MessageReference, RealmId, Timestamp,
+    decode, encode,
 };
-use realmlog_store::Result;
+use realmlog_store::{Result, StoreError};
 
 use crate::commit_facts::{CommitFacts, EntryKind};
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::content::Content;
+use crate::evidence_closure::load_closure;
 use crate::keys::{Key, hash_identity};
 use crate::ledger::Ledger;
 use crate::realm::Realm;
 use crate::realm_reader::{LocatedEntry, RealmReader};
+use crate::side_record::SideRecord;
 
 /// The realm metadata that holds [`EarlyRedactions`].
 const METADATA_NAME: &str = "early_redactions";
@@ -40,6 +43,8 @@ impl Ledger {
         message: &MessageReference,
     ) -> crate::Result<bool> {
         let is_misdirected = self.read_log(realm, u64::MAX, |reader| {
+            // A redaction must not wait for remote history.
+            reader.may_fetch = false;
             Ok(Some(
                 reader.find_post(circle, message)?.is_none()
                     && reader.find_event(&message.post, 0)?.is_some()
@@ -55,8 +60,9 @@ impl RealmReader<'_> {
         match &event.action {
             Action::MessagePost if self.view.has_redactions => {
                 let id = event.compute_id();
-                let is_match = |_, reference: &MessageReference| reference.post == id;
-                Ok(!self.list_redactions(Key::RedactedPost(&id), 0, is_match)?.is_empty())
+                Ok(self.has_redaction(Key::RedactedPost(&id), |post, _| post == id)?
+                    || (self.view.remote_commit_count > 0
+                        && self.is_released_post_redacted(event, id)?))
             }
             Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference),
             _ => Ok(false),
@@ -72,8 +78,45 @@ impl RealmReader<'_> {
             return Ok(false);
         }
         let message_id = message.compute_message_id(self.view.head.realm, circle);
-        let is_match = |other_circle, other: &_| (other_circle, other) == (circle, message);
-        Ok(!self.list_redactions(Key::Redaction(&message_id), 0, is_match)?.is_empty())
+        self.has_redaction(Key::Redaction(&message_id), |_, other_id| other_id == message_id)
+    }
+
+    /// A redaction that found no local post could not check that it names the post's author.
+    fn is_released_post_redacted(&mut self, event: &Event, id: EventId) -> Result<bool> {
+        if !self.has_redaction(Key::EarlyRedaction(&id), |post, _| post == id)? {
+            return Ok(false);
+        }
+        let cache = &self.content.remote.evidence_cache;
+        let bundle = load_closure(cache, &event.evidence_id, self.content)
+            .map_err(|error| error.to_string())
+            .and_then(|_| cache.get_bundle(&event.evidence_id).map_err(|error| error.to_string()));
+        let author = bundle.map_err(StoreError::RemoteUnavailable)?.get_identity();
+        self.is_message_redacted(event.circle, &MessageReference { author, post: id })
+    }
+
+    /// Returns whether `key` indexes a matching redaction, in a chunk or in its substitute.
+    fn has_redaction(
+        &mut self,
+        key: Key,
+        is_match: impl Fn(EventId, MessageId) -> bool,
+    ) -> Result<bool> {
+        let (content, realm, start) =
+            (self.content, self.view.head.realm, self.view.start_location);
+        // Most keys have no candidate.
+        if content.store.find_by_key(content.hash_key(key), start, |_| Ok(Some(())))?.is_none() {
+            return Ok(false);
+        }
+        let is_chunk_match = |circle, message: &MessageReference| {
+            is_match(message.post, message.compute_message_id(realm, circle))
+        };
+        let select_substitute = |record: SideRecord| match record {
+            SideRecord::Redactions { realm_start, messages } if realm_start == start => {
+                messages.into_iter().find(|(post, message)| is_match(*post, *message))
+            }
+            _ => None,
+        };
+        Ok(!self.list_redactions(key, 0, is_chunk_match)?.is_empty()
+            || content.find_side_record(key, start, select_substitute)?.is_some())
     }
 
     fn list_redactions(
@@ -232,7 +275,9 @@ impl Content {
     ) -> Result<bool> {
         let mut reader = RealmReader::new(self, &realm.summary.view);
         let Some(post) = reader.find_post(circle, message)? else { return Ok(false) };
-        if !reader.is_redacted(&post.stored.entry.event)? {
+        if !reader
+            .has_redaction(Key::RedactedPost(&message.post), |post, _| post == message.post)?
+        {
             self.insert_key(Key::RedactedPost(&message.post), location);
             self.erase_body(realm, &post)?;
         }

@@ -73,8 +73,10 @@ impl Content {
 
     fn find_revocation_record(&self, id: &EvidenceId) -> Result<Option<(Record, RevocationEntry)>> {
         self.store.find_by_key(self.hash_key(Key::Evidence(id)), 0, |location| {
-            let record = self.store.create_reader().read_record(location)?;
-            Ok(decode_revocation(&record.payload, id).map(|entry| (record, entry)))
+            let record = self.store.create_reader().read_local_record(location)?;
+            Ok(record.and_then(|record| {
+                decode_revocation(&record.payload, id).map(|entry| (record, entry))
+            }))
         })
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use realmlog_protocol::RealmId;
-use realmlog_store::Result;
+use realmlog_store::{Result, filter_local};
 
 use crate::content::Content;
 use crate::erasure::decode_body_locations;
@@ -55,18 +55,18 @@ impl Content {
         realms_by_start: &HashMap<u64, RealmId>,
     ) -> Result<u64> {
         let (mut reader, mut byte_count) = (self.store.create_reader(), 0);
-        while !locations.is_empty() && byte_count < MAX_STEP_BYTES {
-            let record = reader.read_record(locations.start)?;
-            locations.start = record.next_location;
+        while byte_count < MAX_STEP_BYTES
+            && let Some(record) = reader.read_next_record(locations)?
+        {
             byte_count += record.next_location - record.location;
             let find_realm = |start| realms_by_start.get(&start).copied();
-            let Some((realm, bodies)) = decode_body_locations(&mut reader, &record, find_realm)?
-            else {
-                continue;
-            };
+            // A release can overlap with the scrub.
+            let decoded = filter_local(decode_body_locations(&mut reader, &record, find_realm))?;
+            let Some((realm, bodies)) = decoded.flatten() else { continue };
             byte_count += bodies.iter().map(|body| u64::from(body.length)).sum::<u64>();
             // The bodies of a dropped realm are zeroed without a marker.
-            if let Err(error) = bodies.iter().try_for_each(|body| reader.read_body(body).map(drop))
+            if let Err(error) =
+                bodies.iter().try_for_each(|body| filter_local(reader.read_body(body)).map(drop))
                 && let Some(start) =
                     self.inspect_realm(&realm, |realm| realm.summary.view.start_location)
                 && start <= record.location

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_crypto::MountainRange;
 use realmlog_protocol::{
-    CircleId, CommitCertificate, Cursor, EvidenceId, EvidenceObject, Hash, RealmId,
+    CircleId, CommitCertificate, Cursor, EventId, EvidenceId, EvidenceObject, Hash, MessageId,
+    RealmId,
 };
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
@@ -17,14 +18,47 @@ use crate::keys::Key;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SideRecord<'a> {
-    Evidence { id: EvidenceId, object: Cow<'a, EvidenceObject> },
-    LateBody { realm: RealmId, position: Cursor, body: BodyLocation },
-    LateCertificate { realm: RealmId, number: u64, certificate: CommitCertificate },
-    Metadata { realm: RealmId, name: String, value: Option<Bytes> },
-    DropRealm { realm: RealmId },
-    Control { index: u64, lookup_keys: Vec<Hash>, content: Bytes },
-    CommitHashes { realm: RealmId, range: MountainRange },
-    GoneBodies { realm: RealmId, circles: Vec<CircleId>, commit_count: u64 },
+    Evidence {
+        id: EvidenceId,
+        object: Cow<'a, EvidenceObject>,
+    },
+    LateBody {
+        realm: RealmId,
+        position: Cursor,
+        body: BodyLocation,
+    },
+    LateCertificate {
+        realm: RealmId,
+        number: u64,
+        certificate: CommitCertificate,
+    },
+    Metadata {
+        realm: RealmId,
+        name: String,
+        value: Option<Bytes>,
+    },
+    DropRealm {
+        realm: RealmId,
+    },
+    Control {
+        index: u64,
+        lookup_keys: Vec<Hash>,
+        content: Bytes,
+    },
+    CommitHashes {
+        realm: RealmId,
+        range: MountainRange,
+    },
+    GoneBodies {
+        realm: RealmId,
+        circles: Vec<CircleId>,
+        commit_count: u64,
+    },
+    /// Never appended. It substitutes a released chunk, and lists the posts that this redacted.
+    Redactions {
+        realm_start: u64,
+        messages: Vec<(EventId, MessageId)>,
+    },
 }
 
 impl SideRecord<'_> {
@@ -74,6 +108,7 @@ impl Content {
             SideRecord::GoneBodies { realm, circles, commit_count } => {
                 self.missing_bodies.lock().mark_gone(&realm, &circles, commit_count)
             }
+            SideRecord::Redactions { .. } => {}
             SideRecord::DropRealm { realm } => self.remove_realm(&realm, location),
             SideRecord::Control { index, lookup_keys, .. } => {
                 insert_key(Key::ControlIndex(index));
@@ -92,7 +127,7 @@ impl Content {
     ) -> Result<Option<T>> {
         self.store.find_by_key(self.hash_key(key), min_location, |location| {
             let mut reader = self.store.create_reader();
-            let record = reader.read_record(location)?;
+            let Some(record) = reader.read_local_record(location)? else { return Ok(None) };
             Ok(SideRecord::decode(&mut reader, &record)?.and_then(&mut select))
         })
     }

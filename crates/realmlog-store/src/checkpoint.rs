@@ -104,7 +104,7 @@ impl Store {
                 let segments = log.get_written_extent().list_segments();
                 let unsynced: Vec<_> = segments.filter(|range| range.end > synced_end).collect();
                 for segment in unsynced {
-                    files.push(log.open_segment(segment.start)?);
+                    files.push(log.open_segment(segment.start)?.file);
                 }
             }
         }
@@ -114,8 +114,10 @@ impl Store {
 
     fn build_manifest(&self, previous: &Manifest, position: &CheckpointPosition) -> Manifest {
         let mut manifest = Manifest { checkpoint_number: position.number, ..previous.clone() };
-        manifest.logs =
-            self.state.lock().logs.each_ref().map(|log| log.get_written_extent().clone());
+        let state = self.state.lock();
+        manifest.logs = state.logs.each_ref().map(|log| log.get_written_extent().clone());
+        let seal_count = state.seals.partition_point(|seal| seal.ends <= position.ends.0);
+        manifest.seals = state.seals[..seal_count].to_vec();
         for (extent, end) in manifest.logs.iter_mut().zip(position.ends.0) {
             extent.end = end;
             extent.segment_starts.retain(|start| *start < end);

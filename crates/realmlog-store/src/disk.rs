@@ -3,6 +3,7 @@
 //! Every durable write of a node goes through one [`Disk`], so that fault tests can delay or fail
 //! fsync, fill the disk, and drop unsynced writes as a power loss does.
 
+mod budget;
 mod name_log;
 mod pacing;
 
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::budget::{BudgetLevel, DiskBudget};
 use self::name_log::NameLog;
 use self::pacing::Pacing;
 pub use self::pacing::PacingSuspension;
@@ -84,6 +86,7 @@ const MAX_UNDO_RECORDS: usize = 262_144;
 #[derive(Clone, Default)]
 pub struct Disk {
     pub(crate) pacing: Arc<Pacing>,
+    budget: Arc<DiskBudget>,
     fault_state: Option<Arc<Mutex<FaultState>>>,
 }
 

@@ -5,7 +5,6 @@ use std::os::unix::fs::MetadataExt;
 
 use crate::disk::DiskFile;
 use crate::error::Result;
-use crate::files::format_file_name;
 use crate::manifest::AgeMark;
 use crate::record::{BodyLocation, ERASED_BODY_MARKER};
 use crate::segment_log::LogSlice;
@@ -105,7 +104,7 @@ impl Store {
 
         let mut next_manifest = manifest.clone();
         next_manifest.age_marks = marks;
-        let expired_segments = next_manifest.logs[log].expire_before(start);
+        let expired_segment_count = next_manifest.logs[log].expire_before(start);
         let first_kept = next_manifest.logs[log].segment_starts.first().copied().unwrap_or(start);
         // An export's manifest does not record this expiry, so zeros in its files would read as
         // corruption. A later call repeats the expiry.
@@ -114,12 +113,8 @@ impl Store {
             return Ok(());
         }
         manifest.replace(&self.directory, next_manifest, || {
-            self.state.lock().logs[log].forget_expired(start, expired_segments.len());
+            self.state.lock().logs[log].forget_expired(start, expired_segment_count);
         })?;
-        for segment_start in expired_segments {
-            let name = self.state.lock().logs[log].get_name(segment_start);
-            self.directory.remove_file(&name)?;
-        }
         let expired_prefix = std::iter::once(first_kept..start);
         self.modify_ranges(BodyLog::Messages, expired_prefix, DiskFile::zero_range)
     }
@@ -143,7 +138,9 @@ impl Store {
         let mut exported_bodies = Vec::new();
         for group in bodies.chunk_by(|left, right| find_segment(left) == find_segment(right)) {
             if let Some((log, start)) = find_segment(&group[0])
-                && self.is_file_exported(&format_file_name(start, LOG_EXTENSIONS[log]))?
+                && self.is_file_exported(
+                    &manifest.logs[log].get_file_name(start, LOG_EXTENSIONS[log]),
+                )?
             {
                 exported_bodies.extend_from_slice(group);
             }
@@ -171,9 +168,21 @@ impl Store {
                 }
                 let slice = log.locate(range.start, (range.end - range.start) as usize)?;
                 drop(state);
-                let LogSlice::Written { file, offset, length } = slice else { break };
-                modify(&file, offset..offset + length as u64)?;
+                let (file, offsets, length) = match slice {
+                    LogSlice::Buffered(_) => break,
+                    LogSlice::Written { file, offset, length } => {
+                        (file, offset..offset + length as u64, length)
+                    }
+                    LogSlice::Packed { pack, location, length } => {
+                        let offsets = pack.map_locations(location..location + length as u64)?;
+                        (pack.file.clone(), offsets, length)
+                    }
+                };
                 range.start += length as u64;
+                if offsets.is_empty() {
+                    continue;
+                }
+                modify(&file, offsets)?;
                 if let Some(previous) = unsynced_file.take_if(|f| f.get_path() != file.get_path()) {
                     self.directory.sync_file(&previous)?;
                 }

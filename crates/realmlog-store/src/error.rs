@@ -15,12 +15,26 @@ pub enum StoreError {
     /// Stored bytes are missing or fail their checksum.
     #[error("{path} is corrupt: {reason}")]
     Corrupt { path: PathBuf, reason: String },
+    /// The bytes have been released from this store.
+    #[error("this part of the history is no longer stored on this node")]
+    NotLocal,
+    /// Released history could not be fetched. A retry may succeed.
+    #[error("old history is not available now: {0}")]
+    RemoteUnavailable(String),
     /// An fsync failed, so the state of earlier writes is unknown until the store is reopened.
     #[error("fsync failed: {0}")]
     SyncFailed(String),
     /// The files were written in a format that this build does not read.
     #[error("{path} has storage format version {found}, but this build reads version {supported}")]
     UnsupportedVersion { path: PathBuf, found: u32, supported: u32 },
+}
+
+/// Turns [`StoreError::NotLocal`] into `None`.
+pub fn filter_local<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StoreError::NotLocal) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl StoreError {

@@ -1,20 +1,24 @@
 //! The manifest: the one atomically replaced file that says which bytes a checkpoint consists of.
 
+use std::ops::Range;
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 
 use crate::error::{Result, StoreError};
-use crate::files::{StoreDirectory, compute_checksum, decode_integer, format_file_name};
+use crate::files::{StoreDirectory, compute_checksum, decode_integer};
 use crate::index::RunDescriptor;
 use crate::segment_log::LogExtent;
 use crate::snapshots::{SnapshotCatalog, get_snapshot_file_name};
+use crate::spans::Seal;
 use crate::store::{LOG_COUNT, LOG_EXTENSIONS};
 
 /// The version of every file in a store. Version 2 differs from 1 only in that a station's older
 /// revoked grants are records instead of a part of its snapshot, where an earlier build would miss them.
-pub const STORAGE_FORMAT_VERSION: u32 = 2;
+/// Version 3 adds seals and packs, at the end of the manifest.
+pub const STORAGE_FORMAT_VERSION: u32 = 3;
+const FIRST_VERSION_WITH_SPANS: u32 = 3;
 /// A store of an earlier version gets the current one with its next checkpoint.
 const MIN_READABLE_VERSION: u32 = 1;
 pub(crate) const MANIFEST_NAME: &str = "manifest";
@@ -39,6 +43,11 @@ pub(crate) struct Manifest {
     pub runs: Vec<RunDescriptor>,
     pub snapshots: SnapshotCatalog,
     pub age_marks: Vec<AgeMark>,
+    #[borsh(skip)]
+    pub seals: Vec<Seal>,
+    /// Covers the released records that may still have index entries.
+    #[borsh(skip)]
+    pub unpurged_locations: Range<u64>,
 }
 
 /// A file that a manifest refers to.
@@ -73,14 +82,26 @@ impl Manifest {
         if !(MIN_READABLE_VERSION..=supported).contains(&found) {
             return Err(StoreError::UnsupportedVersion { path, found, supported });
         }
-        borsh::from_slice(&bytes[HEADER_BYTES..])
+        Self::decode(&bytes[HEADER_BYTES..], found)
             .map_err(|error| StoreError::corrupt(&path, error.to_string()))
+    }
+
+    fn decode(bytes: &[u8], version: u32) -> io::Result<Self> {
+        if version < FIRST_VERSION_WITH_SPANS {
+            return borsh::from_slice(bytes);
+        }
+        let (manifest, seals, unpurged_locations, packs): (Self, _, _, [_; LOG_COUNT]) =
+            borsh::from_slice(bytes)?;
+        let mut manifest = Self { seals, unpurged_locations, ..manifest };
+        manifest.logs.iter_mut().zip(packs).for_each(|(extent, packs)| extent.packs = packs);
+        Ok(manifest)
     }
 
     /// Durably stores the manifest in `directory`.
     pub fn write(&self, directory: &StoreDirectory) -> Result<()> {
         let mut bytes = [MAGIC.as_slice(), &[0; 4], &STORAGE_FORMAT_VERSION.to_le_bytes()].concat();
-        self.serialize(&mut bytes)?;
+        let packs = self.logs.each_ref().map(|extent| &extent.packs);
+        (self, &self.seals, &self.unpurged_locations, packs).serialize(&mut bytes)?;
         let checksum = compute_checksum(0, &bytes[12..]);
         bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
         let file = directory.create_file(TEMPORARY_MANIFEST_NAME)?;
@@ -103,21 +124,21 @@ impl Manifest {
         if let Err(error) = next.write(directory) {
             // After any other error the rename may have happened.
             if error.is_disk_full() {
-                next.remove_files_absent_from(self, directory)?;
+                remove_files(next.list_immutable_files(), self, directory)?;
             }
             return Err(error);
         }
         let previous = std::mem::replace(self, next);
         publish();
-        previous.remove_files_absent_from(self, directory)
+        remove_files(previous.list_files(), self, directory)
     }
 
     /// Lists the segments, runs and snapshot files of the checkpoint.
     pub fn list_files(&self) -> impl Iterator<Item = ReferencedFile> {
         let segments = self.logs.iter().zip(LOG_EXTENSIONS).flat_map(|(extent, extension)| {
             extent.list_segments().map(move |segment| ReferencedFile {
-                name: format_file_name(segment.start, extension),
-                length: segment.end - segment.start,
+                name: extent.get_file_name(segment.start, extension),
+                length: extent.get_file_length(segment),
             })
         });
         segments.chain(self.list_immutable_files())
@@ -125,7 +146,9 @@ impl Manifest {
 
     /// Returns the highest file number in use.
     pub fn get_last_file_number(&self) -> u64 {
-        self.runs.iter().map(|run| run.file_number).fold(self.checkpoint_number, u64::max)
+        let packs = self.logs.iter().flat_map(|extent| extent.packs.values());
+        let numbers = self.runs.iter().map(|run| run.file_number);
+        numbers.chain(packs.map(|pack| pack.file_number)).fold(self.checkpoint_number, u64::max)
     }
 
     fn list_immutable_files(&self) -> impl Iterator<Item = ReferencedFile> {
@@ -134,11 +157,16 @@ impl Manifest {
         runs.chain(snapshots.map(|(number, length)| (get_snapshot_file_name(*number), *length)))
             .map(|(name, length)| ReferencedFile { name, length })
     }
+}
 
-    fn remove_files_absent_from(&self, other: &Self, directory: &StoreDirectory) -> Result<()> {
-        let kept_names: HashSet<_> = other.list_immutable_files().map(|file| file.name).collect();
-        self.list_immutable_files()
-            .filter(|file| !kept_names.contains(&file.name))
-            .try_for_each(|file| directory.remove_file(&file.name))
-    }
+/// Removes those of `files` that `current` does not refer to.
+fn remove_files(
+    files: impl Iterator<Item = ReferencedFile>,
+    current: &Manifest,
+    directory: &StoreDirectory,
+) -> Result<()> {
+    let kept_names: HashSet<_> = current.list_files().map(|file| file.name).collect();
+    files
+        .filter(|file| !kept_names.contains(&file.name))
+        .try_for_each(|file| directory.remove_file(&file.name))
 }

@@ -1,18 +1,21 @@
 //! Reading records and bodies, with read-ahead for sequential access.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::codec::{CodecError, DecodeDictionary, ValueClass, hash_value, read_array, read_varint};
-use crate::error::{Result, StoreError};
+use crate::error::{Result, StoreError, filter_local};
 use crate::files::{compute_checksum, decode_integer};
 use crate::literal_cache::LiteralCache;
+use crate::pack::RangeKind;
 use crate::record::{
     BODY_HEADER_BYTES, BodyLocation, ERASED_BODY_MARKER, PRESENT_BODY_MARKER, RECORD_HEADER_BYTES,
     Record, extend_reference_checksum,
 };
+use crate::segment_log::LogSlice;
 use crate::store::{LOG_COUNT, LOG_EXTENSIONS, RECORD_LOG, Store};
 
 const MIN_READ_AHEAD_BYTES: usize = 1024;
@@ -28,6 +31,8 @@ struct Window {
     location: u64,
     bytes: Bytes,
     read_ahead_bytes: usize,
+    /// Whether the bytes are a substitute record, and not those that were appended at `location`.
+    is_substitute: bool,
 }
 
 impl Window {
@@ -44,6 +49,8 @@ pub struct StoreReader<'a> {
     /// The bytes from the last literal that was read from a file.
     literal_window: Window,
     literal_cache: OnceCell<Arc<LiteralCache>>,
+    /// The locations of the literals that were decoded, if they are being tracked.
+    references: Option<Vec<u64>>,
 }
 
 impl Store {
@@ -54,6 +61,7 @@ impl Store {
             windows: Default::default(),
             literal_window: Window::default(),
             literal_cache: OnceCell::new(),
+            references: None,
         }
     }
 
@@ -66,6 +74,56 @@ impl Store {
 impl<'a> StoreReader<'a> {
     /// Reads the record at `location` and verifies its checksum.
     pub fn read_record(&mut self, location: u64) -> Result<Record> {
+        self.read_record_once(location).or_else(|error| {
+            if !error.is_corruption() {
+                return Err(error);
+            }
+            // A compaction may have substituted the record after its header was read.
+            self.windows[RECORD_LOG] = Window::default();
+            self.read_record_once(location)
+        })
+    }
+
+    /// Like [`Self::read_record`], and returns `None` if the record has been released.
+    pub fn read_local_record(&mut self, location: u64) -> Result<Option<Record>> {
+        filter_local(self.read_record(location))
+    }
+
+    /// Reads the first record of `locations` that has not been released, and moves their start
+    /// past it. They start at a record or where this method has left them.
+    pub fn read_next_record(&mut self, locations: &mut Range<u64>) -> Result<Option<Record>> {
+        while !locations.is_empty() {
+            if locations.start < self.store.get_compacted_end() && !self.seek_record(locations)? {
+                continue;
+            }
+            if let Some(record) = self.read_local_record(locations.start)? {
+                locations.start = record.next_location;
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves the start of `locations` toward the next stored record. Returns whether it is there.
+    fn seek_record(&self, locations: &mut Range<u64>) -> Result<bool> {
+        let Range { start, end } = *locations;
+        let max_length = (end - start).min(u32::MAX.into()) as usize;
+        let slice = self.store.state.lock().logs[RECORD_LOG].locate(start, max_length)?;
+        let LogSlice::Packed { pack, length, .. } = slice else { return Ok(true) };
+        let mut ranges = pack.list_ranges_from(start);
+        let found =
+            ranges.find(|range| !matches!(range, Ok(range) if range.kind == RangeKind::Literals));
+        let found = found.transpose()?.map(|range| range.location.max(start));
+        locations.start = found.unwrap_or(start + length as u64).min(end);
+        Ok(found.is_some() && !locations.is_empty())
+    }
+
+    /// Returns the locations of the literals that were decoded since the previous call.
+    pub fn take_references(&mut self) -> Vec<u64> {
+        self.references.replace(Vec::new()).unwrap_or_default()
+    }
+
+    fn read_record_once(&mut self, location: u64) -> Result<Record> {
         let header = self.read_bytes(RECORD_LOG, location, RECORD_HEADER_BYTES)?;
         let length = RECORD_HEADER_BYTES + decode_integer(&header[4..8]) as usize;
         let bytes = self.read_bytes(RECORD_LOG, location, length)?;
@@ -77,6 +135,7 @@ impl<'a> StoreReader<'a> {
             next_location: location + length as u64,
             reference_checksum: decode_integer(&bytes[8..12]) as u32,
             payload: bytes.slice(RECORD_HEADER_BYTES..),
+            is_substitute: self.windows[RECORD_LOG].is_substitute,
         })
     }
 
@@ -92,7 +151,7 @@ impl<'a> StoreReader<'a> {
         let count = max_count.min(location as usize / record_bytes);
         let start = location - (count * record_bytes) as u64;
         let slice = self.store.state.lock().logs[RECORD_LOG].locate(start, count * record_bytes)?;
-        let bytes = Bytes::from(slice.read()?);
+        let bytes = Bytes::from(filter_local(slice.read())?.unwrap_or_default());
         // A read ends early at the end of a segment.
         let count = if bytes.len() == count * record_bytes { count } else { 0 };
         Ok((0..count).rev().map(move |index| {
@@ -174,7 +233,9 @@ impl<'a> StoreReader<'a> {
                 .clamp(MIN_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES);
             let max_length = length.max(read_ahead_bytes);
             let slice = self.store.state.lock().logs[log].locate(location, max_length)?;
-            *window = Window { location, bytes: slice.read()?.into(), read_ahead_bytes };
+            let (bytes, kind) = slice.read_with_kind()?;
+            let is_substitute = kind == RangeKind::Substitute;
+            *window = Window { location, bytes: bytes.into(), read_ahead_bytes, is_substitute };
         }
         match window.get_slice(location, length) {
             Some(slice) => Ok(window.bytes.slice_ref(slice)),
@@ -189,7 +250,12 @@ impl<'a> StoreReader<'a> {
     fn read_literal(&mut self, class: ValueClass, location: u64) -> Result<[u8; 32]> {
         let find_value = |window: &Window| window.get_slice(location, 32)?.first_chunk().copied();
 
-        if let Some(value) = find_value(&self.windows[RECORD_LOG])
+        if let Some(references) = &mut self.references {
+            references.push(location);
+        }
+        if let Some(value) = Some(&self.windows[RECORD_LOG])
+            .filter(|window| !window.is_substitute)
+            .and_then(find_value)
             .or_else(|| self.get_literal_cache().get_value(class, location))
         {
             return Ok(value);
@@ -198,7 +264,7 @@ impl<'a> StoreReader<'a> {
             let slice =
                 self.store.state.lock().logs[RECORD_LOG].locate(location, LITERAL_READ_BYTES)?;
             self.literal_window =
-                Window { location, bytes: slice.read()?.into(), read_ahead_bytes: 0 };
+                Window { location, bytes: slice.read()?.into(), ..Window::default() };
         }
         let value = find_value(&self.literal_window)
             .ok_or_else(|| self.build_error(RECORD_LOG, location, "extends beyond its segment"))?;

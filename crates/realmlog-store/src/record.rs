@@ -42,6 +42,7 @@ pub struct Record {
     /// The encoded content.
     pub payload: Bytes,
     pub(crate) reference_checksum: u32,
+    pub(crate) is_substitute: bool,
 }
 
 /// Where a body is stored.
@@ -113,6 +114,8 @@ pub struct RecordEncoder<'a> {
     pub(crate) literals: &'a mut LiteralTable,
     /// The location of the first byte of the output buffer.
     pub(crate) buffer_location: u64,
+    /// The start of the open span. Only later literals can be referred to.
+    pub(crate) span_start: u64,
     pub(crate) reference_checksum: u32,
     pub(crate) template: Option<&'a mut TemplateBuffer>,
     /// The output bytes from this offset are not in the template yet.
@@ -154,7 +157,7 @@ impl RecordEncoder<'_> {
     ) -> u64 {
         let location = self.buffer_location + output.len() as u64;
         let distance = location - literal_location;
-        if literal_location == 0 || distance > MAX_REFERENCE_DISTANCE {
+        if literal_location <= self.span_start || distance > MAX_REFERENCE_DISTANCE {
             write_literal(value, output);
             return location + 1;
         }

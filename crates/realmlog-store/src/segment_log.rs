@@ -3,6 +3,7 @@
 //! A location is a byte offset in the whole sequence. A segment is named after its first location,
 //! and one append never spans two segments.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::disk::DiskFile;
 use crate::error::{Result, StoreError};
 use crate::files::{StoreDirectory, format_file_name, read_required};
+use crate::pack::{Pack, PackDescriptor, RangeKind};
 use crate::write_thread::{PendingWrite, WriteThread};
 
 /// Open descriptors of checkpointed segments, per log. The least recently used one is closed first.
@@ -25,9 +27,34 @@ pub(crate) struct LogExtent {
     pub start: u64,
     pub end: u64,
     pub segment_starts: Vec<u64>,
+    /// The compacted segments, by their start.
+    #[borsh(skip)]
+    pub packs: BTreeMap<u64, PackDescriptor>,
 }
 
 impl LogExtent {
+    pub fn get_file_name(&self, segment_start: u64, extension: &str) -> String {
+        match self.packs.get(&segment_start) {
+            Some(pack) => PackDescriptor::format_name(pack.file_number, extension),
+            None => format_file_name(segment_start, extension),
+        }
+    }
+
+    pub fn get_file_length(&self, segment: Range<u64>) -> u64 {
+        let pack = self.packs.get(&segment.start);
+        pack.map_or(segment.end - segment.start, PackDescriptor::get_file_length)
+    }
+
+    /// Replaces the segments that start in `locations` by `pack`, which is `None` if there are none.
+    pub fn replace_segments(&mut self, locations: Range<u64>, pack: Option<PackDescriptor>) {
+        let Some(pack) = pack else { return };
+        let [first_index, end_index] = [locations.start, locations.end]
+            .map(|location| self.segment_starts.partition_point(|start| *start < location));
+        self.segment_starts.drain(first_index + 1..end_index);
+        self.packs.retain(|start, _| !locations.contains(start));
+        self.packs.insert(self.segment_starts[first_index], pack);
+    }
+
     /// Returns the locations that each segment holds.
     pub fn list_segments(&self) -> impl Iterator<Item = Range<u64>> {
         let ends = self.segment_starts.iter().skip(1).chain([&self.end]);
@@ -39,28 +66,57 @@ impl LogExtent {
         self.segment_starts.iter().copied().rfind(|start| *start < end).unwrap_or(0)
     }
 
-    /// Raises `start` and returns the segments that now hold only expired bytes. The last segment
-    /// always stays, since appends continue in it.
-    pub fn expire_before(&mut self, start: u64) -> Vec<u64> {
+    /// Raises `start`, drops the segments that now hold only expired bytes, and returns their
+    /// number. The last segment always stays, since appends continue in it.
+    pub fn expire_before(&mut self, start: u64) -> usize {
+        let expired_count = self.segment_starts.partition_point(|first| *first <= start).max(1) - 1;
+        self.drop_expired_segments(start, expired_count);
+        expired_count
+    }
+
+    fn drop_expired_segments(&mut self, start: u64, segment_count: usize) {
         self.start = start;
-        let expired_count = self.segment_starts.partition_point(|first| *first <= start);
-        self.segment_starts.drain(..expired_count.saturating_sub(1)).collect()
+        for segment_start in self.segment_starts.drain(..segment_count) {
+            self.packs.remove(&segment_start);
+        }
     }
 }
 
 /// Bytes of a log that can be read without holding the store's lock.
 pub(crate) enum LogSlice {
     Buffered(Vec<u8>),
-    Written { file: DiskFile, offset: u64, length: usize },
+    Written {
+        file: DiskFile,
+        offset: u64,
+        length: usize,
+    },
+    /// The pack may hold only some of these bytes, or none.
+    Packed {
+        pack: Arc<Pack>,
+        location: u64,
+        length: usize,
+    },
 }
 
 impl LogSlice {
     pub fn read(self) -> Result<Vec<u8>> {
-        match self {
-            Self::Buffered(bytes) => Ok(bytes),
-            Self::Written { file, offset, length } => read_required(&file, offset, length),
-        }
+        Ok(self.read_with_kind()?.0)
     }
+
+    pub fn read_with_kind(self) -> Result<(Vec<u8>, RangeKind)> {
+        let bytes = match self {
+            Self::Buffered(bytes) => bytes,
+            Self::Written { file, offset, length } => read_required(&file, offset, length)?,
+            Self::Packed { pack, location, length } => return pack.read_bytes(location, length),
+        };
+        Ok((bytes, RangeKind::Items))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct OpenSegment {
+    pub file: DiskFile,
+    pub pack: Option<Arc<Pack>>,
 }
 
 pub(crate) struct SegmentLog {
@@ -75,7 +131,7 @@ pub(crate) struct SegmentLog {
     pending_write: Option<(PendingWrite, DiskFile)>,
     pub buffer: Vec<u8>,
     /// Segment starts with their files, most recently used last.
-    open_segments: Vec<(u64, DiskFile)>,
+    open_segments: Vec<(u64, OpenSegment)>,
     /// The segments from this location on may have unsynced writes, and stay open: Linux can forget
     /// the write-back error of a file that has no descriptor.
     unsynced_start: u64,
@@ -90,10 +146,10 @@ impl SegmentLog {
         segment_bytes: u64,
     ) -> Result<Self> {
         for segment in extent.list_segments() {
-            let path = directory.path.join(format_file_name(segment.start, extension));
+            let path = directory.path.join(extent.get_file_name(segment.start, extension));
             let metadata = path.metadata();
             let length = metadata.map_err(|error| StoreError::from_read_error(&path, error))?.len();
-            let expected_length = segment.end - segment.start;
+            let expected_length = extent.get_file_length(segment);
             if length < expected_length {
                 let reason = format!("it has {length} bytes, expected {expected_length}");
                 return Err(StoreError::corrupt(&path, reason));
@@ -116,7 +172,9 @@ impl SegmentLog {
 
     /// Extends the log over the unverified bytes that follow it on disk.
     pub fn include_tail(&mut self) {
-        let mut segment_start = self.written.segment_starts.pop().unwrap_or(self.written.end);
+        let LogExtent { segment_starts, packs, end, .. } = &mut self.written;
+        let mut segment_start =
+            segment_starts.pop_if(|start| !packs.contains_key(start)).unwrap_or(*end);
         while let Ok(metadata) = self.directory.path.join(self.get_name(segment_start)).metadata() {
             self.written.segment_starts.push(segment_start);
             segment_start += metadata.len();
@@ -132,13 +190,13 @@ impl SegmentLog {
         self.open_segments.clear();
         self.written.end = end;
         self.written.segment_starts.retain(|start| *start < end);
-        if let Some(&start) = self.written.segment_starts.last() {
-            let file = self.open_segment(start)?;
-            if file.get_length()? > end - start {
-                file.set_length(end - start)?;
-                // Discarded records must not reappear between new ones after a power loss.
-                self.directory.sync_file(&file)?;
-            }
+        if let Some(&start) = self.written.segment_starts.last()
+            && let OpenSegment { file, pack: None } = self.open_segment(start)?
+            && file.get_length()? > end - start
+        {
+            file.set_length(end - start)?;
+            // Discarded records must not reappear between new ones after a power loss.
+            self.directory.sync_file(&file)?;
         }
         Ok(())
     }
@@ -148,12 +206,23 @@ impl SegmentLog {
     pub fn end_long_segment(&mut self) {
         // A pending write has already chosen its segment.
         if self.pending_write.is_none() {
-            self.min_open_start = self.written.end.saturating_sub(self.segment_bytes / 4);
+            self.end_segments_before(self.written.end.saturating_sub(self.segment_bytes / 4));
         }
     }
 
+    /// Appends nothing more to a segment that starts before `location`.
+    pub fn end_segments_before(&mut self, location: u64) {
+        self.min_open_start = self.min_open_start.max(location);
+    }
+
+    /// See [`LogExtent::replace_segments`].
+    pub fn replace_segments(&mut self, locations: Range<u64>, pack: Option<PackDescriptor>) {
+        self.open_segments.retain(|(start, _)| !locations.contains(start));
+        self.written.replace_segments(locations, pack);
+    }
+
     pub fn get_name(&self, segment_start: u64) -> String {
-        format_file_name(segment_start, self.extension)
+        self.written.get_file_name(segment_start, self.extension)
     }
 
     pub fn get_written_extent(&self) -> &LogExtent {
@@ -219,7 +288,7 @@ impl SegmentLog {
     /// Returns the file and the offset of the next write.
     fn open_for_append(&mut self) -> Result<(DiskFile, u64)> {
         Ok(match self.get_unfilled_segment() {
-            Some(start) => (self.open_segment(start)?, self.written.end - start),
+            Some(start) => (self.open_segment(start)?.file, self.written.end - start),
             None => (self.directory.create_file(&self.get_name(self.written.end))?, 0),
         })
     }
@@ -227,7 +296,7 @@ impl SegmentLog {
     /// Records that `bytes` were appended to `file`, and returns the emptied buffer.
     fn extend_written(&mut self, file: DiskFile, mut bytes: Vec<u8>) -> Vec<u8> {
         if self.get_unfilled_segment().is_none() {
-            self.open_segments.push((self.written.end, file));
+            self.open_segments.push((self.written.end, OpenSegment { file, pack: None }));
             self.written.segment_starts.push(self.written.end);
         }
         self.written.end += bytes.len() as u64;
@@ -255,13 +324,18 @@ impl SegmentLog {
         };
         let end = starts.get(next_index).copied().unwrap_or(self.written.end);
         let length = max_length.min((end - location) as usize);
-        Ok(LogSlice::Written { file: self.open_segment(start)?, offset: location - start, length })
+        Ok(match self.open_segment(start)? {
+            OpenSegment { pack: Some(pack), .. } => LogSlice::Packed { pack, location, length },
+            OpenSegment { file, .. } => {
+                LogSlice::Written { file, offset: location - start, length }
+            }
+        })
     }
 
     /// Marks the bytes before `start` as expired and drops the first `segment_count` segments.
     pub fn forget_expired(&mut self, start: u64, segment_count: usize) {
-        self.written.start = start;
-        let last_expired = self.written.segment_starts.drain(..segment_count).next_back();
+        let last_expired = self.written.segment_starts[..segment_count].last().copied();
+        self.written.drop_expired_segments(start, segment_count);
         self.open_segments.retain(|(first, _)| Some(*first) > last_expired);
     }
 
@@ -272,22 +346,28 @@ impl SegmentLog {
     }
 
     fn close_excess_segments(&mut self) {
-        let is_synced = |(start, _): &(u64, DiskFile)| *start < self.unsynced_start;
+        let is_synced = |(start, _): &(u64, OpenSegment)| *start < self.unsynced_start;
         let synced_count = self.open_segments.iter().filter(|segment| is_synced(segment)).count();
         let synced = self.open_segments.extract_if(.., |segment| is_synced(segment));
         synced.take(synced_count.saturating_sub(MAX_OPEN_SEGMENTS)).for_each(drop);
     }
 
-    pub fn open_segment(&mut self, start: u64) -> Result<DiskFile> {
-        let file = match self.open_segments.iter().rposition(|(first, _)| *first == start) {
+    pub fn open_segment(&mut self, start: u64) -> Result<OpenSegment> {
+        let segment = match self.open_segments.iter().rposition(|(first, _)| *first == start) {
             Some(index) => self.open_segments.remove(index).1,
             None => {
                 self.close_excess_segments();
-                self.directory.open_file(&self.get_name(start))?
+                let file = self.directory.open_file(&self.get_name(start))?;
+                let open_pack =
+                    |pack: &PackDescriptor| Pack::open(file.clone(), *pack).map(Arc::new);
+                OpenSegment {
+                    pack: self.written.packs.get(&start).map(open_pack).transpose()?,
+                    file,
+                }
             }
         };
-        self.open_segments.push((start, file.clone()));
-        Ok(file)
+        self.open_segments.push((start, segment.clone()));
+        Ok(segment)
     }
 }
 

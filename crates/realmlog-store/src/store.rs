@@ -16,6 +16,7 @@ use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::record::LiteralTable;
 use crate::segment_log::SegmentLog;
 use crate::snapshots::{SnapshotKey, Snapshots};
+use crate::spans::Seal;
 use crate::write_thread::WriteThread;
 
 /// The length at which a log continues in a new segment file.
@@ -74,12 +75,22 @@ pub(crate) struct StoreState {
     /// The write-back of every byte before these locations has started.
     pub write_back_ends: LogEnds,
     pub is_disk_full: bool,
+    pub seals: Vec<Seal>,
+    /// The record location of the last seal.
+    pub span_start: u64,
     write_thread: WriteThread,
 }
 
 impl StoreState {
     pub fn get_ends(&self) -> LogEnds {
         LogEnds(self.logs.each_ref().map(SegmentLog::get_end))
+    }
+
+    /// Keeps later appends out of the sealed segments, and their references too.
+    pub fn apply_last_seal(&mut self) {
+        let Some(seal) = self.seals.last() else { return };
+        self.span_start = seal.ends[RECORD_LOG];
+        self.logs.iter_mut().zip(seal.ends).for_each(|(log, end)| log.end_segments_before(end));
     }
 
     /// Writes all buffers, bodies before the records that refer to them.
@@ -113,6 +124,7 @@ pub struct Store {
     pub(crate) manifest: Mutex<Manifest>,
     pub(crate) merge_lock: Mutex<()>,
     pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
+    pub(crate) compacted_end: AtomicU64,
     key_hasher: KeyHasher,
     last_file_number: AtomicU64,
 }
@@ -138,7 +150,7 @@ impl Store {
         let runs = manifest.runs.iter().map(|run| Run::open(&directory, *run).map(Arc::new));
         let runs = runs.collect::<Result<_>>()?;
         let checkpoint_ends = LogEnds(manifest.logs.each_ref().map(|extent| extent.end));
-        let state = StoreState {
+        let mut state = StoreState {
             logs: [open_log(0)?, open_log(1)?, open_log(2)?],
             literals: LiteralTable::default(),
             memtable: Memtable::default(),
@@ -147,9 +159,14 @@ impl Store {
             checkpoint_ends,
             write_back_ends: checkpoint_ends,
             is_disk_full: false,
+            seals: manifest.seals.clone(),
+            span_start: 0,
             write_thread: WriteThread::default(),
         };
+        state.apply_last_seal();
+        let last_compacted = manifest.seals.iter().rfind(|seal| seal.is_compacted);
         Ok(Self {
+            compacted_end: AtomicU64::new(last_compacted.map_or(0, |seal| seal.ends[RECORD_LOG])),
             key_hasher: KeyHasher { seed: manifest.key_seed },
             last_file_number: AtomicU64::new(manifest.get_last_file_number()),
             directory,

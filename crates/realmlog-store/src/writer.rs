@@ -75,7 +75,7 @@ impl StoreWriter<'_> {
         template: Option<&mut TemplateBuffer>,
         encode: impl FnOnce(&mut RecordEncoder, &mut Vec<u8>),
     ) -> u64 {
-        let StoreState { logs, literals, .. } = &mut *self.state;
+        let StoreState { logs, literals, span_start, .. } = &mut *self.state;
         let location = logs[RECORD_LOG].get_end();
         let buffer = &mut logs[RECORD_LOG].buffer;
         let start = buffer.len();
@@ -83,6 +83,7 @@ impl StoreWriter<'_> {
         let mut encoder = RecordEncoder {
             literals,
             buffer_location,
+            span_start: *span_start,
             reference_checksum: 0,
             template,
             plain_start: start + RECORD_HEADER_BYTES,
@@ -91,14 +92,7 @@ impl StoreWriter<'_> {
         buffer.extend_from_slice(&[0; RECORD_HEADER_BYTES]);
         encode(&mut encoder, buffer);
         encoder.push_operation(Operation::END, 0, buffer);
-
-        let record = &mut buffer[start..];
-        let payload_length = u32::try_from(record.len() - RECORD_HEADER_BYTES)
-            .expect("protocol limits keep a record below 4 GiB");
-        record[4..8].copy_from_slice(&payload_length.to_le_bytes());
-        record[8..12].copy_from_slice(&encoder.reference_checksum.to_le_bytes());
-        let checksum = compute_checksum(location, &record[4..]);
-        record[..4].copy_from_slice(&checksum.to_le_bytes());
+        complete_record_header(&mut buffer[start..], location, encoder.reference_checksum);
         location
     }
 
@@ -120,6 +114,17 @@ impl StoreWriter<'_> {
     pub fn insert_key(&mut self, key: IndexKey, location: u64) {
         self.state.memtable.insert(key.0, location);
     }
+}
+
+/// Fills the first [`RECORD_HEADER_BYTES`] of `record`, which is stored at `location`.
+#[inline]
+pub(crate) fn complete_record_header(record: &mut [u8], location: u64, reference_checksum: u32) {
+    let payload_length = u32::try_from(record.len() - RECORD_HEADER_BYTES)
+        .expect("protocol limits keep a record below 4 GiB");
+    record[4..8].copy_from_slice(&payload_length.to_le_bytes());
+    record[8..12].copy_from_slice(&reference_checksum.to_le_bytes());
+    let checksum = compute_checksum(location, &record[4..]);
+    record[..4].copy_from_slice(&checksum.to_le_bytes());
 }
 
 /// Loads the part of `buffer` that the record after the next one will fill with many small stores.

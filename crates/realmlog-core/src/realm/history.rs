@@ -35,6 +35,12 @@ pub trait History {
 
     /// Returns whether the event is in the log. It can only be in a commit after `basis_number`.
     fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending>;
+
+    /// Returns the oldest basis that a station accepts for a commit that it builds, which can be
+    /// later than rule V6 requires. It is zero for commits that others have built.
+    fn get_min_basis(&self) -> u64 {
+        0
+    }
 }
 
 impl RealmState {
@@ -64,6 +70,12 @@ impl RealmState {
         let Candidate { event, facts, cursor, timestamp } = candidate;
         let is_genesis = matches!(event.action, Action::RealmCreate(_));
         if !is_genesis {
+            let (number, min_number) = (event.basis.commit_number, history.get_min_basis());
+            require!(
+                number >= min_number,
+                StaleBasis,
+                "basis commit {number} is before {min_number}, the last one that the station has archived"
+            );
             check_basis(&event.basis, self.get_head(), cursor.entry_index, timestamp, |number| {
                 history.get_commit_summary(number).map_err(CheckError::from)
             })?;

@@ -1,6 +1,8 @@
 //! Pages of the entries of one message.
 
-use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId};
+use std::collections::BTreeSet;
+
+use realmlog_protocol::{Action, CircleId, Cursor, Event, MessageReference, RealmId};
 use realmlog_store::StoreError;
 
 use super::entries::{PageBuilder, SearchPage, SearchRange};
@@ -9,6 +11,7 @@ use crate::error::Result;
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::realm_reader::RealmReader;
+use crate::remote::RemoteKey;
 
 impl Ledger {
     /// Returns the first entries of `range` that are the post, an edit or the first redaction of
@@ -30,13 +33,15 @@ impl Ledger {
         let keys = [Key::Event(&message.post), Key::Edit(&message_id), Key::Redaction(&message_id)];
         self.search_log(realm, range.positions.end, |reader| {
             let mut builder = PageBuilder::new(range);
-            for location in range.order_items(reader.list_key_locations(&keys)?.into_iter()) {
-                let Some(chunk) = reader.read_chunk_record(location)? else { continue };
-                if chunk.header.get_cursor(0) >= range.positions.end
-                    || chunk.header.get_cursor(MAX_CHUNK_ENTRIES) <= range.positions.start
-                {
+            let remote_keys = [RemoteKey::Event(message.post), RemoteKey::Message(message_id)];
+            for start in range.order_items(reader.list_key_chunks(&keys, &remote_keys)?.into_iter())
+            {
+                let end =
+                    Cursor { entry_index: start.entry_index + MAX_CHUNK_ENTRIES as u32, ..start };
+                if start >= range.positions.end || end <= range.positions.start {
                     continue;
                 }
+                let chunk = reader.seek_chunk(start, start.commit_number)?;
                 let entries = Vec::from_iter(reader.decode_chunk(&chunk)?.into_located_entries());
                 for entry in range.order_items(entries.into_iter()) {
                     if range.positions.contains(&entry.position)
@@ -53,18 +58,34 @@ impl Ledger {
 }
 
 impl RealmReader<'_> {
-    /// Lists the locations that may be indexed under one of `keys`, in log order.
-    fn list_key_locations(&self, keys: &[Key]) -> Result<Vec<u64>, StoreError> {
-        let mut locations = Vec::new();
+    /// Lists the first positions of the chunks that may match a local or a remote key.
+    fn list_key_chunks(
+        &mut self,
+        keys: &[Key],
+        remote_keys: &[RemoteKey],
+    ) -> Result<BTreeSet<Cursor>, StoreError> {
+        let (content, mut starts) = (self.content, BTreeSet::new());
         for key in keys {
-            let key = self.content.hash_key(*key);
-            self.content.store.find_by_key(key, self.view.start_location, |location| {
-                locations.push(location);
-                Ok(None::<()>)
-            })?;
+            content.store.find_by_key(
+                content.hash_key(*key),
+                self.view.start_location,
+                |location| {
+                    starts.extend(
+                        self.read_chunk_record(location)?.map(|chunk| chunk.header.get_cursor(0)),
+                    );
+                    Ok(None::<()>)
+                },
+            )?;
         }
-        locations.sort_unstable();
-        locations.dedup();
-        Ok(locations)
+        for key in remote_keys {
+            for &number in self.find_remote_commits(*key)?.iter() {
+                let mut current = Some(self.read_first_chunk(number, number)?);
+                while let Some(chunk) = current {
+                    starts.insert(chunk.header.get_cursor(0));
+                    current = self.read_next_chunk(&chunk)?;
+                }
+            }
+        }
+        Ok(starts)
     }
 }

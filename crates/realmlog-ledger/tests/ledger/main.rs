@@ -8,5 +8,6 @@ mod fixture;
 mod groups;
 mod missing_bodies;
 mod reads;
+mod remote;
 mod revocations;
 mod search;

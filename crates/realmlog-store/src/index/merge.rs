@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{IndexEntry, Run, RunDescriptor};
@@ -27,7 +28,17 @@ impl Store {
             entry_count: inputs.iter().map(|run| run.descriptor.entry_count).sum(),
             location_end: inputs.iter().map(|run| run.descriptor.location_end).max().unwrap_or(0),
         };
-        let merged = match Run::create(&self.directory, descriptor, merge_entries(inputs)?) {
+        self.replace_runs(first_index..runs.len(), descriptor, merge_entries(inputs)?)
+    }
+
+    /// Replaces the runs in `input_range` by one of `entries`. The caller holds the merge lock.
+    pub(super) fn replace_runs(
+        &self,
+        input_range: Range<usize>,
+        descriptor: RunDescriptor,
+        entries: impl Iterator<Item = Result<IndexEntry>>,
+    ) -> Result<()> {
+        let merged = match Run::create(&self.directory, descriptor, entries) {
             Ok(run) => Arc::new(run),
             Err(error) => {
                 self.directory.remove_file(&descriptor.get_file_name())?;
@@ -36,7 +47,6 @@ impl Store {
         };
 
         // Checkpoints only append runs, so the inputs still have the same indexes.
-        let input_range = first_index..runs.len();
         let mut manifest = self.manifest.lock();
         let mut next_manifest = manifest.clone();
         next_manifest.runs.splice(input_range.clone(), [descriptor]);

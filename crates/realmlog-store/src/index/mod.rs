@@ -9,6 +9,7 @@ mod key;
 mod lookup;
 mod memtable;
 mod merge;
+mod purge;
 mod run;
 
 pub use key::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};

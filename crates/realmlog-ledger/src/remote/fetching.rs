@@ -1,0 +1,260 @@
+//! Calls a [`RemoteHistory`] without blocking threads that must not wait, and caches its results.
+
+use std::any::Any;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use realmlog_core::EvidenceCache;
+use realmlog_protocol::RealmId;
+use realmlog_store::{Result, StoreError};
+
+use super::{RemoteCommit, RemoteHistory, RemoteKey};
+use crate::bodies::BodyStatus;
+use crate::history_reads::HistoryRequest;
+
+const MAX_CONCURRENT_FETCHES: usize = 16;
+const MAX_CACHED_BYTES: usize = 32 << 20;
+/// With the smallest size of a result, this bounds the length of the cache's linear searches.
+const MIN_RESULT_BYTES: usize = 8 << 10;
+/// Bounds how long a body that its source has erased is served from memory.
+const MAX_CACHE_AGE: Duration = Duration::from_secs(30);
+
+thread_local! {
+    static MAY_WAIT: Cell<bool> = const { Cell::new(false) };
+    static PERMIT: RefCell<Option<Box<dyn Any>>> = const { RefCell::new(None) };
+}
+
+/// Runs `read`, in which ledger reads wait for released commits. Elsewhere they start the fetch and
+/// fail at once with a retryable error. `permit` is dropped before the first wait, so that a slow
+/// source cannot occupy a bounded pool.
+pub fn allow_remote_wait<T>(permit: impl Any, read: impl FnOnce() -> T) -> T {
+    let (_scope, outer_permit) = (WaitScope::enter(true), PERMIT.replace(Some(Box::new(permit))));
+    let value = read();
+    PERMIT.set(outer_permit);
+    value
+}
+
+/// Suspends [`allow_remote_wait`] until the result is dropped, for a caller that locks a realm.
+pub(crate) fn forbid_remote_wait() -> WaitScope {
+    WaitScope::enter(false)
+}
+
+/// Restores the previous permission when dropped.
+pub(crate) struct WaitScope(bool);
+
+impl WaitScope {
+    fn enter(may_wait: bool) -> Self {
+        Self(MAY_WAIT.replace(may_wait))
+    }
+}
+
+impl Drop for WaitScope {
+    fn drop(&mut self) {
+        MAY_WAIT.set(self.0);
+    }
+}
+
+/// Consecutive commits of one realm.
+pub(crate) struct RemoteBlock {
+    numbers: Range<u64>,
+    commits: Vec<RemoteCommit>,
+}
+
+impl RemoteBlock {
+    pub fn get_commit(&self, number: u64) -> Option<&RemoteCommit> {
+        self.commits.get(number.checked_sub(self.numbers.start)? as usize)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Query {
+    Commit(u64),
+    /// With the length of the remote prefix, on which the result depends.
+    Key(RemoteKey, u64),
+}
+
+#[derive(Clone)]
+enum Answer {
+    Block(Arc<RemoteBlock>),
+    Numbers(Arc<[u64]>),
+}
+
+struct CachedAnswer {
+    realm: RealmId,
+    query: Query,
+    answer: Answer,
+    byte_count: usize,
+    fetch_time: Instant,
+}
+
+#[derive(Default)]
+struct FetchState {
+    /// Oldest first.
+    answers: VecDeque<CachedAnswer>,
+    byte_count: usize,
+    running: Vec<(RealmId, Query)>,
+    /// The error of the last fetch, if it failed.
+    last_error: Option<String>,
+}
+
+pub(crate) struct RemoteReads {
+    pub source: OnceLock<Arc<dyn RemoteHistory>>,
+    pub evidence_cache: Arc<EvidenceCache>,
+    state: Mutex<FetchState>,
+}
+
+impl RemoteReads {
+    pub fn new(evidence_cache: Arc<EvidenceCache>) -> Arc<Self> {
+        Arc::new(Self { source: OnceLock::new(), evidence_cache, state: Mutex::default() })
+    }
+
+    /// Returns a block that has commit `number`.
+    pub fn fetch_block(self: &Arc<Self>, realm: RealmId, number: u64) -> Result<Arc<RemoteBlock>> {
+        match self.fetch_answer(realm, Query::Commit(number))? {
+            Answer::Block(block) => Ok(block),
+            Answer::Numbers(_) => unreachable!("a commit query has a block as its answer"),
+        }
+    }
+
+    /// Returns the commits before `commit_count` that may match `key`, in order.
+    pub fn find_commits(
+        self: &Arc<Self>,
+        realm: RealmId,
+        key: RemoteKey,
+        commit_count: u64,
+    ) -> Result<Arc<[u64]>> {
+        match self.fetch_answer(realm, Query::Key(key, commit_count))? {
+            Answer::Numbers(numbers) => Ok(numbers),
+            Answer::Block(_) => unreachable!("a key query has numbers as its answer"),
+        }
+    }
+
+    pub fn forget_realm(&self, realm: &RealmId) {
+        let mut state = self.state.lock();
+        state.answers.retain(|cached| cached.realm != *realm);
+        state.byte_count = state.answers.iter().map(|cached| cached.byte_count).sum();
+    }
+
+    pub fn evict_answers(&self) {
+        self.state.lock().evict_answers();
+    }
+
+    fn fetch_answer(self: &Arc<Self>, realm: RealmId, query: Query) -> Result<Answer> {
+        let mut state = self.state.lock();
+        if let Some(answer) = state.find_answer(realm, query) {
+            return Ok(answer);
+        }
+        let may_wait = MAY_WAIT.get();
+        let is_started = state.running.len() < MAX_CONCURRENT_FETCHES
+            && (may_wait || !state.running.contains(&(realm, query)));
+        let reason = state.last_error.clone().unwrap_or_else(|| "it is being fetched".to_owned());
+        if is_started {
+            state.running.push((realm, query));
+            drop(state);
+            if may_wait {
+                drop(PERMIT.take());
+                return self.run_query(realm, query).map_err(StoreError::RemoteUnavailable);
+            }
+            self.start_fetch(realm, query);
+        }
+        Err(StoreError::RemoteUnavailable(reason))
+    }
+
+    /// Also fetches the first commit that a key matches, which the caller's retry will read.
+    fn start_fetch(self: &Arc<Self>, realm: RealmId, query: Query) {
+        let reads = Arc::clone(self);
+        let fetch = move || {
+            if let Ok(Answer::Numbers(numbers)) = reads.run_query(realm, query)
+                && let Some(&number) = numbers.first()
+            {
+                drop(allow_remote_wait((), || reads.fetch_block(realm, number)));
+            }
+        };
+        if let Err(error) = std::thread::Builder::new().name("remote-fetch".into()).spawn(fetch) {
+            self.state.lock().finish_query(realm, query, &Err(error.to_string()));
+        }
+    }
+
+    fn run_query(&self, realm: RealmId, query: Query) -> Result<Answer, String> {
+        let result = self.call_source(realm, query);
+        self.state.lock().finish_query(realm, query, &result);
+        result
+    }
+
+    fn call_source(&self, realm: RealmId, query: Query) -> Result<Answer, String> {
+        let source = self.source.get().ok_or("this node has no source for it")?;
+        match query {
+            Query::Commit(number) => {
+                let commits = source.read_commits(&realm, number)?;
+                let first_number = commits.first().map_or(0, |commit| commit.number);
+                let numbers = first_number..first_number + commits.len() as u64;
+                if !numbers.contains(&number) {
+                    return Err(format!("the source returned commits {numbers:?} for {number}"));
+                }
+                Ok(Answer::Block(Arc::new(RemoteBlock { numbers, commits })))
+            }
+            Query::Key(key, commit_count) => {
+                let mut numbers = source.find_commits(&realm, key)?;
+                numbers.retain(|number| *number < commit_count);
+                numbers.sort_unstable();
+                numbers.dedup();
+                Ok(Answer::Numbers(numbers.into()))
+            }
+        }
+    }
+}
+
+impl FetchState {
+    fn find_answer(&mut self, realm: RealmId, query: Query) -> Option<Answer> {
+        self.evict_answers();
+        let is_match = |cached: &&CachedAnswer| match (&cached.answer, query) {
+            _ if cached.realm != realm => false,
+            (Answer::Block(block), Query::Commit(number)) => block.numbers.contains(&number),
+            _ => cached.query == query,
+        };
+        self.answers.iter().rfind(is_match).map(|cached| cached.answer.clone())
+    }
+
+    fn finish_query(&mut self, realm: RealmId, query: Query, result: &Result<Answer, String>) {
+        if let Some(index) = self.running.iter().position(|other| *other == (realm, query)) {
+            self.running.swap_remove(index);
+        }
+        self.last_error = result.as_ref().err().cloned();
+        if let Ok(answer) = result {
+            let (byte_count, answer) = (answer.count_bytes().max(MIN_RESULT_BYTES), answer.clone());
+            self.byte_count += byte_count;
+            let fetch_time = Instant::now();
+            self.answers.push_back(CachedAnswer { realm, query, answer, byte_count, fetch_time });
+            self.evict_answers();
+        }
+    }
+
+    /// Keeps the newest answer at any size, so that a retry finds it.
+    fn evict_answers(&mut self) {
+        while let Some(oldest) = self.answers.front()
+            && (oldest.fetch_time.elapsed() > MAX_CACHE_AGE
+                || (self.byte_count > MAX_CACHED_BYTES && self.answers.len() > 1))
+        {
+            self.byte_count -= oldest.byte_count;
+            self.answers.pop_front();
+        }
+    }
+}
+
+impl Answer {
+    fn count_bytes(&self) -> usize {
+        let count_entry_bytes = |(_, body): &(_, BodyStatus)| {
+            HistoryRequest::estimate_entry_bytes(body.get_present().map_or(0, |b| b.content.len()))
+        };
+        match self {
+            Self::Block(block) => {
+                block.commits.iter().flat_map(|commit| &commit.entries).map(count_entry_bytes).sum()
+            }
+            Self::Numbers(numbers) => size_of_val(&**numbers),
+        }
+    }
+}

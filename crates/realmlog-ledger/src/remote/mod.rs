@@ -1,0 +1,96 @@
+//! History that a ledger may release, because another place has it: an archive, or other members.
+//!
+//! Each realm has a remote prefix. Reads of its commits use the local copy while there is one.
+
+mod fetching;
+mod prefix;
+mod reading;
+mod release;
+
+use std::sync::Arc;
+
+pub use fetching::allow_remote_wait;
+pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
+use realmlog_core::CommitSummary;
+use realmlog_protocol::{Action, CommitCertificate, Entry, EventId, Hash, MessageId, RealmId};
+pub(crate) use release::ReleaseProgress;
+
+use crate::bodies::BodyStatus;
+use crate::ledger::Ledger;
+
+/// A commit that its source has verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RemoteCommit {
+    /// The commit's number.
+    pub number: u64,
+    /// Its time, state digest and event count.
+    pub summary: CommitSummary,
+    /// The hash of the commit before it, or zero.
+    pub previous_hash: Hash,
+    /// In the first commit after a transfer, the former station's certificate.
+    pub handoff: Option<Box<CommitCertificate>>,
+    /// Its certificate, if the source has one.
+    pub certificate: Option<Box<CommitCertificate>>,
+    /// At least one entry, each with its body. The ledger hides those that it knows to be redacted.
+    pub entries: Vec<(Entry, BodyStatus)>,
+}
+
+impl RemoteCommit {
+    /// Yields the keys by which this commit of `realm` must be found.
+    pub fn list_keys(&self, realm: RealmId) -> impl Iterator<Item = RemoteKey> {
+        self.entries.iter().flat_map(move |(Entry { event, .. }, _)| {
+            let message_key = match &event.action {
+                Action::MessageEdit(message) | Action::MessageRedact(message) => {
+                    Some(RemoteKey::Message(message.compute_message_id(realm, event.circle)))
+                }
+                _ => None,
+            };
+            [RemoteKey::Event(event.compute_id())].into_iter().chain(message_key)
+        })
+    }
+}
+
+/// What remote commits can be found by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RemoteKey {
+    /// The commit that holds this event.
+    Event(EventId),
+    /// The commits that hold edits or redactions of this message.
+    Message(MessageId),
+}
+
+/// When a mirror releases the commits of a realm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReleasePolicy {
+    /// Never.
+    Keep,
+    /// Oldest first, while the disk budget is short.
+    ReleaseWhenShort,
+}
+
+/// The source of a ledger's released commits. Its methods block, with their own timeouts, and an
+/// error is the description that a client sees.
+pub trait RemoteHistory: Send + Sync {
+    /// Returns consecutive commits of `realm` that include `number`.
+    fn read_commits(&self, realm: &RealmId, number: u64) -> Result<Vec<RemoteCommit>, String>;
+
+    /// Returns the numbers of all commits in the remote prefix that match `key`, and maybe others.
+    fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String>;
+
+    /// Returns the policy of a mirror for `realm`. It must not block.
+    fn get_policy(&self, _realm: &RealmId) -> ReleasePolicy {
+        ReleasePolicy::ReleaseWhenShort
+    }
+}
+
+impl Ledger {
+    /// Sets the source of released commits, once. Without one, the ledger releases nothing.
+    pub fn set_remote_history(&self, source: Arc<dyn RemoteHistory>) {
+        self.shared.lock_content().remote.source.get_or_init(|| source);
+    }
+
+    /// Removes the fetched commits of `realm` from memory.
+    pub fn forget_remote_commits(&self, realm: &RealmId) {
+        self.shared.lock_content().remote.forget_realm(realm);
+    }
+}

@@ -1,0 +1,162 @@
+//! Presents remote commits as the chunks that a [`RealmReader`] would have read locally.
+
+use std::sync::Arc;
+
+use realmlog_protocol::{Cursor, EventId, RealmId};
+use realmlog_store::{Result, StoreError};
+
+use super::{RemoteBlock, RemoteCommit, RemoteKey};
+use crate::bodies::BodyStatus;
+use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES};
+use crate::ledger::Ledger;
+use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, RealmReader};
+
+/// The location of every remote chunk. No record has it.
+const REMOTE_LOCATION: u64 = u64::MAX;
+
+impl Ledger {
+    /// Passes the commits of `realm` from `first_number` on to `visit`, in the form that a
+    /// [`super::RemoteHistory`] must return, until it returns `false` or the log ends.
+    pub fn visit_commits(
+        &self,
+        realm: &RealmId,
+        first_number: u64,
+        mut visit: impl FnMut(RemoteCommit) -> bool,
+    ) -> crate::Result<()> {
+        let result = self.read_log(realm, first_number, |reader| {
+            for number in first_number..=reader.view.head.number {
+                if !visit(reader.read_whole_commit(number)?) {
+                    break;
+                }
+            }
+            Ok(Some(()))
+        });
+        result.map(drop)
+    }
+}
+
+impl RealmReader<'_> {
+    /// Returns the chunk that starts at `position`, of a commit that is not stored locally.
+    pub fn read_remote_chunk(&mut self, position: Cursor) -> Result<ChunkRecord> {
+        let Cursor { commit_number, entry_index: first_entry_index } = position;
+        let block = self.fetch_block(commit_number)?;
+        let commit = get_commit(&block, commit_number);
+        let header = ChunkHeader {
+            realm_start: self.view.start_location,
+            commit_number,
+            summary: commit.summary,
+            first_entry_index,
+            has_continuation: first_entry_index as usize + MAX_CHUNK_ENTRIES < commit.entries.len(),
+        };
+        Ok(ChunkRecord { header, source: ChunkSource::Remote(block) })
+    }
+
+    pub fn decode_remote_chunk(&mut self, header: ChunkHeader) -> Result<Chunk> {
+        let block = self.fetch_block(header.commit_number)?;
+        let commit = get_commit(&block, header.commit_number);
+        let links = (header.first_entry_index == 0).then(|| CommitLinks {
+            predecessor: if commit.number == 0 {
+                self.view.head.realm.0
+            } else {
+                commit.previous_hash
+            },
+            handoff: commit.handoff.as_deref().cloned(),
+            certificate: commit.certificate.as_deref().cloned(),
+        });
+        let entries = commit.entries.iter().skip(header.first_entry_index as usize);
+        let entries = entries.take(MAX_CHUNK_ENTRIES).map(|(entry, _)| ChunkEntry {
+            entry: entry.clone(),
+            body: None,
+            author_fingerprint: 0,
+        });
+        Ok(Chunk { location: REMOTE_LOCATION, header, links, entries: entries.collect() })
+    }
+
+    /// Returns the source's version of the body at `position`, whether or not it is redacted.
+    pub fn read_remote_body(&mut self, position: Cursor) -> Result<BodyStatus> {
+        let block = self.fetch_block(position.commit_number)?;
+        let entry =
+            get_commit(&block, position.commit_number).entries.get(position.entry_index as usize);
+        Ok(entry.map_or(BodyStatus::Unavailable, |(_, body)| body.clone()))
+    }
+
+    /// Lists the released commits that may match `key`, in order.
+    pub fn find_remote_commits(&mut self, key: RemoteKey) -> Result<Arc<[u64]>> {
+        match self.count_released_commits() {
+            count @ 1.. if self.may_fetch => {
+                self.content.remote.find_commits(self.view.head.realm, key, count)
+            }
+            _ => Ok(Arc::default()),
+        }
+    }
+
+    /// Returns the first entry of the commits `numbers` whose event is `id`.
+    pub fn find_event_in(
+        &mut self,
+        numbers: impl Iterator<Item = u64>,
+        id: &EventId,
+    ) -> Result<Option<LocatedEntry>> {
+        for number in numbers {
+            let mut current = Some(self.read_first_chunk(number, number)?);
+            while let Some(chunk) = current {
+                let mut entries = self.decode_chunk(&chunk)?.into_located_entries();
+                if let Some(entry) =
+                    entries.find(|entry| entry.stored.entry.event.compute_id() == *id)
+                {
+                    return Ok(Some(entry));
+                }
+                current = self.read_next_chunk(&chunk)?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the block that was fetched last has commit `number`.
+    pub fn has_fetched_commit(&self, number: u64) -> bool {
+        self.remote_block.as_ref().is_some_and(|block| block.get_commit(number).is_some())
+    }
+
+    fn fetch_block(&mut self, number: u64) -> Result<Arc<RemoteBlock>> {
+        if !self.has_fetched_commit(number) {
+            self.count_released_commits();
+            if !self.may_fetch || number >= self.view.remote_commit_count {
+                return Err(StoreError::NotLocal);
+            }
+            self.remote_block =
+                Some(self.content.remote.fetch_block(self.view.head.realm, number)?);
+        }
+        self.remote_block.clone().ok_or(StoreError::NotLocal)
+    }
+
+    fn read_whole_commit(&mut self, number: u64) -> Result<RemoteCommit> {
+        let first = self.read_first_chunk(number, self.view.head.number)?;
+        let mut commit = RemoteCommit {
+            number,
+            summary: first.header.summary,
+            previous_hash: Default::default(),
+            handoff: None,
+            certificate: None,
+            entries: Vec::new(),
+        };
+        let mut current = Some(first);
+        while let Some(record) = current {
+            let mut chunk = self.decode_chunk(&record)?;
+            if let Some(CommitLinks { predecessor, handoff, certificate }) = chunk.links.take() {
+                commit.previous_hash = if number == 0 { Default::default() } else { predecessor };
+                commit.handoff = handoff.map(Box::new);
+                commit.certificate =
+                    self.find_late_certificate(number)?.or(certificate).map(Box::new);
+            }
+            for entry in chunk.into_located_entries() {
+                let body = self.read_body_status(&entry)?;
+                commit.entries.push((entry.stored.entry, body));
+            }
+            current = self.read_next_chunk(&record)?;
+        }
+        Ok(commit)
+    }
+}
+
+fn get_commit(block: &RemoteBlock, number: u64) -> &RemoteCommit {
+    block.get_commit(number).expect("a fetched block has the commit that it was fetched for")
+}

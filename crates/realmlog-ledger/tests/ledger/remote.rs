@@ -1,0 +1,269 @@
+//! Releasing history, and reading it from a remote source.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_ledger::*;
+use realmlog_protocol::*;
+
+use crate::fixture::{Fixture, TestLedger, wait_until};
+
+/// Holds the commits of one realm as they were when they were copied. It erases nothing.
+#[derive(Default)]
+struct MemorySource {
+    commits: Mutex<Vec<RemoteCommit>>,
+    is_down: AtomicBool,
+    is_kept: AtomicBool,
+    call_count: AtomicUsize,
+}
+
+impl MemorySource {
+    fn copy_commits(&self, ledger: &Ledger, realm: &RealmId) -> u64 {
+        let mut commits = self.commits.lock();
+        let first_number = commits.len() as u64;
+        let copy_commit = |commit| {
+            commits.push(commit);
+            true
+        };
+        ledger.visit_commits(realm, first_number, copy_commit).unwrap();
+        commits.len() as u64
+    }
+
+    fn begin_call(&self) -> Result<(), String> {
+        self.call_count.fetch_add(1, Ordering::Relaxed);
+        if self.is_down.load(Ordering::Relaxed) { Err("the source is down".into()) } else { Ok(()) }
+    }
+}
+
+impl RemoteHistory for MemorySource {
+    fn read_commits(&self, _: &RealmId, number: u64) -> Result<Vec<RemoteCommit>, String> {
+        self.begin_call()?;
+        Ok(self.commits.lock().chunks(7).nth(number as usize / 7).unwrap().to_vec())
+    }
+
+    fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String> {
+        self.begin_call()?;
+        let commits = self.commits.lock();
+        let is_match = |commit: &&RemoteCommit| commit.list_keys(*realm).any(|other| other == key);
+        Ok(commits.iter().filter(is_match).map(|commit| commit.number).collect())
+    }
+
+    fn get_policy(&self, _: &RealmId) -> ReleasePolicy {
+        match self.is_kept.load(Ordering::Relaxed) {
+            true => ReleasePolicy::Keep,
+            false => ReleasePolicy::ReleaseWhenShort,
+        }
+    }
+}
+
+fn configure_release(options: &mut LedgerOptions) {
+    options.span_bytes = 1;
+    options.min_local_history = Duration::ZERO;
+    options.maintenance_interval = Duration::from_millis(10);
+}
+
+/// Reopens `ledger` at a new checkpoint, with `source` and an exceeded budget.
+fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
+    ledger.write_checkpoint("");
+    configure_release(&mut ledger.options);
+    ledger.reopen().unwrap();
+    ledger.set_remote_history(source.clone());
+    ledger.disk.get_budget().set_usage(u64::MAX, 1);
+}
+
+fn wait_for_release(ledger: &TestLedger) {
+    wait_until("only packs are left", || {
+        ledger.write_checkpoint("");
+        ledger.list_files(".records").len() == ledger.list_files(".pack.records").len()
+    });
+}
+
+/// Moves the whole log of the governed ledger to `source`.
+fn release_governed(fixture: &mut Fixture, source: &Arc<MemorySource>) {
+    let realm = fixture.realm.id;
+    let commit_count = source.copy_commits(&fixture.governed, &realm);
+    fixture.governed.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count));
+    reopen_over_budget(&mut fixture.governed, source);
+    wait_for_release(&fixture.governed);
+}
+
+fn sum_file_lengths(ledger: &TestLedger, suffix: &str) -> u64 {
+    ledger.list_files(suffix).iter().map(|path| path.metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn every_kind_of_read_gives_the_same_answer_after_a_release() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let realm = fixture.realm.id;
+    fixture.commit_posts(300, 1);
+    fixture.commit_posts(3, 40);
+    let last_number = fixture.governed.get_head(&realm).unwrap().number;
+    let read_all = |ledger: &TestLedger| {
+        let request = HistoryRequest {
+            first_number: 0,
+            last_number,
+            max_bytes: 1 << 30,
+            include_bodies: true,
+        };
+        let page = ledger.read_history_page(&realm, &request).unwrap().unwrap();
+        let proofs =
+            [0, 100, 290].map(|number| ledger.prove_commit(&realm, number, last_number).unwrap());
+        (page.run, page.bodies, proofs)
+    };
+    let expected = read_all(&fixture.governed);
+    fixture.governed.write_checkpoint("");
+    let index_bytes = sum_file_lengths(&fixture.governed, ".index");
+
+    for _ in 0..3 {
+        release_governed(&mut fixture, &source);
+        fixture.commit_posts(5, 2);
+        allow_remote_wait((), || {
+            fixture.assert_all_entries(&fixture.governed);
+            assert!(read_all(&fixture.governed) == expected);
+        });
+    }
+
+    assert!(!fixture.governed.has_text_on_disk("post 17"));
+    assert!(sum_file_lengths(&fixture.governed, ".index") < index_bytes / 4);
+    assert!(fixture.governed.list_files(".pack.records").len() < 3, "small packs are merged");
+    fixture.governed.scrub_files(drop).unwrap();
+}
+
+#[test]
+fn commits_and_circle_secrets_need_no_source_and_other_reads_fail_until_it_answers() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let (realm, owner) = (fixture.realm.id, fixture.owner.clone());
+    let stale_event = fixture.build_entry(&owner, Action::MessagePost, "stale");
+    let post = fixture.commit_action(Action::MessagePost, "old post");
+    let idle_events = [0, 1].map(|_| fixture.build_entry(&owner, Action::MessagePost, "idle"));
+    release_governed(&mut fixture, &source);
+    source.is_down.store(true, Ordering::Relaxed);
+
+    for event in &idle_events {
+        assert_eq!(fixture.commit_entries(vec![event.clone()]), [None]);
+    }
+    assert_eq!(
+        fixture.commit_entries(vec![idle_events[0].clone()]),
+        [Some(ErrorCode::DuplicateEvent)]
+    );
+    let verifier = Verifier::new(&fixture.cache, SignaturePolicy::Trusted);
+    let entry = verifier.verify_entries(vec![stale_event.0]).remove(0).unwrap();
+    let outcome = fixture.governed.write_batch(|batch| {
+        batch.build_commit(
+            &realm,
+            &fixture.station.id,
+            fixture.realm.time,
+            None,
+            vec![(entry, None)],
+        )
+    });
+    assert_eq!(outcome.verdicts[0].as_ref().unwrap_err().code, ErrorCode::StaleBasis);
+    let genesis = &fixture.expected_entries[0];
+    assert_eq!(
+        fixture.governed.read_event(&realm, &genesis.event_id).unwrap().as_ref(),
+        Some(genesis)
+    );
+    assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
+
+    let find_post = || fixture.governed.find_event_after(&realm, &post.event_id, 0);
+    wait_until("the source's error is reported", || {
+        let error = find_post().unwrap_err();
+        assert!(!error.is_corruption());
+        error.to_string().contains("the source is down")
+    });
+    source.is_down.store(false, Ordering::Relaxed);
+    wait_until("a retry succeeds", || find_post().is_ok());
+    assert_eq!(find_post().unwrap(), Some(post.position));
+}
+
+#[test]
+fn redactions_cover_released_posts_and_later_edits_after_they_are_released_themselves() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let posts = ["redacted", "kept"].map(|text| fixture.commit_action(Action::MessagePost, text));
+    let message =
+        MessageReference { author: fixture.owner.get_identity(), post: posts[0].event_id };
+    let edit = fixture.commit_action(Action::MessageEdit(message), "first edit");
+    release_governed(&mut fixture, &source);
+
+    let redaction = fixture.commit_action(Action::MessageRedact(message), "");
+    let guest = fixture.guest.clone();
+    let misdirected = MessageReference { author: guest.get_identity(), post: posts[1].event_id };
+    fixture.commit_action_as(guest, Action::MessageRedact(misdirected), "");
+    for _ in 0..2 {
+        let later_edit = fixture.commit_action(Action::MessageEdit(message), "later edit");
+        allow_remote_wait((), || {
+            for event in [&posts[0], &edit, &later_edit] {
+                assert_eq!(fixture.governed.read_body(event), BodyStatus::Redacted);
+            }
+            assert_eq!(fixture.governed.read_body(&posts[1]), posts[1].body);
+        });
+        release_governed(&mut fixture, &source);
+    }
+
+    let range = SearchRange {
+        positions: Cursor::default()..Cursor { entry_index: 1, ..redaction.position },
+        is_descending: false,
+        max_entries: 10,
+        max_bytes: 1 << 20,
+        deadline: Instant::now(),
+    };
+    let (realm, circle) = (fixture.realm.id, fixture.realm.get_root_circle());
+    let page = allow_remote_wait((), || {
+        fixture.governed.find_message_entries(&realm, &range, circle, &message)
+    });
+    let found_ids = Vec::from_iter(page.unwrap().entries.iter().map(|entry| entry.event_id));
+    assert_eq!(found_ids, [posts[0].event_id, edit.event_id, redaction.event_id]);
+}
+
+#[test]
+fn mirror_releases_by_itself_and_keeps_a_chosen_realm_whole_and_erasable() {
+    for is_kept in [false, true] {
+        let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+        source.is_kept.store(is_kept, Ordering::Relaxed);
+        let mut mirror = fixture.create_mirror(|_| {});
+        let post = fixture.commit_action(Action::MessagePost, "confidential");
+        for _ in 0..2 {
+            fixture.commit_posts(30, 3);
+            fixture.synchronize(&mirror, true);
+            source.copy_commits(&fixture.governed, &fixture.realm.id);
+            reopen_over_budget(&mut mirror, &source);
+            wait_for_release(&mirror);
+        }
+
+        allow_remote_wait((), || fixture.assert_all_entries(&mirror));
+        assert_eq!(source.call_count.load(Ordering::Relaxed) == 0, is_kept);
+        assert_eq!(mirror.has_text_on_disk("confidential"), is_kept);
+
+        let message =
+            MessageReference { author: fixture.owner.get_identity(), post: post.event_id };
+        fixture.commit_action(Action::MessageRedact(message), "");
+        fixture.synchronize(&mirror, true);
+        wait_until("the post is erased", || !mirror.has_text_on_disk("confidential"));
+        assert_eq!(allow_remote_wait((), || mirror.read_body(&post)), BodyStatus::Redacted);
+        mirror.scrub_files(drop).unwrap();
+    }
+}
+
+#[test]
+fn power_loss_during_releases_loses_nothing() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let realm = fixture.realm.id;
+    for round in 0..30 {
+        fixture.commit_posts(4, 2);
+        let commit_count = source.copy_commits(&fixture.governed, &realm);
+        fixture.governed.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count));
+        reopen_over_budget(&mut fixture.governed, &source);
+        std::thread::sleep(Duration::from_millis(2));
+        fixture.governed.write_checkpoint("");
+        std::thread::sleep(Duration::from_micros(round * 400));
+        fixture.governed.disk.simulate_power_loss().unwrap();
+
+        fixture.governed.reopen().unwrap();
+        fixture.governed.set_remote_history(source.clone());
+        allow_remote_wait((), || fixture.assert_all_entries(&fixture.governed));
+    }
+    assert!(source.call_count.load(Ordering::Relaxed) > 0, "nothing was released");
+}

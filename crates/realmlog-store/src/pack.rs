@@ -1,0 +1,185 @@
+//! A pack: a segment that holds only some ranges of its locations.
+//!
+//! The file holds the ranges' bytes in order, then their table in checksummed blocks, and then the
+//! first location of each block with a checksum. Only that last part is kept in memory.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::disk::DiskFile;
+use crate::error::{Result, StoreError};
+use crate::files::{
+    RegionWriter, StoreDirectory, compute_checksum, format_file_name, read_required,
+};
+
+const RANGES_PER_BLOCK: u64 = 64;
+const RANGE_BYTES: u64 = 21;
+/// The length of a Borsh list and the checksum after it.
+const LIST_OVERHEAD_BYTES: u64 = 8;
+const FULL_BLOCK_BYTES: u64 = RANGES_PER_BLOCK * RANGE_BYTES + LIST_OVERHEAD_BYTES;
+
+/// What the bytes of a [`PackedRange`] are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RangeKind {
+    /// Whole records or bodies.
+    Items,
+    /// Parts of released records, to which other records refer.
+    Literals,
+    /// One record in place of a longer one. It occupies only its first location, so that literals
+    /// of the original keep theirs.
+    Substitute,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PackedRange {
+    pub location: u64,
+    pub offset: u64,
+    pub length: u32,
+    pub kind: RangeKind,
+}
+
+impl PackedRange {
+    pub fn get_locations(&self) -> Range<u64> {
+        let length = if self.kind == RangeKind::Substitute { 1 } else { self.length.into() };
+        self.location..self.location + length
+    }
+}
+
+/// Identifies a pack in a manifest.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PackDescriptor {
+    pub file_number: u64,
+    range_count: u64,
+    data_bytes: u64,
+}
+
+impl PackDescriptor {
+    pub fn format_name(file_number: u64, extension: &str) -> String {
+        format_file_name(file_number, &format!("pack.{extension}"))
+    }
+
+    pub fn get_file_length(&self) -> u64 {
+        self.get_table_end() + self.count_blocks() * 8 + LIST_OVERHEAD_BYTES
+    }
+
+    fn count_blocks(&self) -> u64 {
+        self.range_count.div_ceil(RANGES_PER_BLOCK)
+    }
+
+    fn get_table_end(&self) -> u64 {
+        self.data_bytes + self.range_count * RANGE_BYTES + self.count_blocks() * LIST_OVERHEAD_BYTES
+    }
+}
+
+pub(crate) struct Pack {
+    pub file: DiskFile,
+    descriptor: PackDescriptor,
+    block_starts: Vec<u64>,
+}
+
+impl Pack {
+    pub fn open(file: DiskFile, descriptor: PackDescriptor) -> Result<Self> {
+        let block_starts =
+            read_list(&file, descriptor.get_table_end()..descriptor.get_file_length())?;
+        Ok(Self { file, descriptor, block_starts })
+    }
+
+    /// Yields the ranges that end after `location`, in order.
+    pub fn list_ranges_from(&self, location: u64) -> impl Iterator<Item = Result<PackedRange>> {
+        let first_block = self.block_starts.partition_point(|start| *start <= location).max(1) - 1;
+        (first_block as u64..self.descriptor.count_blocks()).flat_map(move |block| {
+            let start = self.descriptor.data_bytes + block * FULL_BLOCK_BYTES;
+            let end = self.descriptor.get_table_end().min(start + FULL_BLOCK_BYTES);
+            let (ranges, error) = match read_list::<PackedRange>(&self.file, start..end) {
+                Ok(ranges) => (ranges, None),
+                Err(error) => (Vec::new(), Some(error)),
+            };
+            let ranges =
+                ranges.into_iter().filter(move |range| range.get_locations().end > location);
+            ranges.map(Ok).chain(error.map(Err))
+        })
+    }
+
+    /// Reads up to `max_length` bytes at `location`, to the end of their range at most.
+    pub fn read_bytes(&self, location: u64, max_length: usize) -> Result<(Vec<u8>, RangeKind)> {
+        let range = self.list_ranges_from(location).next().transpose()?;
+        let range = range.filter(|range| range.location <= location).ok_or(StoreError::NotLocal)?;
+        let skipped_bytes = location - range.location;
+        let length = max_length.min((u64::from(range.length) - skipped_bytes) as usize);
+        Ok((read_required(&self.file, range.offset + skipped_bytes, length)?, range.kind))
+    }
+
+    /// Returns the file offsets of those of `locations` that the pack of a body log holds.
+    pub fn map_locations(&self, locations: Range<u64>) -> Result<Range<u64>> {
+        let map_location = |location: u64| -> Result<u64> {
+            let range = self.list_ranges_from(location).next().transpose()?;
+            let get_offset =
+                |range: PackedRange| range.offset + location.saturating_sub(range.location);
+            Ok(range.map_or(self.descriptor.data_bytes, get_offset))
+        };
+        Ok(map_location(locations.start)?..map_location(locations.end)?)
+    }
+}
+
+/// Writes a pack from pieces in ascending order.
+pub(crate) struct PackWriter {
+    file: DiskFile,
+    file_number: u64,
+    writer: RegionWriter,
+    ranges: Vec<PackedRange>,
+}
+
+impl PackWriter {
+    pub fn create(directory: &StoreDirectory, file_number: u64, extension: &str) -> Result<Self> {
+        let file = directory.create_file(&PackDescriptor::format_name(file_number, extension))?;
+        Ok(Self { writer: RegionWriter::new(&file, 0), file, file_number, ranges: Vec::new() })
+    }
+
+    /// Returns the location after the last piece.
+    pub fn get_end(&self) -> u64 {
+        self.ranges.last().map_or(0, |range| range.get_locations().end)
+    }
+
+    pub fn append_piece(&mut self, location: u64, kind: RangeKind, bytes: &[u8]) -> Result<()> {
+        let (offset, length) = (self.writer.get_offset(), bytes.len() as u32);
+        let is_adjacent = kind != RangeKind::Substitute && self.get_end() == location;
+        match self.ranges.last_mut().filter(|last| is_adjacent && last.kind == kind) {
+            Some(last) if let Some(sum) = last.length.checked_add(length) => last.length = sum,
+            _ => self.ranges.push(PackedRange { location, offset, length, kind }),
+        }
+        self.writer.write(bytes)
+    }
+
+    /// Writes the table and syncs the file.
+    pub fn finish(mut self, directory: &StoreDirectory) -> Result<PackDescriptor> {
+        let descriptor = PackDescriptor {
+            file_number: self.file_number,
+            range_count: self.ranges.len() as u64,
+            data_bytes: self.writer.get_offset(),
+        };
+        let blocks = self.ranges.chunks(RANGES_PER_BLOCK as usize);
+        blocks.clone().try_for_each(|block| write_list(&mut self.writer, block))?;
+        write_list(&mut self.writer, &Vec::from_iter(blocks.map(|block| block[0].location)))?;
+        self.writer.flush()?;
+        directory.sync_file(&self.file)?;
+        Ok(descriptor)
+    }
+}
+
+fn write_list(writer: &mut RegionWriter, items: &[impl BorshSerialize]) -> Result<()> {
+    let mut bytes = borsh::to_vec(items)?;
+    bytes.extend(compute_checksum(writer.get_offset(), &bytes).to_le_bytes());
+    writer.write(&bytes)
+}
+
+fn read_list<T: BorshDeserialize>(file: &DiskFile, offsets: Range<u64>) -> Result<Vec<T>> {
+    let bytes = read_required(file, offsets.start, (offsets.end - offsets.start) as usize)?;
+    let verified = bytes.split_last_chunk().filter(|(list, checksum)| {
+        **checksum == compute_checksum(offsets.start, list).to_le_bytes()
+    });
+    verified.and_then(|(list, _)| borsh::from_slice(list).ok()).ok_or_else(|| {
+        let reason = format!("the table at offset {} fails its checksum", offsets.start);
+        StoreError::corrupt(file.get_path(), reason)
+    })
+}

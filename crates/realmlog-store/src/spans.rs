@@ -1,0 +1,285 @@
+//! Spans: parts of the three logs that no later record refers to, and that can therefore be compacted.
+//!
+//! Compaction replaces a span's segments by one pack per log. What it keeps stays at its location,
+//! so index entries, references and checksums remain valid.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::error::Result;
+use crate::manifest::Manifest;
+use crate::pack::{PackDescriptor, PackWriter, RangeKind};
+use crate::record::{BodyLocation, RECORD_HEADER_BYTES, Record};
+use crate::store::{LOG_COUNT, LOG_EXTENSIONS, LogEnds, RECORD_LOG, Store};
+use crate::writer::complete_record_header;
+
+const COPY_BUFFER_BYTES: u64 = 256 * 1024;
+
+/// The end of a span, as a manifest records it. Each log starts a new segment there.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Seal {
+    pub ends: [u64; LOG_COUNT],
+    pub time: u64,
+    pub is_compacted: bool,
+}
+
+/// A sealed part of the logs that the last checkpoint covers.
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    starts: [u64; LOG_COUNT],
+    seal: Seal,
+    /// The length of the span's files.
+    pub stored_bytes: u64,
+}
+
+impl Span {
+    /// Returns the locations of the span's records.
+    pub fn get_record_locations(&self) -> Range<u64> {
+        self.get_locations(RECORD_LOG)
+    }
+
+    /// Returns the time that was passed to [`Store::seal_span`].
+    pub fn get_seal_time(&self) -> u64 {
+        self.seal.time
+    }
+
+    /// Returns whether the span has been compacted before.
+    pub fn is_compacted(&self) -> bool {
+        self.seal.is_compacted
+    }
+
+    fn get_locations(&self, log: usize) -> Range<u64> {
+        self.starts[log]..self.seal.ends[log]
+    }
+}
+
+struct KeptRange {
+    location: u64,
+    length: u32,
+    kind: RangeKind,
+    /// The bytes, unless the log has them.
+    content: Option<Box<[u8]>>,
+}
+
+/// What a compaction keeps, in any order.
+#[derive(Default)]
+pub struct KeptItems([Vec<KeptRange>; LOG_COUNT]);
+
+impl KeptItems {
+    /// Keeps `record`. It stays decodable only together with the literals that it refers to.
+    pub fn keep_record(&mut self, record: &Record) {
+        let kind = if record.is_substitute { RangeKind::Substitute } else { RangeKind::Items };
+        self.keep_range(RECORD_LOG, record.location..record.next_location, kind);
+    }
+
+    /// Keeps the literal at `location`. See [`crate::StoreReader::take_references`].
+    pub fn keep_literal(&mut self, location: u64) {
+        self.keep_range(RECORD_LOG, location..location + 32, RangeKind::Literals);
+    }
+
+    /// Keeps `body`.
+    pub fn keep_body(&mut self, body: &BodyLocation) {
+        self.keep_range(body.log as usize, body.get_range(), RangeKind::Items);
+    }
+
+    /// Replaces the payload of `record` by `payload`, which has no references and is not longer.
+    pub fn substitute_record(&mut self, record: &Record, payload: &[u8]) {
+        assert!(payload.len() <= record.payload.len(), "a substitute must fit its record");
+        let mut bytes = [&[0; RECORD_HEADER_BYTES], payload].concat();
+        complete_record_header(&mut bytes, record.location, 0);
+        self.0[RECORD_LOG].push(KeptRange {
+            location: record.location,
+            length: bytes.len() as u32,
+            kind: RangeKind::Substitute,
+            content: Some(bytes.into()),
+        });
+    }
+
+    fn keep_range(&mut self, log: usize, locations: Range<u64>, kind: RangeKind) {
+        let (location, length) = (locations.start, (locations.end - locations.start) as u32);
+        self.0[log].push(KeptRange { location, length, kind, content: None });
+    }
+}
+
+impl Store {
+    /// Ends the open span at `time` if it has at least `min_bytes`. The next checkpoint saves that.
+    pub fn seal_span(&self, time: u64, min_bytes: u64) -> Result<()> {
+        let mut state = self.state.lock();
+        let ends = state.get_ends();
+        let starts = LogEnds(state.seals.last().map_or([0; LOG_COUNT], |seal| seal.ends));
+        if ends.get_total_bytes() - starts.get_total_bytes() >= min_bytes.max(1) {
+            state.flush()?;
+            state.seals.push(Seal { ends: ends.0, time, is_compacted: false });
+            state.apply_last_seal();
+        }
+        Ok(())
+    }
+
+    /// Lists the spans of the last checkpoint, oldest first.
+    pub fn list_spans(&self) -> Vec<Span> {
+        self.manifest.lock().list_spans()
+    }
+
+    /// Returns the location from which no record has been released.
+    pub fn get_compacted_end(&self) -> u64 {
+        self.compacted_end.load(Ordering::Acquire)
+    }
+
+    /// Durably releases everything in `span` but `kept`. Blocks. It must not overlap with another
+    /// compaction, an erasure or an expiry.
+    pub fn compact_span(&self, span: &Span, mut kept: KeptItems) -> Result<()> {
+        let file_number = self.allocate_file_number();
+        let write_pack = |(log, ranges)| self.write_pack(span, log, ranges, file_number);
+        let packs = kept.0.iter_mut().enumerate().map(write_pack).collect::<Result<Vec<_>>>();
+        let packs = packs.or_else(|error| {
+            for extension in LOG_EXTENSIONS {
+                self.directory.remove_file(&PackDescriptor::format_name(file_number, extension))?;
+            }
+            Err(error)
+        })?;
+
+        let mut manifest = self.manifest.lock();
+        let mut next_manifest = manifest.clone();
+        for (log, pack) in packs.iter().enumerate() {
+            next_manifest.logs[log].replace_segments(span.get_locations(log), *pack);
+        }
+        mark_compacted(&mut next_manifest.seals, span);
+        next_manifest.unpurged_locations =
+            join_ranges(manifest.unpurged_locations.clone(), span.get_record_locations());
+        let previous_bytes = manifest.count_file_bytes();
+        manifest.replace(&self.directory, next_manifest, || {
+            let mut state = self.state.lock();
+            self.compacted_end.fetch_max(span.seal.ends[RECORD_LOG], Ordering::Release);
+            mark_compacted(&mut state.seals, span);
+            for (log, pack) in packs.into_iter().enumerate() {
+                state.logs[log].replace_segments(span.get_locations(log), pack);
+            }
+        })?;
+        let freed_bytes = previous_bytes.saturating_sub(manifest.count_file_bytes());
+        self.directory.disk.get_budget().subtract_usage(freed_bytes);
+        Ok(())
+    }
+
+    /// Joins two adjacent compacted spans of similar size into one of at most `max_bytes`, which
+    /// bounds the number of files. It has the restrictions of [`Store::compact_span`].
+    pub fn merge_compacted_spans(&self, max_bytes: u64) -> Result<bool> {
+        let spans = self.list_spans();
+        let is_mergeable = |[older, newer]: &&[Span; 2]| {
+            older.is_compacted()
+                && newer.is_compacted()
+                && older.stored_bytes <= 2 * newer.stored_bytes
+                && older.stored_bytes + newer.stored_bytes <= max_bytes
+        };
+        let Some([older, newer]) = spans.array_windows().find(is_mergeable) else {
+            return Ok(false);
+        };
+        let (span, mut kept) = (Span { starts: older.starts, ..*newer }, KeptItems::default());
+        for log in 0..LOG_COUNT {
+            self.visit_stored_ranges(log, span.get_locations(log), |locations, kind| {
+                kept.keep_range(log, locations, kind)
+            })?;
+        }
+        self.compact_span(&span, kept).map(|()| true)
+    }
+
+    /// Calls `visit` with each stored range of the segments that overlap `locations`.
+    pub(crate) fn visit_stored_ranges(
+        &self,
+        log: usize,
+        locations: Range<u64>,
+        mut visit: impl FnMut(Range<u64>, RangeKind),
+    ) -> Result<()> {
+        let segments = Vec::from_iter(self.manifest.lock().logs[log].list_segments());
+        let overlaps =
+            |other: &Range<u64>| other.start < locations.end && locations.start < other.end;
+        for segment in segments.into_iter().filter(overlaps) {
+            let pack = self.state.lock().logs[log].open_segment(segment.start)?.pack;
+            let Some(pack) = pack else {
+                visit(segment, RangeKind::Items);
+                continue;
+            };
+            for range in pack.list_ranges_from(0) {
+                let range = range?;
+                visit(range.location..range.location + u64::from(range.length), range.kind);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if `log` has no segment in `span`.
+    fn write_pack(
+        &self,
+        span: &Span,
+        log: usize,
+        ranges: &mut Vec<KeptRange>,
+        file_number: u64,
+    ) -> Result<Option<PackDescriptor>> {
+        let locations = span.get_locations(log);
+        let extent = self.manifest.lock().logs[log].clone();
+        if !extent.segment_starts.iter().any(|start| locations.contains(start)) {
+            return Ok(None);
+        }
+        ranges.sort_unstable_by_key(|range| range.location);
+        let mut writer = PackWriter::create(&self.directory, file_number, LOG_EXTENSIONS[log])?;
+        for KeptRange { location, length, kind, content } in ranges.drain(..) {
+            assert!(locations.contains(&location), "kept location {location} is outside {span:?}");
+            if let Some(content) = content {
+                writer.append_piece(location, kind, &content)?;
+                continue;
+            }
+            // Ranges can repeat or contain one another, and bodies can have expired.
+            let (mut next, end) =
+                (location.max(writer.get_end()).max(extent.start), location + u64::from(length));
+            while next < end {
+                let max_length = match kind {
+                    RangeKind::Substitute => end - next,
+                    _ => COPY_BUFFER_BYTES.min(end - next),
+                };
+                let slice = self.state.lock().logs[log].locate(next, max_length as usize)?;
+                let bytes = slice.read()?;
+                assert!(!bytes.is_empty(), "kept location {next} is outside the log");
+                writer.append_piece(next, kind, &bytes)?;
+                next += bytes.len() as u64;
+            }
+        }
+        writer.finish(&self.directory).map(Some)
+    }
+}
+
+impl Manifest {
+    fn list_spans(&self) -> Vec<Span> {
+        let mut spans = Vec::with_capacity(self.seals.len());
+        let mut starts = [0; LOG_COUNT];
+        for &seal in &self.seals {
+            spans.push(Span { starts, seal, stored_bytes: 0 });
+            starts = seal.ends;
+        }
+        for (log, extent) in self.logs.iter().enumerate() {
+            for segment in extent.list_segments() {
+                let index = self.seals.partition_point(|seal| seal.ends[log] <= segment.start);
+                if let Some(span) = spans.get_mut(index) {
+                    span.stored_bytes += extent.get_file_length(segment);
+                }
+            }
+        }
+        spans
+    }
+
+    fn count_file_bytes(&self) -> u64 {
+        self.list_files().map(|file| file.length).sum()
+    }
+}
+
+/// Removes the seals inside `span`, and marks the one that ends it.
+fn mark_compacted(seals: &mut Vec<Seal>, span: &Span) {
+    seals.retain(|seal| seal.ends <= span.starts || seal.ends >= span.seal.ends);
+    for seal in seals.iter_mut().filter(|seal| seal.ends == span.seal.ends) {
+        seal.is_compacted = true;
+    }
+}
+
+fn join_ranges(left: Range<u64>, right: Range<u64>) -> Range<u64> {
+    if left.is_empty() { right } else { left.start.min(right.start)..left.end.max(right.end) }
+}
