@@ -39,6 +39,11 @@ key that any peer shows has certified. An own admission in those commits then ex
 I meant to skip the revocations of earlier keys too, since the later key's log contains them. That gives the thief of the later key a way to erase a real revocation (case 5).
 Waiting for every peer before taking anything was also dropped: `--skip-unreachable` would then sign with no revocation recovered.
 
+## Receipts
+
+Listing every check of a station signature found one that asked no directory. A node that relays an event accepted a receipt under any key of the station, so the
+signer's organization could report a commit that never happened. Such a receipt now needs a current key. One from the station itself does not, or each rotation would fail writes.
+
 ## What no protocol can tell apart
 
 Each pair gives the node the same messages, and requires opposite actions.

@@ -38,6 +38,8 @@ pub struct Exchange {
     pub false_segments: Vec<RevocationSegment>,
     /// Answers each admitted event. The default is a refusal.
     pub build_outcome: Option<BuildOutcome>,
+    /// Answers each event that a node relays to its signer's organization.
+    pub relayed_outcome: Option<Outcome>,
     /// All but the heads and cursors. Compact runs are stored as [`Message::Runs`].
     pub messages: Vec<Message>,
     pub requests: Vec<Request>,
@@ -173,6 +175,9 @@ impl Exchange {
         let refusal = Outcome::Refused(reject!(Forbidden, "the mock station refuses the event"));
         let mut outcomes = vec![refusal; items.len()];
         for (item, outcome) in items.into_iter().zip(&mut outcomes) {
+            if let (EventItem::Bare(..), Some(relayed)) = (&item, &self.relayed_outcome) {
+                *outcome = relayed.clone();
+            }
             let EventItem::Admitted(entry, _) = item else { continue };
             if let Some(build_outcome) = &self.build_outcome {
                 *outcome = build_outcome(&entry);

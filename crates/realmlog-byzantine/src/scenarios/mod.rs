@@ -64,6 +64,7 @@ declare_scenarios! {
     retired_roots::check_refused_event_conflicting_rotation,
     retired_roots::check_conflicting_lineage_commit,
     retired_roots::check_retired_key_transfer,
+    retired_roots::check_retired_key_receipt,
     revocation::check_station_cannot_ignore_revocation,
     revocation::check_notice_ends_events_in_flight,
     revocation::check_forged_notice_revokes_nothing,

@@ -9,7 +9,8 @@ use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_federation::FederationStatus;
 use realmlog_federation::wire::HeadsKind;
 use realmlog_protocol::{
-    Action, CommitHeader, ErrorCode, Event, KeyEpoch, Outcome, Role, Signable,
+    Action, CommitHeader, ErrorCode, Event, KeyEpoch, Outcome, ReceiptBuilder, Role, Signable,
+    Submission,
 };
 use realmlog_testkit::{
     FederationOptions, LocalFederation, MemberView, Organization, StationSecret, StationStatus,
@@ -25,6 +26,7 @@ use crate::fixture::Fixture;
 use crate::harness::{Harness, derive_seed};
 use crate::observer::{Expected, Violation};
 use crate::peer::MockPeer;
+use crate::runs::{build_body, compute_last_header};
 
 const UNLISTED_NODE_INDEX: NodeIndex = 7;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -211,6 +213,49 @@ async fn check_transfer_confirmation(
     }
     offer_history(if is_earlier_build { &retired } else { &current }).await?;
     harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
+}
+
+/// The target relays an event to its signer's organization, which answers with a receipt under each
+/// of the station's keys.
+pub async fn check_retired_key_receipt(harness: &Harness, seed: u64) -> Result<()> {
+    let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
+    let relay = harness.start_peer(seed, "relay").await?;
+    let client = target.enroll_person("relaying-client").await?;
+    let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
+    let stolen_keys = retire_two_roots(&mut fixture.station, seed);
+    present_keys(&station, &fixture.station, target).await?;
+    fixture.writer_organization = TestOrganization::new(relay.seed, &fixture.station.cache);
+    fixture.writer = fixture.writer_organization.add_person();
+    stolen_keys.iter().for_each(|keys| fixture.add_evidence(keys));
+    relay.push_evidence(target.id(), fixture.list_evidence()).await?;
+    harness.wait_for_intake(&relay, target).await?;
+
+    let current_keys = fixture.station.clone();
+    let mut post_with_receipt = async |keys: &TestOrganization| {
+        let entry = fixture.build_post();
+        let run = fixture.forge_commit(Vec::new(), |commit| commit.entries.push(entry.clone()));
+        let header = compute_last_header(&run);
+        let leaf = (entry.event.compute_id(), entry.compute_attestation_hash());
+        let receipt = ReceiptBuilder::new(header, None, [leaf].into_iter())
+            .build_receipt(0, keys.sign_leaf(header.compute_hash()));
+        relay.lock_exchange(target.id()).relayed_outcome =
+            Some(Outcome::Committed(Box::new(receipt)));
+        let post = [Submission { event: entry.event, body: Some(build_body()) }];
+        retry_until_ok(TIMEOUT, || async {
+            match client.connection().submit_once(&post).await?.remove(0) {
+                Outcome::Committed(_) => Ok(true),
+                Outcome::Unknown(error) if error.code == ErrorCode::InvalidCertificate => Ok(false),
+                outcome => bail!("the outcome of a relayed event is {outcome:?}"),
+            }
+        })
+        .await
+    };
+    for keys in &stolen_keys {
+        let description = format!("the node passed on a receipt of key {}", get_key_epoch(keys));
+        Violation::InvalidAccepted.report_if(post_with_receipt(keys).await?, &description)?;
+    }
+    ensure!(post_with_receipt(&current_keys).await?, "the node withheld a valid receipt");
+    Ok(())
 }
 
 /// The writer's organization is in no directory, so the station sees only its admissions.

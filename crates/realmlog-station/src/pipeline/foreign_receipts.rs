@@ -3,8 +3,8 @@
 use foldhash::HashMap;
 use realmlog_crypto::{BatchItem, verify_batch};
 use realmlog_protocol::{
-    EventId, EvidenceId, Hash, OrganizationId, Outcome, RealmId, Receipt, Signature, VerifyingKey,
-    reject,
+    EventId, EvidenceId, Hash, KeyStanding, OrganizationId, Outcome, RealmId, Receipt, Signature,
+    VerifyingKey, reject,
 };
 
 use crate::node::Node;
@@ -20,19 +20,23 @@ pub(super) struct ExpectedReceipt {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct SignedRoot {
     station: OrganizationId,
+    /// Whether it comes from another organization than `station`, and so needs a current key. A
+    /// station's own session is under one, and it signs with the previous key during a rotation.
+    is_relayed: bool,
     certificate_id: EvidenceId,
     message: Hash,
     signature: Signature,
 }
 
-/// Replaces each invalid receipt in `outcomes` by `unknown`. `expected` has one item per outcome.
+/// Replaces each invalid receipt in `outcomes` by `unknown`. `expected` has one item per outcome,
+/// with the organization that has returned it.
 pub(super) fn replace_invalid_receipts(
     node: &Node,
-    expected: impl Iterator<Item = ExpectedReceipt>,
+    expected: impl Iterator<Item = (OrganizationId, ExpectedReceipt)>,
     outcomes: &mut [Outcome],
 ) {
-    let find_root = |(outcome, expected): (&Outcome, _)| match outcome {
-        Outcome::Committed(receipt) => find_signed_root(receipt, &expected),
+    let find_root = |(outcome, (sender, expected)): (&Outcome, _)| match outcome {
+        Outcome::Committed(receipt) => find_signed_root(receipt, sender, &expected),
         _ => None,
     };
     let roots: Vec<_> = outcomes.iter().zip(expected).map(find_root).collect();
@@ -62,11 +66,16 @@ pub(super) fn replace_invalid_receipts(
 }
 
 /// Returns the signature on which `receipt` rests, or `None` if it proves something else.
-fn find_signed_root(receipt: &Receipt, expected: &ExpectedReceipt) -> Option<SignedRoot> {
+fn find_signed_root(
+    receipt: &Receipt,
+    sender: OrganizationId,
+    expected: &ExpectedReceipt,
+) -> Option<SignedRoot> {
     let (header, certificate) = (&receipt.header, &receipt.certificate);
     (header.realm == expected.realm && receipt.includes_event(&expected.event_id)).then_some(
         SignedRoot {
             station: expected.station,
+            is_relayed: sender != expected.station,
             certificate_id: certificate.station_certificate,
             message: certificate.batch.compute_message(header.compute_hash())?,
             signature: certificate.batch.signature,
@@ -78,6 +87,9 @@ fn find_signed_root(receipt: &Receipt, expected: &ExpectedReceipt) -> Option<Sig
 fn find_station_key(node: &Node, root: &SignedRoot) -> Option<VerifyingKey> {
     node.load_evidence(&root.certificate_id).ok()?;
     let authority = match node.evidence.get_station(&root.certificate_id) {
+        Ok(station) if root.is_relayed && node.judge_key(&station) != KeyStanding::Current => {
+            return None;
+        }
         Ok(station) => station.authority.clone(),
         Err(_) => node
             .transport

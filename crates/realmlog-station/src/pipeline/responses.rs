@@ -61,7 +61,8 @@ fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
     let (mut outcomes, mut expected) = (Vec::new(), Vec::new());
     for (Message { route, jobs }, result) in &responses {
         jobs.iter().for_each(|job| job.slot.prefetch_request());
-        expected.extend(jobs.iter().map(|job| job.item.describe_receipt(node, route.organization)));
+        let sender = route.organization;
+        expected.extend(jobs.iter().map(|job| (sender, job.item.describe_receipt(node, sender))));
         let decoded = result.as_ref().and_then(|payload| {
             // The length comes first, so that a long list is never decoded.
             let has_length = |length: usize| payload.starts_with(&(length as u32).to_le_bytes());
