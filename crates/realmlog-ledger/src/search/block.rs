@@ -25,10 +25,12 @@ pub(super) struct Row {
     pub signer_index: u16,
 }
 
-/// A search skips a block whose tables lack its circles or its author.
+/// A search skips a block whose tables lack its circles, its action or its author.
 pub(super) struct Block {
     pub rows: Vec<Row>,
     pub circles: Vec<CircleId>,
+    /// For each circle, the kinds of its actions, as bits of [`get_action_bit`].
+    pub action_masks: Vec<u32>,
     pub signers: Vec<EvidenceId>,
     /// The person of each signer, once a search by author has needed them.
     pub authors: OnceLock<Vec<Identity>>,
@@ -36,9 +38,19 @@ pub(super) struct Block {
     end: Cursor,
 }
 
+pub(super) fn get_action_bit(action: Permission) -> u32 {
+    1 << action as u8
+}
+
 impl SearchIndex {
-    pub(super) fn has_block(&self, log_id: LogId, number: u64) -> bool {
-        self.blocks.get(&(log_id, number)).is_some()
+    /// Returns the block if it is in memory with at least `row_count` rows.
+    pub(super) fn get_block(
+        &self,
+        log_id: LogId,
+        number: u64,
+        row_count: usize,
+    ) -> Option<Arc<Block>> {
+        self.blocks.get(&(log_id, number)).filter(|block| block.rows.len() >= row_count)
     }
 
     /// Returns block `number` of the reader's log with at least `row_count` rows, which must exist.
@@ -64,8 +76,8 @@ impl SearchIndex {
 
 impl Block {
     fn new(start: Cursor) -> Self {
-        let (rows, circles, signers, authors) = Default::default();
-        Self { rows, circles, signers, authors, end: start }
+        let (rows, circles, action_masks, signers, authors) = Default::default();
+        Self { rows, circles, action_masks, signers, authors, end: start }
     }
 
     /// Returns a copy that is full or reaches the reader's head.
@@ -91,14 +103,19 @@ impl Block {
         }
         rows.shrink_to_fit();
         let (circles, signers) = (circles.into_values(), signers.into_values());
+        let mut action_masks = vec![0; circles.len()];
+        for row in &rows {
+            action_masks[usize::from(row.circle_index)] |= get_action_bit(row.action);
+        }
         let has_new_signer = signers.len() > self.signers.len();
         let authors = if has_new_signer { OnceLock::new() } else { self.authors.clone() };
-        Ok(Self { rows, circles, signers, authors, end })
+        Ok(Self { rows, circles, action_masks, signers, authors, end })
     }
 
     fn count_heap_bytes(&self) -> usize {
         size_of_val(self.rows.as_slice())
             + size_of_val(self.circles.as_slice())
+            + size_of_val(self.action_masks.as_slice())
             + self.signers.len() * (size_of::<EvidenceId>() + size_of::<Identity>())
     }
 }

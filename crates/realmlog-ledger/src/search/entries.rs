@@ -10,7 +10,7 @@ use realmlog_protocol::{
 };
 use realmlog_store::StoreError;
 
-use super::block::{BLOCK_ENTRIES, Block, Row};
+use super::block::{BLOCK_ENTRIES, Block, Row, get_action_bit};
 use super::parallel::map_in_parallel;
 use super::{LogId, SearchIndex};
 use crate::bodies::BodyStatus;
@@ -154,16 +154,19 @@ impl SearchIndex {
         while !ordinals.is_empty() {
             let numbers = ordinals.start / BLOCK_ENTRIES..ordinals.end.div_ceil(BLOCK_ENTRIES);
             let number = if range.is_descending { numbers.end - 1 } else { numbers.start };
-            if !self.has_block(log_id, number) {
-                miss_count += 1;
-                if miss_count > MAX_SEQUENTIAL_MISSES {
-                    self.prefetch_blocks(&log, range.order_items(numbers));
-                }
-            }
             let [first_row, end_row] = [ordinals.start, ordinals.end].map(|ordinal| {
                 ordinal.saturating_sub(number * BLOCK_ENTRIES).min(BLOCK_ENTRIES) as usize
             });
-            let block = log.read(|reader| self.load_block(reader, number, end_row))?;
+            let block = match self.get_block(log_id, number, end_row) {
+                Some(block) => block,
+                None => {
+                    miss_count += 1;
+                    if miss_count > MAX_SEQUENTIAL_MISSES {
+                        self.prefetch_blocks(&log, range.order_items(numbers));
+                    }
+                    log.read(|reader| self.load_block(reader, number, end_row))?
+                }
+            };
             let rows = select_rows(&block, first_row..end_row, filter, &resolve_author)?;
             let ordered_rows = range.order_items(rows.iter());
             if !rows.is_empty()
@@ -187,7 +190,8 @@ impl SearchIndex {
     /// Builds the first missing blocks of `numbers` on several threads.
     fn prefetch_blocks(&self, log: &SearchedLog, numbers: impl Iterator<Item = u64>) {
         let numbers = numbers.take(PREFETCHED_BLOCKS);
-        let numbers = Vec::from_iter(numbers.filter(|number| !self.has_block(log.id, *number)));
+        let numbers =
+            Vec::from_iter(numbers.filter(|number| self.get_block(log.id, *number, 1).is_none()));
         // The search reports an error when it reaches that block.
         map_in_parallel(&numbers, |number| {
             log.read(|reader| self.load_block(reader, *number, 1)).is_ok()
@@ -221,8 +225,10 @@ fn select_rows<E>(
     filter: &EntryFilter,
     resolve_author: impl Fn(&EvidenceId) -> Result<Identity, E>,
 ) -> Result<Vec<Row>, E> {
-    let circles = Vec::from_iter(block.circles.iter().map(|id| filter.circles.contains(id)));
-    if !circles.contains(&true) {
+    let action_mask = filter.action.map_or(u32::MAX, get_action_bit);
+    let circles = block.circles.iter().zip(&block.action_masks);
+    let circles = circles.map(|(id, mask)| mask & action_mask != 0 && filter.circles.contains(id));
+    if !circles.clone().any(|is_selected| is_selected) {
         return Ok(Vec::new());
     }
     let mut signers = None;
@@ -239,6 +245,7 @@ fn select_rows<E>(
         }
         signers = Some(Vec::from_iter(authors.iter().map(|identity| identity == author)));
     }
+    let circles = Vec::from_iter(circles);
     let is_match = |row: &&Row| {
         filter.action.is_none_or(|action| action == row.action)
             && circles[usize::from(row.circle_index)]
