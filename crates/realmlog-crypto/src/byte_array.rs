@@ -8,10 +8,29 @@ pub struct ParseHexError {
     reason: hex::FromHexError,
 }
 
+/// The value of each hexadecimal digit, and `u8::MAX` for other bytes.
+const DIGIT_VALUES: [u8; 256] = {
+    let (mut values, mut byte) = ([u8::MAX; 256], 0);
+    while byte < values.len() {
+        if let Some(value) = (byte as u8 as char).to_digit(16) {
+            values[byte] = value as u8;
+        }
+        byte += 1;
+    }
+    values
+};
+
+/// The branches of `hex::decode_to_slice` are unpredictable for hashes, so it only explains a failure.
 pub(crate) fn parse_hex<const LENGTH: usize>(text: &str) -> Result<[u8; LENGTH], ParseHexError> {
-    let mut bytes = [0; LENGTH];
-    hex::decode_to_slice(text, &mut bytes)
-        .map_err(|reason| ParseHexError { digit_count: 2 * LENGTH, reason })?;
+    let (mut bytes, mut combined_bits) = ([0; LENGTH], 0);
+    for (byte, digits) in bytes.iter_mut().zip(text.as_bytes().as_chunks::<2>().0) {
+        let [high, low] = digits.map(|digit| DIGIT_VALUES[usize::from(digit)]);
+        (*byte, combined_bits) = (high << 4 | low, combined_bits | high | low);
+    }
+    if text.len() != 2 * LENGTH || combined_bits > 0xf {
+        hex::decode_to_slice(text, &mut bytes)
+            .map_err(|reason| ParseHexError { digit_count: 2 * LENGTH, reason })?;
+    }
     Ok(bytes)
 }
 

@@ -48,7 +48,9 @@ pub struct WrittenEvent {
 }
 
 pub fn format_content(number: usize) -> String {
-    format!("{number:BODY_BYTES$}")
+    // Padding by `format!` takes a tenth of the client's time for a page.
+    let digits = number.to_string();
+    " ".repeat(BODY_BYTES - digits.len()) + &digits
 }
 
 pub fn format_key(number: usize) -> String {
