@@ -8,10 +8,11 @@ use clap::Args;
 use jiff::tz::TimeZone;
 use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::{
-    AllRealmsItem, AllRealmsSubscription, Client, DEFAULT_PAGE_ITEMS, EventOrder, EventQuery,
-    EventView, InRealm, StaleReason, SubscriptionItem, get_current_time,
+    AllRealmsItem, AllRealmsSubscription, Client, ClientError, DEFAULT_PAGE_ITEMS, EventOrder,
+    EventQuery, EventView, InRealm, StaleReason, SubscriptionItem, get_current_time,
+    select_by_name,
 };
-use realmlog_protocol::{Action, Cursor, EventId, Permission, RealmId, Timestamp};
+use realmlog_protocol::{Action, Cursor, EventId, Identity, Permission, RealmId, Timestamp};
 use serde_json::json;
 
 use super::Session;
@@ -50,7 +51,7 @@ struct Selection {
     /// Only events before this position
     #[arg(long, value_name = "CURSOR")]
     before: Option<Cursor>,
-    /// Only events of this person and their agents: PERSON, or PERSON_ID@ORGANIZATION
+    /// Only events of this person and their agents: PERSON, or PERSON_ID@ORGANIZATION as the events show it
     #[arg(long, value_name = "PERSON")]
     author: Option<String>,
     /// Only this post, its edits and its redaction
@@ -107,6 +108,31 @@ pub async fn resolve_query(
     ))
 }
 
+/// Also takes the shortened id of a member, which events show. It only selects what the reader may read
+/// anyway, so it need not be as hard to imitate as a reference to a new member.
+pub async fn resolve_author(
+    client: &Client,
+    realm: RealmId,
+    query: &EventQuery,
+    reference: &str,
+) -> Result<Identity> {
+    let result = client.resolve_person(reference).await;
+    let (Err(ClientError::NotFound(_)), Some((prefix, organization))) =
+        (&result, reference.rsplit_once('@'))
+    else {
+        return Ok(result?);
+    };
+    let organization = client.resolve_organization(organization).await?;
+    let circle = query.circle.unwrap_or(realm.get_root_circle());
+    let members = client.list_members(realm, circle).await?.members.into_iter();
+    let members = members.map(|view| view.member.get_identity());
+    let members = members.filter(|member| member.organization == organization);
+    match select_by_name("member", prefix, members, |member| (member.person, None)) {
+        Err(ClientError::NotFound(_)) => Ok(result?),
+        member => Ok(member?),
+    }
+}
+
 /// Parses a time with an offset, a time or date in UTC, or a duration before now.
 pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     if let Ok(age) = parse_duration(text) {
@@ -135,7 +161,7 @@ pub async fn list_events(arguments: ListArguments, session: &Session) -> Result<
             .print(&detail, format!("{fields}\n\n{}", format_grants(&detail.chain)));
     }
     let author = match author {
-        Some(reference) => Some(client.resolve_person(&reference).await?),
+        Some(reference) => Some(resolve_author(&client, realm, &query, &reference).await?),
         None => None,
     };
     let (order, option) =

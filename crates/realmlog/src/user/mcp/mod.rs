@@ -22,7 +22,7 @@ use self::budget::{Body, Budget};
 use self::lenient::Lenient;
 use self::listings::{select_content, select_value};
 use self::parameters::*;
-use super::events::{parse_time, resolve_query};
+use super::events::{parse_time, resolve_author, resolve_query};
 use super::record::describe_put;
 use super::record_access::{ClaimOptions, RecordAccess, WriteOptions};
 use super::seen_versions::SeenVersions;
@@ -104,7 +104,9 @@ impl AgentTools {
                 parse_time(&text).map_err(|message| reject!(InvalidRequest, "{message}"))
             };
             let author = match input.author {
-                Some(reference) => Some(self.client.resolve_person(&reference).await?),
+                Some(reference) => {
+                    Some(resolve_author(&self.client, realm, &query, &reference).await?)
+                }
                 None => None,
             };
             let query = EventQuery {

@@ -208,6 +208,9 @@ async fn events_command_filters_and_pages_backwards() {
         list_texts("--since 2020-01-01 --until 2999-01-01T00:00:00+01:00").await.0,
         "a1 a2 b1 a3"
     );
+    let short_id = format!("{:.12}", bob.credential().identity().person);
+    assert_eq!(list_texts(&format!("--author {short_id}@beta")).await.0, "b1");
+    cli.assert_failure("events shared --author bob@beta", "whose names are private").await;
     assert_eq!(list_texts("--until 1h").await.0, "");
     cli.assert_failure("events shared --since yesterday", "expected a time").await;
     let mut subscription =
