@@ -11,6 +11,8 @@ use realmlog_client::{HEARTBEAT_INTERVAL, StaleReason};
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
+use realmlog_transport::Pacer;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, broadcast, watch};
 
 use super::limits::{Reservation, SubscriptionCounts};
@@ -32,6 +34,10 @@ const EARLY_HEARTBEAT_INTERVAL: Duration =
 /// The pause after a tick for each stream that it woke. With many subscribers, this lets events
 /// share a socket write and leaves CPU time for commits.
 const PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(5);
+/// A release costs a barrier, an fsync and a write to each socket, whatever it holds. So a node that applies
+/// more than one realm's commits per this time collects them for up to [`MAX_RELEASE_INTERVAL`].
+const COST_PER_CHANGED_REALM: Duration = Duration::from_millis(2);
+const MAX_RELEASE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A stream that misses more changes of membership lists its reader's realms again.
 const MAX_QUEUED_MEMBERSHIP_CHANGES: usize = 4_096;
@@ -108,6 +114,8 @@ pub(crate) struct Hub {
     realm_changed: Notify,
     membership_changes: broadcast::Sender<RealmId>,
     catch_up_permits: Semaphore,
+    /// Ticks run where commits are applied and sockets are written, which saves two wake-ups each.
+    node_runtime: Handle,
 }
 
 #[derive(Default)]
@@ -115,6 +123,8 @@ struct HubState {
     /// Each feed and the number of its handles.
     feeds: HashMap<RealmId, (Arc<Feed>, usize)>,
     changed_realms: HashSet<RealmId>,
+    /// How often any realm has got commits since the last release.
+    change_count: usize,
     subscriptions: SubscriptionCounts,
     is_ticking: bool,
 }
@@ -138,6 +148,7 @@ impl Hub {
             realm_changed: Notify::new(),
             membership_changes: broadcast::Sender::new(MAX_QUEUED_MEMBERSHIP_CHANGES),
             catch_up_permits: Semaphore::new(MAX_CATCHING_UP_STREAMS),
+            node_runtime: Handle::current(),
         });
         let weak_hub = Arc::downgrade(&hub);
         hub.ledgers.add_listener(Arc::new(move |batch| {
@@ -199,7 +210,7 @@ impl Hub {
         let reservation = state.subscriptions.add_subscription(grant)?;
         if !std::mem::replace(&mut state.is_ticking, true) {
             let hub = self.clone();
-            tokio::spawn(async move {
+            self.node_runtime.spawn(async move {
                 tokio::select! {
                     () = hub.run_ticks() => {}
                     () = hub.watch_stations() => {}
@@ -254,10 +265,11 @@ impl Hub {
                 let _ = self.membership_changes.send(run.head.realm);
             }
         }
-        let HubState { feeds, changed_realms, .. } = &mut *self.state.lock();
+        let HubState { feeds, changed_realms, change_count, .. } = &mut *self.state.lock();
         if feeds.is_empty() {
             return;
         }
+        *change_count += batch.runs.len();
         for realm in batch.runs.iter().map(|run| run.head.realm) {
             let Some((feed, _)) = feeds.get(&realm) else { continue };
             feed.commit_applied.notify_waiters();
@@ -279,6 +291,7 @@ impl Hub {
     async fn run_ticks(&self) {
         let mut revocations = self.station.watch_revocation_count();
         let mut last_heartbeat_scan = Instant::now();
+        let mut pacer = Pacer::new(COST_PER_CHANGED_REALM, MAX_RELEASE_INTERVAL);
         loop {
             let has_revocation = tokio::select! {
                 biased;
@@ -296,7 +309,9 @@ impl Hub {
                 last_heartbeat_scan = now;
                 self.mark_feeds(|feed| feed.is_heartbeat_due(now));
             }
+            pacer.charge_batch(now, std::mem::take(&mut self.state.lock().change_count));
             let pause = PAUSE_PER_WOKEN_STREAM * self.release_commits().await;
+            let pause = pause.max(pacer.compute_delay(Instant::now()));
             if pause >= Duration::from_millis(1) {
                 tokio::time::sleep(pause).await;
             }

@@ -111,7 +111,7 @@ impl Subscriber {
         let mut subscriber = Box::new(Self {
             generation: api.station.get_generation(&realm),
             labels: reader.load_labels(&api)?,
-            api,
+            api: api.clone(),
             reader,
             realm,
             only_circle: query.circle,
@@ -131,7 +131,7 @@ impl Subscriber {
             reported_skipped_count: 0,
             reported_heartbeat: None,
         });
-        let access = subscriber.check_access();
+        let access = subscriber.check_access(&api).map(drop);
         subscriber.record_served().await?;
         access?;
         Ok(subscriber)
@@ -202,7 +202,8 @@ impl Subscriber {
     /// Checks access under the newest release, and returns the next messages that it covers.
     fn advance_position(&mut self) -> Result<Vec<Bytes>> {
         self.accept_release();
-        self.check_access()?;
+        let api = self.api.clone();
+        let source = self.check_access(&api)?;
         if !self.has_backlog() {
             return Ok(Vec::new());
         }
@@ -213,7 +214,7 @@ impl Subscriber {
             next,
             is_waiting_for_body,
             has_redacted_body,
-        } = self.read_chunk()?;
+        } = self.read_chunk(&source)?;
         self.has_read_redacted_body = has_redacted_body;
         let earlier_wait = self.body_wait.filter(|_| next == self.position);
         self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
@@ -241,17 +242,20 @@ impl Subscriber {
     }
 
     /// Judges membership at the head, which is at or after every commit that the stream will read.
-    fn check_access(&mut self) -> Result<()> {
+    fn check_access<'a>(&mut self, api: &'a ApiState) -> Result<RealmSource<'a>> {
         self.reader.check_liveness(self.release.authority.as_ref().map_err(Clone::clone)?)?;
         check_mirroring(&*self.api.node, &self.realm)?;
         // A paused stream can outlast a recovery. Its client resumes, which checks its cursor.
         if self.api.station.get_generation(&self.realm) != self.generation {
             return Err(ApiError::from_lost_realm(&self.realm));
         }
-        RealmSource::open(&self.api, self.realm)?.read_state(|state| {
-            if state.get_head().map_or(0, |head| head.header.number + 1) < self.release.end_commit {
-                return Err(ApiError::from_lost_realm(&self.realm));
-            }
+        let (source, realm) = (RealmSource::open(api, self.realm)?, self.realm);
+        if source.ledger.get_head(&realm).map_or(0, |head| head.number + 1)
+            < self.release.end_commit
+        {
+            return Err(ApiError::from_lost_realm(&realm));
+        }
+        let result = source.ledger.read_membership(&realm, |state| -> Result<()> {
             let authority_change = Some(state.get_last_authority_change());
             if self.authority_change != authority_change {
                 self.readable_circles =
@@ -259,22 +263,24 @@ impl Subscriber {
                 self.authority_change = authority_change;
             }
             Ok(())
-        })
+        });
+        result.ok_or_else(|| ApiError::from_unknown_realm(&realm))??;
+        Ok(source)
     }
 
-    fn read_chunk(&self) -> Result<Chunk> {
-        let (source, feed) = (RealmSource::open(&self.api, self.realm)?, &self.handle.feed);
+    fn read_chunk(&self, source: &RealmSource<'_>) -> Result<Chunk> {
+        let feed = &self.handle.feed;
         let (start, end_commit) = (self.position, self.release.end_commit);
         let is_selected = |circle: &CircleId| self.readable_circles.contains(circle);
         if feed.release.receiver_count() > 1
             && self.labels.texts.is_empty()
             && start.commit_number >= self.first_live_commit
             && let Some(chunk) =
-                feed.recent_messages.lock().copy_chunk(&source, start, end_commit, is_selected)?
+                feed.recent_messages.lock().copy_chunk(source, start, end_commit, is_selected)?
         {
             return Ok(chunk);
         }
-        render_chunk(&source, start, end_commit, &self.labels, is_selected)
+        render_chunk(source, start, end_commit, &self.labels, is_selected)
     }
 
     /// Returns the tokens with which another stream continues this one.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use realmlog_client::{
-    Client, Connection, ConnectionOptions, Draft, Subscription, SubscriptionItem,
+    Client, Connection, ConnectionOptions, Draft, HEARTBEAT_INTERVAL, Subscription,
+    SubscriptionItem,
 };
 use realmlog_protocol::{Action, CircleId, ErrorCode, Permission, Role};
 use realmlog_testkit::partition_nodes;
@@ -54,6 +55,28 @@ async fn subscribers_of_one_realm_get_only_their_circles() {
         }
     }
     assert_eq!((texts, skipped_count), (Vec::from_iter(0..20), 20));
+}
+
+#[tokio::test]
+async fn progress_does_not_show_the_sizes_of_hidden_events() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, private, .. } = &project;
+    let agent = project.create_agent(alice, "agent", &[Permission::Read]).await;
+    // Two streams share one rendering, whose chunks end at a number of bytes.
+    let _paused = open_subscription(&project, &agent, None).await;
+    let mut subscription = open_subscription(&project, &agent, None).await;
+    // The next release then carries a heartbeat.
+    tokio::time::sleep(HEARTBEAT_INTERVAL - Duration::from_millis(950)).await;
+    let drafts = vec![Draft::new(*private, Action::MessagePost, vec![0; 40 << 10]); 8];
+    assert!(alice.send_all(*realm, drafts).await.unwrap().iter().all(Result::is_ok));
+
+    let mut skipped_count = 0;
+    while skipped_count < 8 {
+        let item = timeout(TIMEOUT, subscription.next_item()).await.unwrap().unwrap();
+        let SubscriptionItem::Progress(progress) = item else { panic!("{item:?}") };
+        assert_eq!(progress.cursor.unwrap().entry_index, 4_095, "{progress:?}");
+        skipped_count += progress.skipped_count;
+    }
 }
 
 #[tokio::test]
