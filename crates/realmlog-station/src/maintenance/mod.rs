@@ -4,6 +4,7 @@ mod blocked_realms;
 mod body_recovery;
 mod key_epochs;
 mod recovery;
+mod recovery_order;
 mod transfer_records;
 mod transfers;
 mod versions;

@@ -24,7 +24,7 @@ use crate::node::Node;
 const CHECKPOINT_CHANNEL: Channel = Channel::new(21, realmlog_transport::Priority::Normal);
 /// Reports of a peer being ahead that may wait for a barrier. Peers repeat the dropped ones.
 pub(super) const MAX_HEAD_CHECKS: usize = 64;
-const MAX_CONCURRENT_PEERS: usize = 32;
+pub(super) const MAX_CONCURRENT_PEERS: usize = 32;
 const MAX_REVOCATIONS_PER_PROPOSAL: usize = 4096;
 
 pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
@@ -49,6 +49,7 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
             tracing::info!("the station has recovered from all its peers");
             return node.resume_signing(RecoveryProgress::Completed).await;
         }
+        node.recover_latest_key_first(&organizations).await?;
         let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
         let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
         results.into_iter().collect::<Result<(), _>>()?;
@@ -109,12 +110,16 @@ impl Node {
 
     /// Returns the lowest key epoch that can have signed lost data. The station had retired the
     /// earlier keys before the loss, so it holds everything that it signed with them.
-    fn read_halt_key_epoch(&self) -> Result<KeyEpoch, Rejection> {
+    pub(super) fn read_halt_key_epoch(&self) -> Result<KeyEpoch, Rejection> {
         let value = RecordKey::HaltKeyEpoch.read_value(&self.ledgers.governed);
         value.map_err(convert_ledger_error)?.map_or(Ok(KeyEpoch::default()), |value| decode(&value))
     }
 
-    async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
+    /// Takes back the own checkpoints that `peer` holds, and returns their key epochs.
+    pub(super) async fn recover_revocations(
+        &self,
+        peer: OrganizationId,
+    ) -> Result<Vec<KeyEpoch>, Rejection> {
         let response = self
             .transport
             .call(Link::Organization(peer), CHECKPOINT_CHANNEL, &[], self.config.request_timeout)
@@ -122,10 +127,19 @@ impl Node {
         let response = response.map_err(|error| {
             reject!(StationUnavailable, "organization {peer} is unreachable: {error}")
         })?;
+        let mut key_epochs = Vec::new();
         for signed in decode::<Vec<SignedCheckpoint>>(&response)?.iter().take(2) {
             let checkpoint = self.verify_own_checkpoint(peer, signed).await?;
             self.recover_checkpoint(checkpoint.get_checkpoint()).await?;
+            if self.judge_key(checkpoint.get_station()) != KeyStanding::Conflicting {
+                key_epochs.push(checkpoint.get_station().key_epoch);
+            }
         }
+        Ok(key_epochs)
+    }
+
+    async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
+        self.recover_revocations(peer).await?;
         let peers = self.peers.get().expect("recovery starts once peer services are set");
         require!(
             peers.recover_from_peer(peer, self.read_halt_key_epoch()?).await,

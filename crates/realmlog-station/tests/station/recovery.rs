@@ -5,15 +5,14 @@ use std::sync::Arc;
 use realmlog_core::testing::TestOrganization;
 use realmlog_protocol::*;
 use realmlog_station::StationKeys;
-use realmlog_transport::{Channel, Frame, Priority, Session};
+use realmlog_transport::{Channel, Frame, Priority, Session, Transport};
 
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 
 const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
 
-/// Commits key `counter`, which starts a recovery if `declares_loss`.
-pub async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) -> StationKeys {
+fn certify_key(cluster: &Cluster, counter: u32) -> StationKeys {
     let (station, mut identity) = (&cluster.nodes[0].station, cluster.keys.identity.clone());
     let (signing_key, key_epoch) =
         (SigningKey::generate(), KeyEpoch { root_generation: 0, counter });
@@ -26,10 +25,16 @@ pub async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) ->
         ..identity.certificate.content
     }
     .sign(&cluster.root_key);
+    StationKeys { signing_key, identity }
+}
+
+/// Commits key `counter`, which starts a recovery if `declares_loss`.
+pub async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) -> StationKeys {
+    let (station, keys) = (&cluster.nodes[0].station, certify_key(cluster, counter));
+    let key_epoch = keys.identity.certificate.key_epoch;
     if declares_loss {
         station.declare_data_loss(&[0], key_epoch).await.unwrap();
     }
-    let keys = StationKeys { signing_key, identity };
     station.install_keys(keys.clone()).unwrap();
     let is_committed = || station.get_status().key_epoch == Some(key_epoch);
     wait_for("the new key epoch", async || is_committed().then_some(())).await;
@@ -55,6 +60,22 @@ fn sign_revocation(node: &TestNode, keys: &StationKeys, grant: GrantId) -> (Even
     (EventId::ZERO, admissions.remove(0))
 }
 
+/// Starts another organization, which answers each request for checkpoints with `response`.
+fn start_partner(cluster: &Cluster, response: Vec<u8>) -> Transport {
+    let TestOrganization { identity, station_key, .. } = TestOrganization::new(1, &Arc::default());
+    let partner = cluster.network.add_organization("partner", identity, station_key, 1).remove(0);
+    let return_checkpoints = move |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            responder.respond(&response);
+        }
+    };
+    partner.register(CHECKPOINT_CHANNEL, Arc::new(return_checkpoints));
+    cluster.nodes[0].transport.set_gateway(Some(0), 1);
+    partner.set_gateway(Some(0), 1);
+    cluster.network.start(&partner);
+    partner
+}
+
 #[tokio::test]
 async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
     let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
@@ -65,17 +86,7 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
         sign_revocation(node, &cluster.keys, victim.grant_id),
         sign_revocation(node, &lost_keys, leaver.grant_id),
     ]);
-    let TestOrganization { identity, station_key, .. } = TestOrganization::new(1, &Arc::default());
-    let partner = cluster.network.add_organization("partner", identity, station_key, 1).remove(0);
-    let return_checkpoints = move |_: &Session, frames: Vec<Frame>| {
-        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
-            responder.respond(&response);
-        }
-    };
-    partner.register(CHECKPOINT_CHANNEL, Arc::new(return_checkpoints));
-    node.transport.set_gateway(Some(0), 1);
-    partner.set_gateway(Some(0), 1);
-    cluster.network.start(&partner);
+    let _partner = start_partner(&cluster, response);
 
     // Neither recovery can ask a peer before the station has its peer services.
     for counter in [2, 3] {
@@ -91,4 +102,28 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
         [&victim.grant_id, &leaver.grant_id].map(|grant| find_revocation(grant).unwrap().is_some());
     assert_eq!(revoked, [false, true]);
     assert_eq!(min_key_epoch, lost_keys.identity.certificate.key_epoch);
+}
+
+#[tokio::test]
+async fn recovery_asks_for_the_commits_of_the_latest_key_before_those_of_the_backups_key() {
+    let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
+    let (node, leaver) = (cluster.wait_for_leader().await, cluster.add_signer(None).await);
+    let lost_keys = certify_key(&cluster, 1);
+    let evidence = lost_keys.identity.list_evidence();
+    node.ledgers.mirror.get_evidence_cache().verify_and_insert(&evidence);
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.put_evidence(&evidence).unwrap();
+    batch.finish().unwrap();
+    let response = encode(&vec![sign_revocation(node, &lost_keys, leaver.grant_id)]);
+    let _partner = start_partner(&cluster, response);
+
+    commit_key(&cluster, 2, true).await;
+    node.station.set_peer_services(peers.clone());
+
+    let list_requests = async || {
+        let epochs = peers.min_key_epochs.lock().unwrap().clone();
+        epochs.contains(&KeyEpoch::default()).then_some(epochs)
+    };
+    let min_key_epochs = wait_for("a request under the backup's key", list_requests).await;
+    assert_eq!(min_key_epochs[0], lost_keys.identity.certificate.key_epoch);
 }
