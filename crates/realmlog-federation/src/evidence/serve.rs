@@ -47,7 +47,8 @@ pub(crate) struct EvidenceSource {
 
 impl Context {
     /// A station's leader publishes a commit before its followers have applied it. Answering without
-    /// its evidence would make the caller ask a second source.
+    /// its evidence would make the caller ask a second source. A station's probe of its relay
+    /// waits likewise, and so measures how late that relay applies commits.
     pub async fn wait_for_naming_commit(
         &self,
         caller: &OrganizationId,
@@ -56,10 +57,14 @@ impl Context {
         let commits = requests.iter().filter_map(|request| request.named_by);
         let Some(commit) = commits.max_by_key(|commit| commit.number) else { return };
         let is_behind = || {
-            let head = self.ledgers.governed.get_head(&commit.realm);
-            head.is_some_and(|head| {
-                head.station == self.organization && head.number < commit.number
-            })
+            [(&self.ledgers.governed, &self.organization), (&self.ledgers.mirror, caller)]
+                .iter()
+                .any(|(ledger, station)| {
+                    let head = ledger.get_head(&commit.realm);
+                    head.is_some_and(|head| {
+                        head.station == **station && head.number < commit.number
+                    })
+                })
         };
         let deadline = Instant::now() + NAMING_COMMIT_TIMEOUT;
         while is_behind()

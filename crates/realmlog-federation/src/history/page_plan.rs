@@ -21,6 +21,8 @@ const DECAY_DIVISOR: u64 = 16;
 const MAX_EXTRAPOLATION: u64 = 4;
 /// Limits the first page of a pull, which an unsigned claim can cause, to 32 commits and 256 KiB.
 const INITIAL_SAMPLE: Sample = Sample { commit_count: 8, byte_count: 32 << 10 };
+/// The same for a realm that is busy enough for relays. Most of its gaps then take one round trip.
+const BUSY_SAMPLE: Sample = Sample { commit_count: 64, byte_count: 256 << 10 };
 
 /// Some commits, and their size as a source counts it.
 #[derive(Clone, Copy, Debug)]
@@ -47,9 +49,9 @@ pub(super) struct PagePlan {
 }
 
 impl PagePlan {
-    pub fn new(realm: RealmId, first_number: u64, last_number: u64) -> Self {
-        let mut plan =
-            Self { realm, gaps: BTreeMap::new(), recent_pages: INITIAL_SAMPLE, is_long: false };
+    pub fn new(realm: RealmId, first_number: u64, last_number: u64, is_busy: bool) -> Self {
+        let recent_pages = if is_busy { BUSY_SAMPLE } else { INITIAL_SAMPLE };
+        let mut plan = Self { realm, gaps: BTreeMap::new(), recent_pages, is_long: is_busy };
         plan.add_gap(first_number, last_number, MAX_COMMITS_PER_PAGE);
         plan
     }
@@ -128,7 +130,7 @@ mod tests {
     /// a multiple of `certificate_interval`. Returns the round trips and the bytes sent.
     fn simulate_pull(sizes: &[u64], certificate_interval: u64) -> (u32, u64) {
         let last_number = sizes.len() as u64 - 1;
-        let mut plan = PagePlan::new(RealmId::default(), 0, last_number);
+        let mut plan = PagePlan::new(RealmId::default(), 0, last_number, false);
         let (mut is_received, mut sent_bytes) = (vec![false; sizes.len()], 0);
         for round_count in 0.. {
             let take_request = || {
@@ -205,7 +207,7 @@ mod tests {
                 state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
                 (state >> 33) % bound
             };
-            let mut plan = PagePlan::new(RealmId::default(), 0, 199);
+            let mut plan = PagePlan::new(RealmId::default(), 0, 199, false);
             let (mut requests, mut pages) = (Vec::<PageRequest>::new(), Vec::new());
             for _ in 0..100 {
                 match draw_below(4) {

@@ -174,7 +174,8 @@ impl Pull {
     /// nearly all the time.
     fn new(context: Arc<Context>, realm: RealmId, origin: Origin, last_number: u64) -> Self {
         let unsent_number = context.get_next_number(&realm);
-        let plan = PagePlan::new(realm, unsent_number, last_number);
+        let plan =
+            PagePlan::new(realm, unsent_number, last_number, context.live_runs.is_relayed(&realm));
         let (arrival_sender, arrivals) = mpsc::unbounded_channel();
         let pages = BTreeMap::new();
         Self {

@@ -27,9 +27,11 @@ struct RealmUpdate {
 
 impl Context {
     /// The governed ledger's listener.
-    pub fn handle_governed_batch(&self, batch: &Arc<AppliedBatch>) {
+    pub fn handle_governed_batch(self: &Arc<Self>, batch: &Arc<AppliedBatch>) {
         self.update_topology(batch);
-        if !batch.runs.is_empty() && self.is_gateway() {
+        if !self.is_gateway() {
+            self.track_standby_realms(batch);
+        } else if !batch.runs.is_empty() {
             self.outbound.unpublished.lock().push(batch.clone());
             self.outbound.publish_request.notify_one();
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures::future::OptionFuture;
 use realmlog_ledger::{AppliedBatch, AppliedCommit, RealmHead};
-use realmlog_protocol::{OrganizationId, RealmId, encode};
+use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, encode};
 use realmlog_transport::Link;
 use tokio::time::sleep_until;
 
@@ -16,7 +16,7 @@ use super::relay_duties::IntakePosition;
 use super::relay_plan::{Action, Input, RelayPlan, compute_fan_out, order_by_preference};
 use crate::context::Context;
 use crate::topology::Audience;
-use crate::wire::{HeadsKind, Message, REQUEST_CHANNEL, Request};
+use crate::wire::{CommitReference, EvidenceRequest, HeadsKind, Message, REQUEST_CHANNEL, Request};
 
 /// How often the station measures wide realms, revises plans and announces relayed heads.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
@@ -31,6 +31,10 @@ const MAX_IDLE_INTERVALS: u32 = 10;
 /// A new gateway plans with members that have not connected yet for this long, so that their order
 /// of arrival does not decide the tree.
 const RECONNECTION_DURATION: Duration = Duration::from_secs(1);
+/// A realm's byte rate is limited once the relays have been late for this many intervals in a row.
+const MIN_CONGESTED_INTERVALS: u32 = 4;
+/// A follower plans only for realms with runs of this many events, which spares it a lookup per run.
+const MIN_STANDBY_RUN_EVENTS: usize = 8;
 
 pub(super) struct WideRealm {
     head: RealmHead,
@@ -41,6 +45,9 @@ pub(super) struct WideRealm {
     interval_byte_count: usize,
     /// The highest recent rate, which decays by a tenth per interval.
     bytes_per_second: f64,
+    /// What the station's link has proved to carry of this realm. It grows by 1% per interval.
+    link_bytes_per_second: f64,
+    congested_interval_count: u32,
     /// The hops from the station to the last members: 2 or 3.
     level_count: u32,
     /// Planning intervals since the last one in which the realm was busy enough for relays.
@@ -58,6 +65,8 @@ impl WideRealm {
             interval_event_count: 0,
             interval_byte_count: 0,
             bytes_per_second: 0.0,
+            link_bytes_per_second: f64::INFINITY,
+            congested_interval_count: 0,
             level_count: 2,
             quiet_interval_count: 0,
             idle_interval_count: 0,
@@ -75,6 +84,20 @@ impl WideRealm {
         let interval_rate = self.interval_byte_count as f64 / PLANNING_INTERVAL.as_secs_f64();
         self.bytes_per_second.max(interval_rate)
     }
+
+    fn finish_interval(&mut self) {
+        self.bytes_per_second *= 0.9;
+        self.bytes_per_second = self.get_byte_rate();
+        (self.interval_event_count, self.interval_byte_count) = (0, 0);
+        self.link_bytes_per_second *= 1.01;
+        let is_congested = self.plan.is_congested(Instant::now());
+        self.congested_interval_count =
+            if is_congested { self.congested_interval_count + 1 } else { 0 };
+        if self.congested_interval_count >= MIN_CONGESTED_INTERVALS {
+            self.link_bytes_per_second =
+                0.9 * self.bytes_per_second * self.plan.get_fan_out() as f64;
+        }
+    }
 }
 
 impl Context {
@@ -87,14 +110,18 @@ impl Context {
                     let message = Message::AssignRelay { realm: realm.head.realm, targets };
                     self.send_message(Link::Organization(relay), &message);
                 }
-                Action::Probe(member) => self.start_probe(realm.head.realm, member),
+                Action::Probe(member) => self.start_probe(realm, member),
             }
         }
     }
 
-    /// An empty request has the priority of runs, so its answer shows that they have arrived.
-    fn start_probe(self: &Arc<Self>, realm: RealmId, member: OrganizationId) {
-        let request = encode(&Request::Evidence(Vec::new()));
+    /// The request has the priority of runs, so its answer shows that they have arrived. A relay's
+    /// request names the head, which a relay of version 0.2 or later applies before it answers.
+    fn start_probe(self: &Arc<Self>, realm: &WideRealm, member: OrganizationId) {
+        let (is_relay, RealmHead { realm, number, .. }) =
+            (realm.plan.is_relay(&member), realm.head);
+        let head = EvidenceRequest::new(EvidenceId::ZERO, Some(CommitReference { realm, number }));
+        let request = encode(&Request::Evidence(Vec::from_iter(is_relay.then_some(head))));
         let session = self.transport.get_session(Link::Organization(member));
         let call = session.map(|session| session.call(REQUEST_CHANNEL, &request, PROBE_TIMEOUT));
         let context = self.clone();
@@ -146,6 +173,22 @@ impl Context {
         }
         for realm in state.wide_realms.values_mut() {
             self.send_plan_input(realm, Input::Disconnected(member));
+        }
+    }
+
+    /// Keeps a follower's plans current, so that as a new gateway it sends no run to every member.
+    pub(super) fn track_standby_realms(self: &Arc<Self>, batch: &AppliedBatch) {
+        for run in
+            batch.runs.iter().filter(|run| count_events(&run.commits) >= MIN_STANDBY_RUN_EVENTS)
+        {
+            if let Some(audience) = self.topology.get_audience(&run.head.realm) {
+                self.track_wide_realm(
+                    &mut self.outbound.state.lock(),
+                    &run.head,
+                    &run.commits,
+                    &audience,
+                );
+            }
         }
     }
 
@@ -210,7 +253,8 @@ impl Context {
         let state = &mut *self.outbound.state.lock();
         if let Some(realm) = state.wide_realms.get_mut(realm) {
             let max_rate = 2.0 * self.config.relay.max_bytes_per_second as f64;
-            let max_fan_out = max_rate / realm.get_byte_rate().max(1.0);
+            let max_fan_out =
+                max_rate.min(realm.link_bytes_per_second) / realm.get_byte_rate().max(1.0);
             let report = Input::Report { target, max_fan_out: max_fan_out as usize };
             self.send_plan_input(realm, report);
         }
@@ -294,7 +338,7 @@ impl Context {
     /// Checks the relays until `deadline`. Realms without relays cause no wake-up before then.
     async fn check_relays_until(self: &Arc<Self>, deadline: Instant) {
         loop {
-            let has_relays = {
+            let has_relays = self.is_gateway() && {
                 let state = &mut *self.outbound.state.lock();
                 for realm in state.wide_realms.values_mut() {
                     let has_sent_runs = realm.checked_number != realm.head.number;
@@ -319,9 +363,7 @@ impl Context {
             state.wide_realms.retain(|_, realm| {
                 realm.idle_interval_count += 1;
                 self.revise_plan(&state.streams, state.first_session_at, realm);
-                realm.bytes_per_second *= 0.9;
-                realm.bytes_per_second = realm.get_byte_rate();
-                (realm.interval_event_count, realm.interval_byte_count) = (0, 0);
+                realm.finish_interval();
                 realm.idle_interval_count <= MAX_IDLE_INTERVALS
             });
             if state.wide_realms.is_empty() {
@@ -347,7 +389,9 @@ impl Context {
         let unavailable = &Vec::from_iter(members.iter().copied().filter(is_unavailable));
         let available_count = members.len() - unavailable.len();
         let load = self.compute_relay_load(realm, available_count);
-        realm.quiet_interval_count = if load < 0.25 { realm.quiet_interval_count + 1 } else { 0 };
+        // A realm is also quiet during an election.
+        realm.quiet_interval_count =
+            if load < 0.25 && !is_reconnecting { realm.quiet_interval_count + 1 } else { 0 };
         let is_busy = match realm.plan.is_empty() {
             true => load >= 1.0,
             false => realm.quiet_interval_count <= MAX_QUIET_INTERVALS,
@@ -370,11 +414,12 @@ impl Context {
         order_by_preference(realm, member_counts.flatten().unwrap_or_default())
     }
 
-    /// A third level adds a hop, so it is used only while two would exceed `max_bytes_per_second`,
-    /// and until they would need half of it.
+    /// A third level adds a hop, so it is used only while two would exceed `max_bytes_per_second`
+    /// or the link, and until they would need half of it.
     fn select_level_count(&self, realm: &WideRealm, member_count: usize) -> u32 {
         let rate = realm.get_byte_rate() * compute_fan_out(member_count, 2) as f64;
-        let max_rate = self.config.relay.max_bytes_per_second as f64;
+        let max_rate =
+            realm.link_bytes_per_second.min(self.config.relay.max_bytes_per_second as f64);
         if rate > max_rate / if realm.level_count == 2 { 1.0 } else { 2.0 } { 3 } else { 2 }
     }
 

@@ -77,9 +77,11 @@ impl Announcements {
     }
 
     /// Checks the heads that are due. Removes those that are reached, and returns those that must be pulled.
+    /// A realm that `is_pulling` waits as if it advanced, since a new claim would cancel that pull.
     pub fn take_overdue_heads(
         &mut self,
         observation: &Observation,
+        is_pulling: bool,
         now: Instant,
         actions: &mut Vec<Action>,
     ) -> Vec<(Link, AnnouncedHead)> {
@@ -109,7 +111,7 @@ impl Announcements {
             }
             let previous_number = announcement.checked_number.replace(observation.next_number);
             let is_excused = observation.is_relay_excused && now < received_at + MAX_EXCUSED_DELAY;
-            if (previous_number == Some(observation.next_number) && !is_excused)
+            if (previous_number == Some(observation.next_number) && !is_excused && !is_pulling)
                 || now > received_at + MAX_PUSH_DELAY
             {
                 overdue_heads.push((source, head));

@@ -279,8 +279,12 @@ impl CatchUpMachine {
         let mut sources = Vec::from_iter(self.claims.iter().map(|claim| claim.source));
         sources.extend(self.announcements.list_sources());
 
-        for (source, head) in self.announcements.take_overdue_heads(observation, now, &mut actions)
-        {
+        for (source, head) in self.announcements.take_overdue_heads(
+            observation,
+            self.pull.is_some(),
+            now,
+            &mut actions,
+        ) {
             let is_large = head.event_count > observation.event_count + MIN_BULK_EVENTS;
             self.add_claim(source, head.number, is_large, now);
         }

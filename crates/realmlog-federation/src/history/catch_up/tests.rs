@@ -353,6 +353,19 @@ fn a_member_keeps_its_turn_for_a_limited_time_while_it_supplies_many_events() {
 }
 
 #[test]
+fn an_announcement_of_the_station_does_not_cancel_the_pull_from_a_relay() {
+    let mut simulation = Simulation::new(0, &[RELIABLE, Behaviour::Slow]);
+
+    simulation.send_announcement(STATION, HEAD_NUMBER);
+    simulation.send_claim(1, 10);
+    simulation.run_for(Duration::from_millis(1_900));
+    assert_eq!(simulation.list_pulls(), [(PullRoute::Direct(get_link(1)), 10)]);
+
+    simulation.run_for(Duration::from_secs(5));
+    simulation.assert_idle_at_head(0);
+}
+
+#[test]
 fn a_false_claim_of_a_member_costs_two_requests() {
     let mut simulation = Simulation::new(0, &[Behaviour::Refusing; 5]);
 

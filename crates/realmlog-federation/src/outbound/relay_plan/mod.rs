@@ -16,13 +16,14 @@ use realmlog_protocol::OrganizationId;
 
 /// How long a report counts. Its target may be served directly, and cannot report again.
 const REPORT_DURATION: Duration = Duration::from_secs(10);
-/// After a relay is replaced, reports during this time still concern the former one.
-const REPORT_DELAY: Duration = Duration::from_secs(2);
-/// A relay is slow if its probe takes this long, and [`SLOW_RELAY_FACTOR`] times the median relay's.
+/// For this long, reports and probes do not count against a new relay or those below it, which must
+/// catch up. Nor do reports against a relay that was late itself.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// A relay is slow if its probe takes this long, and [`SLOW_RELAY_FACTOR`] times the median of its level.
 const MIN_SLOW_DURATION: Duration = Duration::from_millis(240);
 const SLOW_RELAY_FACTOR: u32 = 3;
-/// If the median probe takes this long, the station's own link is full, and a report adds no copy.
-const CONGESTED_PROBE_DURATION: Duration = Duration::from_millis(500);
+/// If the median probe takes this long, the station's own link is full, and it serves no target.
+const LATE_PROBE_DURATION: Duration = Duration::from_millis(500);
 /// How long a replaced relay does not become one again.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
@@ -68,8 +69,7 @@ struct Group {
     parent: Option<usize>,
     /// The relay, and then the others in the order in which they would replace it.
     members: Vec<OrganizationId>,
-    /// When the relay was replaced, or reported its own relay.
-    changed_at: Option<Instant>,
+    replaced_at: Option<Instant>,
     /// The targets that have reported this relay, and when.
     accusers: Vec<(OrganizationId, Instant)>,
 }
@@ -83,6 +83,8 @@ struct Member {
     /// When the probe in flight was sent.
     probed_at: Option<Instant>,
     last_probe_duration: Duration,
+    /// When it last reported its relay, or answered a probe after [`LATE_PROBE_DURATION`].
+    late_at: Option<Instant>,
 }
 
 impl Member {
@@ -152,6 +154,19 @@ impl RelayPlan {
         self.relays_by_target.get(receiver)
     }
 
+    pub fn is_relay(&self, member: &OrganizationId) -> bool {
+        self.assignments.contains_key(member)
+    }
+
+    pub fn get_fan_out(&self) -> usize {
+        self.fan_out
+    }
+
+    /// Returns whether most relays of the first level are late, which the station must be causing.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.compute_median_delay(true, now) >= LATE_PROBE_DURATION
+    }
+
     pub fn list_targets(&self) -> impl Iterator<Item = &OrganizationId> {
         self.relays_by_target.keys()
     }
@@ -165,7 +180,9 @@ impl RelayPlan {
         now: Instant,
     ) {
         let [expected, unavailable] = [members, unavailable].map(HashSet::from_iter);
+        let is_congested = self.is_congested(now);
         for (id, member) in &mut self.members {
+            member.is_served_directly &= !is_congested;
             member.is_unavailable = unavailable.contains(id) || !expected.contains(id);
             if member.reported_at.take_if(|time| now >= *time + REPORT_DURATION).is_some() {
                 member.is_served_directly = false;
@@ -247,21 +264,20 @@ impl RelayPlan {
         let Some((own_index, member_index)) = self.find_position(&target) else { return false };
         let is_relay = member_index == 0;
         let index = if is_relay { self.groups[own_index].parent } else { Some(own_index) };
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + GRACE_PERIOD);
+        let is_blamed = |index: &usize| {
+            let relay = &self.members[&self.groups[*index].members[0]];
+            !self.is_catching_up(*index, now) && !is_recent(relay.late_at)
+        };
+        let index = index.filter(is_blamed).filter(|_| !self.is_congested(now));
         let top_count = self.groups.partition_point(|group| group.parent.is_none());
         let direct_count = self.members.values().filter(|member| member.is_served_directly).count();
-        let is_served_directly = top_count + direct_count < max_fan_out
-            && self.compute_median_delay(now) < CONGESTED_PROBE_DURATION;
+        let is_served_directly = top_count + direct_count < max_fan_out;
         let member = self.members.get_mut(&target).filter(|member| member.reported_at.is_none());
         let Some((index, member)) = index.zip(member) else { return false };
         (member.reported_at, member.is_served_directly) = (Some(now), is_served_directly);
-        if is_relay {
-            // The reports of its own targets have the same cause.
-            self.groups[own_index].changed_at = Some(now);
-        }
+        member.late_at = Some(now);
         let group = &mut self.groups[index];
-        if group.changed_at.is_some_and(|changed_at| now < changed_at + REPORT_DELAY) {
-            return true;
-        }
         group.accusers.retain(|(_, time)| now < *time + REPORT_DURATION);
         group.accusers.push((target, now));
         let accusers = Vec::from_iter(group.accusers.iter().map(|(id, _)| *id));
@@ -278,14 +294,20 @@ impl RelayPlan {
         true
     }
 
+    /// Returns whether the relay of group `index`, or the one above it, is in its [`GRACE_PERIOD`].
+    fn is_catching_up(&self, index: usize, now: Instant) -> bool {
+        let indexes = self.groups[index].parent.into_iter().chain([index]);
+        indexes
+            .filter_map(|index| self.groups[index].replaced_at)
+            .any(|time| now < time + GRACE_PERIOD)
+    }
+
     /// Probes each relay, and some members that could replace a slow one.
     fn start_probes(&mut self, has_sent_runs: bool, now: Instant, actions: &mut Vec<Action>) {
-        let (slow_duration, mut ids) = (self.compute_slow_duration(now), Vec::new());
-        for (index, group) in self.groups.iter().enumerate() {
-            ids.extend(has_sent_runs.then_some(group.members[0]));
-            if self.members[&group.members[0]].get_delay(now) >= slow_duration {
-                ids.extend(self.list_successors(index, now).take(self.fan_out));
-            }
+        let relays = self.groups.iter().filter(|_| has_sent_runs).map(|group| group.members[0]);
+        let mut ids = Vec::from_iter(relays);
+        for index in self.list_slow_groups(now) {
+            ids.extend(self.list_successors(index, now).take(self.fan_out));
         }
         for id in ids {
             if let Some(member) = self.members.get_mut(&id).filter(|it| it.probed_at.is_none()) {
@@ -300,33 +322,49 @@ impl RelayPlan {
         let Some(member) = self.members.get_mut(&id) else { return false };
         let Some(probed_at) = member.probed_at.take() else { return false };
         member.last_probe_duration = now - probed_at;
+        if member.last_probe_duration >= LATE_PROBE_DURATION {
+            member.late_at = Some(now);
+        }
         let can_relay = member.can_relay(now);
         let Some((own_index, 1..)) = self.find_position(&id) else { return false };
-        let slow_duration = self.compute_slow_duration(now);
-        if !can_relay || now - probed_at >= slow_duration / 2 {
+        if !can_relay || now - probed_at >= self.compute_slow_duration(true, now) / 2 {
             return false;
         }
-        let is_slow = |index: &usize| {
-            self.members[&self.groups[*index].members[0]].get_delay(now) >= slow_duration
+        let is_above = |index: &usize| {
+            [Some(own_index), self.groups[own_index].parent].contains(&Some(*index))
         };
-        let index = self.groups[own_index].parent.into_iter().chain([own_index]).find(is_slow);
+        let index = self.list_slow_groups(now).into_iter().find(is_above);
         index.inspect(|index| self.replace_relay(*index, id, now)).is_some()
     }
 
-    /// A burst or a busy station delays all relays alike.
-    fn compute_slow_duration(&self, now: Instant) -> Duration {
-        MIN_SLOW_DURATION.max(SLOW_RELAY_FACTOR * self.compute_median_delay(now))
+    /// Lists the groups whose relay is late by its own fault, as far as the station can tell.
+    fn list_slow_groups(&self, now: Instant) -> Vec<usize> {
+        let [top_duration, lower_duration] =
+            [true, false].map(|is_top| self.compute_slow_duration(is_top, now));
+        let get_delay = |index: usize| self.members[&self.groups[index].members[0]].get_delay(now);
+        let is_slow = |index: &usize| match self.groups[*index].parent {
+            None => get_delay(*index) >= top_duration,
+            Some(parent) => get_delay(*index) >= lower_duration && get_delay(parent) < top_duration,
+        };
+        (0..self.groups.len())
+            .filter(is_slow)
+            .filter(|index| !self.is_catching_up(*index, now))
+            .collect()
     }
 
-    /// Returns the median over the relays that receive from the station, which have the same runs
-    /// ahead of their probes.
-    fn compute_median_delay(&self, now: Instant) -> Duration {
+    /// A burst or a busy station delays all relays of one level alike.
+    fn compute_slow_duration(&self, is_top: bool, now: Instant) -> Duration {
+        MIN_SLOW_DURATION.max(SLOW_RELAY_FACTOR * self.compute_median_delay(is_top, now))
+    }
+
+    /// Returns the median over the relays that receive from the station, or over the others.
+    fn compute_median_delay(&self, is_top: bool, now: Instant) -> Duration {
         let get_delay = |group: &Group| {
             let relay = &self.members[&group.members[0]];
             relay.get_delay(now).max(relay.last_probe_duration)
         };
-        let top_groups = self.groups.iter().take_while(|group| group.parent.is_none());
-        let mut delays = Vec::from_iter(top_groups.map(get_delay));
+        let groups = self.groups.iter().filter(|group| group.parent.is_none() == is_top);
+        let mut delays = Vec::from_iter(groups.map(get_delay));
         delays.sort_unstable();
         delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
@@ -345,7 +383,7 @@ impl RelayPlan {
         let group = &mut self.groups[index];
         let former = std::mem::replace(&mut group.members[0], successor);
         group.accusers.clear();
-        group.changed_at = Some(now);
+        group.replaced_at = Some(now);
         self.groups[successor_group].members.push(former);
         // A member whose session has ended has done nothing wrong.
         let former = self.members.entry(former).or_default();

@@ -163,7 +163,9 @@ fn reports_about_one_relay_leave_other_groups_unchanged() {
     simulation.send_members();
 
     assert_eq!(simulation.count_changed_groups(&before), 1);
-    assert_eq!(simulation.assignments[&targets[0]], [relay]);
+    // The reports after the replacement concern the former relay.
+    let expected = [&targets[2 + targets.len() / 2..], &[relay]].concat();
+    assert_eq!(simulation.assignments[&targets[0]], expected);
 }
 
 #[test]
@@ -230,6 +232,18 @@ fn a_slow_relay_at_either_level_is_replaced() {
         assert_eq!(simulation.count_changed_groups(&before), changed_count);
         simulation.assert_coverage();
     }
+}
+
+#[test]
+fn relays_below_a_slow_one_keep_their_positions() {
+    let mut simulation = Simulation::start_with_levels(1, 299, 3);
+    let (before, (slow, targets)) = (simulation.assignments.clone(), simulation.get_first_group());
+    let is_late =
+        |id: &OrganizationId| *id == slow || (targets.contains(id) && before.contains_key(id));
+    simulation.run_for(1_500, |id| if is_late(id) { 900 } else { 50 });
+    targets.iter().for_each(|target| simulation.send_report(*target, 1_000));
+    assert!(!simulation.assignments.contains_key(&slow));
+    assert_eq!(simulation.count_changed_groups(&before), 1);
 }
 
 #[test]
