@@ -40,7 +40,7 @@ impl Connection {
         // If other requests commit meanwhile, the fault is at this realm's station, not this node.
         if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_))) {
             self.0.success_count.fetch_add(1, Ordering::Relaxed);
-        } else if outcomes.iter().any(is_transient)
+        } else if outcomes.iter().any(may_be_node_fault)
             && self.0.success_count.load(Ordering::Relaxed) == success_count
         {
             self.transport().prefer_next_node(node_index);
@@ -131,6 +131,12 @@ pub(super) fn measure_chunk(
         (item_count, byte_count) = (item_count + 1, byte_count + size);
     }
     (item_count, byte_count)
+}
+
+/// Any other node would forward to the same overloaded leader, at twice the cost.
+fn may_be_node_fault(outcome: &Outcome) -> bool {
+    is_transient(outcome)
+        && get_reason(outcome).is_none_or(|reason| reason.code != ErrorCode::Overloaded)
 }
 
 fn get_reason(outcome: &Outcome) -> Option<&Rejection> {

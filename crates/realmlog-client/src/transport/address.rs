@@ -27,6 +27,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 pub(super) type Socket = Box<dyn Stream>;
 
 /// A parsed endpoint URL.
+#[derive(Clone)]
 pub(super) struct Address {
     /// `scheme://authority` in lowercase.
     pub url: String,

@@ -56,6 +56,8 @@ pub(super) async fn wait_until_hung(
             }
             _ if node.measure_silence() < SUSPICION_DELAY => sleep(SUSPICION_DELAY).await,
             _ => {
+                // A check that ends with its request must not start again for each of the others.
+                *verdict = Some(Verdict { time: Instant::now(), is_hung: false });
                 let is_hung = timeout(CHECK_TIMEOUT, is_hung(nodes, index)).await.unwrap_or(false);
                 *verdict = Some(Verdict { time: Instant::now(), is_hung });
             }

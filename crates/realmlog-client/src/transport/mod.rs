@@ -8,6 +8,7 @@ mod http2;
 mod node;
 mod pipeline;
 mod pool;
+mod shared_connect;
 mod upload;
 
 use std::io;
@@ -197,6 +198,10 @@ impl Transport {
                 self.upload_rate.record_request(byte_count, start_time.elapsed());
             }),
             error = wait_for_failure => {
+                // A node that answers other requests is busy, and another would only forward to it.
+                if node.measure_silence() < SUSPICION_DELAY.min(start_time.elapsed()) {
+                    return Err(ClientError::Transport { url: node.address.url.clone(), cause: error });
+                }
                 node.reconnect_if_silent(start_time);
                 Err(error)
             }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::address::{Address, HTTP1_ALPN, Socket};
+use super::shared_connect::SharedConnect;
 use super::{MAX_RESPONSE_BYTES, Response};
 use crate::pipelining::{
     MAX_HEAD_BYTES, MAX_HEADERS, PIPELINE_PATH, PIPELINE_PROTOCOL, PipelineSocket,
@@ -33,7 +34,7 @@ type ResponseSender = oneshot::Sender<Response<Bytes>>;
 #[derive(Default)]
 pub(super) struct PipelineSlot {
     open: Mutex<Option<Pipeline>>,
-    connect_lock: tokio::sync::Mutex<()>,
+    connector: SharedConnect<Option<Pipeline>>,
     /// When the endpoint last declined the upgrade.
     declined_at: Mutex<Option<Instant>>,
 }
@@ -49,6 +50,7 @@ impl PipelineSlot {
 
     /// Makes later requests connect again.
     pub fn discard_connection(&self) {
+        self.connector.abandon_attempt();
         self.open.lock().take();
     }
 
@@ -57,16 +59,15 @@ impl PipelineSlot {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Option<Pipeline>> {
-        let _guard = self.connect_lock.lock().await;
-        let pipeline = self.get_open_pipeline();
         let declined_at = *self.declined_at.lock();
-        if pipeline.is_some() || declined_at.is_some_and(|time| time.elapsed() < UPGRADE_INTERVAL) {
-            return Ok(pipeline);
+        if declined_at.is_some_and(|time| time.elapsed() < UPGRADE_INTERVAL) {
+            return Ok(None);
         }
-        let pipeline = Pipeline::start(address).await?;
-        *self.declined_at.lock() = pipeline.is_none().then(Instant::now);
-        self.open.lock().clone_from(&pipeline);
-        Ok(pipeline)
+        let store = |pipeline: Option<Pipeline>| {
+            *self.declined_at.lock() = pipeline.is_none().then(Instant::now);
+            *self.open.lock() = pipeline;
+        };
+        self.connector.join_attempt(Pipeline::start(address.clone()), store).await
     }
 }
 
@@ -74,7 +75,7 @@ impl PipelineSlot {
 pub(super) struct Pipeline(mpsc::Sender<(Bytes, ResponseSender)>);
 
 impl Pipeline {
-    async fn start(address: &Address) -> io::Result<Option<Self>> {
+    async fn start(address: Address) -> io::Result<Option<Self>> {
         let mut socket = match address.open_socket(&[HTTP1_ALPN]).await {
             Ok((socket, _)) => PipelineSocket::new(socket),
             // A TLS failure: the endpoint may offer only HTTP/2. The pool reports any other cause.

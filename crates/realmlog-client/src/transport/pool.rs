@@ -20,6 +20,7 @@ use super::MAX_RESPONSE_BYTES;
 use super::address::{Address, HTTP1_ALPN, HTTP2_ALPN};
 use super::http1::{self, Http1};
 use super::http2::{self, Http2};
+use super::shared_connect::SharedConnect;
 
 /// HTTP/1.1 requests that wait for their response's headers, and idle HTTP/1.1 connections. Open
 /// subscriptions do not count. A default nginx worker has 512 connections, two for each request.
@@ -30,7 +31,7 @@ type IdleConnections = Arc<Mutex<Vec<Http1>>>;
 pub(super) struct Pool {
     /// Each open stream holds a reference to its connection.
     http2_connections: Mutex<Vec<Arc<Http2>>>,
-    connect_lock: tokio::sync::Mutex<()>,
+    connector: SharedConnect<Option<Arc<Http2>>>,
     lacks_http2: AtomicBool,
     idle_http1_connections: IdleConnections,
     http1_permits: Semaphore,
@@ -48,7 +49,7 @@ impl Pool {
     pub fn new() -> Self {
         Self {
             http2_connections: Mutex::default(),
-            connect_lock: Default::default(),
+            connector: SharedConnect::default(),
             lacks_http2: AtomicBool::new(false),
             idle_http1_connections: IdleConnections::default(),
             http1_permits: Semaphore::new(MAX_HTTP1_REQUESTS),
@@ -76,6 +77,7 @@ impl Pool {
 
     /// Makes later requests connect again. Open responses continue.
     pub fn discard_connections(&self) {
+        self.connector.abandon_attempt();
         self.http2_connections.lock().clear();
         self.idle_http1_connections.lock().clear();
     }
@@ -83,26 +85,34 @@ impl Pool {
     fn find_http2_connection(&self) -> Option<Arc<Http2>> {
         let mut connections = self.http2_connections.lock();
         connections.retain(|connection| !connection.is_closed());
-        let has_free_stream = |connection: &&Arc<Http2>| {
-            Arc::strong_count(connection) <= connection.get_stream_limit()
-        };
-        connections.iter().find(has_free_stream).cloned()
+        connections.iter().find(|connection| has_free_stream(connection)).cloned()
     }
 
     /// Returns `None` if the endpoint has no HTTP/2.
     async fn connect_http2(&self, address: &Address) -> io::Result<Option<Arc<Http2>>> {
-        let _guard = self.connect_lock.lock().await;
-        let connection = self.find_http2_connection();
-        if connection.is_some() || self.lacks_http2.load(Ordering::Relaxed) {
-            return Ok(connection);
+        while !self.lacks_http2.load(Ordering::Relaxed) {
+            let address = address.clone();
+            let connect = async move {
+                Ok(match address.open_socket(&[HTTP2_ALPN, HTTP1_ALPN]).await? {
+                    (socket, true) => Http2::start(socket).await.ok().map(Arc::new),
+                    (_, false) => None,
+                })
+            };
+            let store = |connection: Option<Arc<Http2>>| {
+                self.lacks_http2.store(connection.is_none(), Ordering::Relaxed);
+                self.http2_connections.lock().extend(connection);
+            };
+            let connection = self.connector.join_attempt(connect, store).await?;
+            // The other callers may have taken all its streams.
+            if connection.as_ref().is_none_or(has_free_stream) {
+                return Ok(connection);
+            }
+            drop(connection);
+            if let Some(connection) = self.find_http2_connection() {
+                return Ok(Some(connection));
+            }
         }
-        let connection = match address.open_socket(&[HTTP2_ALPN, HTTP1_ALPN]).await? {
-            (socket, true) => Http2::start(socket).await.ok().map(Arc::new),
-            (_, false) => None,
-        };
-        self.lacks_http2.store(connection.is_none(), Ordering::Relaxed);
-        self.http2_connections.lock().extend(connection.clone());
-        Ok(connection)
+        Ok(None)
     }
 
     async fn send_over_http1(
@@ -127,6 +137,10 @@ impl Pool {
         }
         Http1::start(address.open_socket(&[HTTP1_ALPN]).await?.0).await
     }
+}
+
+fn has_free_stream(connection: &Arc<Http2>) -> bool {
+    Arc::strong_count(connection) <= connection.get_stream_limit()
 }
 
 /// Returns the next piece of a response body, or `None` at its end.
