@@ -1,7 +1,7 @@
 //! Checkpoints of the realms that changed, and exporting and installing them.
 //!
-//! A checkpoint fixes its content when it begins and serializes realms later. A writer that
-//! reaches a realm first serializes it for the checkpoint before changing it.
+//! A checkpoint fixes its content when it begins and takes the realms' snapshots later. A writer
+//! that reaches a realm first takes it for the checkpoint. No lock is held while a state is encoded.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::{Mutex, RecursiveRwLockWriteGuard};
+use realmlog_core::StateSnapshot;
 use realmlog_protocol::{Hash, RealmId, encode};
 use realmlog_store::{CheckpointPosition, ExportedFile, SnapshotWriter, StoreError};
 
@@ -24,7 +25,7 @@ use crate::realm::{Realm, ResidentState, SharedRealm, list_member_fingerprints};
 pub(crate) struct RealmSnapshot {
     summary: Vec<u8>,
     /// `None` if the state is unloaded, and so unchanged since an earlier checkpoint.
-    state: Option<Vec<u8>>,
+    state: Option<StateSnapshot>,
 }
 
 /// Receives a realm's snapshot from a writer that is about to change the realm.
@@ -170,12 +171,12 @@ impl Content {
         Ok(())
     }
 
-    /// Serializes `realm` for the checkpoints that have not reached it yet.
+    /// Takes the snapshot of `realm` for the checkpoints that have not reached it yet.
     pub fn complete_captures(&self, realm: &mut Realm) {
         while let Some(capture) = realm.pending_captures.pop() {
             if let Some(capture) = capture.upgrade() {
                 let result = self.apply_state_delta(realm);
-                *capture.lock() = Some(result.map(|()| self.serialize_realm(realm)));
+                *capture.lock() = Some(result.map(|()| self.take_realm_snapshot(realm)));
             }
         }
     }
@@ -192,23 +193,27 @@ impl Content {
         }
         let realm = RecursiveRwLockWriteGuard::downgrade(exclusive);
         let id = *realm.get_head().realm.as_bytes();
-        let snapshot = capture.lock().take().unwrap_or_else(|| Ok(self.serialize_realm(&realm)))?;
+        let snapshot =
+            capture.lock().take().unwrap_or_else(|| Ok(self.take_realm_snapshot(&realm)))?;
         // In this order, so that the next writer finds no capture to complete.
         drop((capture, realm));
         writer.put_value((REALM_SUMMARY_NAMESPACE, id), &snapshot.summary)?;
-        snapshot.state.map_or(Ok(()), |state| writer.put_value((REALM_STATE_NAMESPACE, id), &state))
+        let Some(state) = snapshot.state else { return Ok(()) };
+        let mut encoding = Vec::new();
+        state.write_encoding(&mut encoding)?;
+        writer.put_value((REALM_STATE_NAMESPACE, id), &encoding)
     }
 
     fn apply_state_delta(&self, realm: &mut Realm) -> Result<(), StoreError> {
         if realm.has_state_delta() { self.update_state(realm) } else { Ok(()) }
     }
 
-    fn serialize_realm(&self, realm: &Realm) -> RealmSnapshot {
+    fn take_realm_snapshot(&self, realm: &Realm) -> RealmSnapshot {
         match &realm.state {
             ResidentState::Loaded(state) => {
                 let members = list_member_fingerprints(self.store.get_key_hasher(), state);
                 let summary = encode(&(&realm.summary, members));
-                RealmSnapshot { summary, state: Some(encode(state)) }
+                RealmSnapshot { summary, state: Some(state.take_snapshot()) }
             }
             ResidentState::Unloaded(members) => {
                 RealmSnapshot { summary: encode(&(&realm.summary, members)), state: None }
