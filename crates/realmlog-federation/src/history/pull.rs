@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_ledger::HistoryRequest;
-use realmlog_protocol::RealmId;
-use realmlog_transport::Link;
+use realmlog_protocol::{RealmId, encode};
+use realmlog_transport::{Link, Priority};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::apply_pages::ReadyPage;
 use super::budgets::Reservation;
 use super::page_plan::{MIN_PAGE_LIMIT_BYTES, PagePlan};
-use crate::context::{Context, build_variant_error};
+use crate::context::{Context, build_variant_error, decode_response};
 use crate::error::{FederationError, Result};
 use crate::intake::{Delivery, Origin, VerifiedDelivery};
-use crate::wire::{MAX_PAGE_BYTES, PageRequest, Request, Response, decode_page};
+use crate::wire::{MAX_PAGE_BYTES, PageRequest, REQUEST_CHANNEL, Request, Response, decode_page};
 
 /// Verified pages that the applying thread can take without waiting for the runtime.
 const MAX_READY_PAGES: usize = 6;
@@ -128,8 +128,18 @@ impl Context {
         } else {
             let source = self.get_link_organization(origin.link);
             let _permit = self.page_budgets.reserve_request(source, request.max_bytes).await;
-            let request = Request::History(request);
-            let call = self.call_peer(origin.link, &request, MAX_PAGE_DURATION);
+            // The runs that a relay tree has queued behind a gap are of no use before it is filled.
+            let is_urgent = request.first_number == self.get_next_number(&request.realm)
+                && self.is_in_relay_tree(&request.realm);
+            let channel = REQUEST_CHANNEL.with_priority(if is_urgent {
+                Priority::High
+            } else {
+                Priority::Low
+            });
+            let session = self.get_call_session(origin.link, timeout).await?;
+            let call =
+                session.call(channel, &encode(&Request::History(request)), MAX_PAGE_DURATION);
+            let call = async { decode_response(&call.await?) };
             self.page_budgets.wait_for_page(origin.link, timeout, call).await?
         };
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
@@ -175,7 +185,7 @@ impl Pull {
     fn new(context: Arc<Context>, realm: RealmId, origin: Origin, last_number: u64) -> Self {
         let unsent_number = context.get_next_number(&realm);
         let plan =
-            PagePlan::new(realm, unsent_number, last_number, context.live_runs.is_relayed(&realm));
+            PagePlan::new(realm, unsent_number, last_number, context.is_in_relay_tree(&realm));
         let (arrival_sender, arrivals) = mpsc::unbounded_channel();
         let pages = BTreeMap::new();
         Self {

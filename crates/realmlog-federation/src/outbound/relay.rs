@@ -148,6 +148,13 @@ impl Context {
         }
     }
 
+    /// Returns whether this node receives `realm` as a relay or through one.
+    pub fn is_in_relay_tree(&self, realm: &RealmId) -> bool {
+        let has_duty =
+            |station| self.outbound.state.lock().duties.list_targets(&station, realm).is_some();
+        self.live_runs.is_relayed(realm) || self.get_mirrored_station(realm).is_some_and(has_duty)
+    }
+
     /// Returns whether `organization` receives `realm` from this node as part of a relay tree.
     pub fn is_next_hop(&self, realm: &RealmId, organization: &OrganizationId) -> bool {
         let (station, state) = (self.get_mirrored_station(realm), self.outbound.state.lock());
@@ -171,8 +178,11 @@ impl Context {
             state.duties.withdraw_station(&member, self.get_received_position());
             self.intake_queue.request_batch();
         }
-        for realm in state.wide_realms.values_mut() {
-            self.send_plan_input(realm, Input::Disconnected(member));
+        // If both ends dial at once, one session replaces the other.
+        if !is_reconnecting(state.first_session_at) {
+            for realm in state.wide_realms.values_mut() {
+                self.send_plan_input(realm, Input::Disconnected(member));
+            }
         }
     }
 
@@ -380,8 +390,7 @@ impl Context {
     ) {
         let audience = self.topology.get_audience(&realm.head.realm);
         let members = audience.as_ref().map_or(&[][..], |audience| &audience.organizations);
-        let is_reconnecting =
-            first_session_at.is_none_or(|time| time.elapsed() < RECONNECTION_DURATION);
+        let is_reconnecting = is_reconnecting(first_session_at);
         let is_unavailable = |id: &OrganizationId| {
             let stream = streams.get(&Link::Organization(*id));
             stream.map_or(!is_reconnecting, |stream| stream.is_overflowed)
@@ -433,4 +442,8 @@ impl Context {
             delivery_count / (min_rate * PLANNING_INTERVAL.as_secs_f64())
         }
     }
+}
+
+fn is_reconnecting(first_session_at: Option<Instant>) -> bool {
+    first_session_at.is_none_or(|time| time.elapsed() < RECONNECTION_DURATION)
 }
