@@ -81,6 +81,7 @@ impl Federation {
             evidence_fetcher: Default::default(),
             body_repairs: Default::default(),
             early_bodies: Default::default(),
+            erasures: Default::default(),
             incidents: Default::default(),
             sync_request: Default::default(),
             realm_added: Default::default(),
@@ -90,6 +91,7 @@ impl Federation {
         context.load_policy_state();
         context.enforce_byte_quota();
         context.register_handlers();
+        context.register_erasure_handler();
         register_listeners(&context);
         context.refresh_topology();
         for head in context.ledgers.mirror.list_heads() {

@@ -333,6 +333,27 @@ impl Context {
         workers.run_job(is_large, move || context.serve_request(&caller, request)).await
     }
 
+    /// Answers a call on another channel with up to a page, which `serve` builds for the caller.
+    pub fn answer_in_background(
+        self: &Arc<Self>,
+        session: &Session,
+        responder: Responder,
+        serve: impl FnOnce(&Self, &OrganizationId) -> Vec<u8> + Send + 'static,
+    ) {
+        let Some(reservation) =
+            self.inbound.reserve_task_bytes(session.link(), MAX_PAGE_BYTES as usize)
+        else {
+            return;
+        };
+        let (context, caller) = (self.clone(), session.peer().organization);
+        self.spawn_task(async move {
+            let worker_context = context.clone();
+            let response = context.workers.run_job(true, move || serve(&worker_context, &caller));
+            responder.respond(&response.await);
+            drop(reservation);
+        });
+    }
+
     fn serve_request(&self, caller: &OrganizationId, request: Request) -> Vec<u8> {
         match request {
             Request::History(page) => encode(&self.serve_history(caller, page)),

@@ -9,6 +9,7 @@ mod cache;
 mod config;
 mod context;
 mod counters;
+mod erasure;
 mod error;
 mod evidence;
 mod federation;

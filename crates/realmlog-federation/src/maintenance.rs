@@ -41,6 +41,8 @@ impl Context {
             self.flush_sibling_outbox();
             self.announce_commits_from_siblings();
             self.enforce_byte_quota();
+            self.announce_erasures();
+            self.follow_announced_erasures();
             self.refresh_retired_certificates(&mut refreshed_epochs);
             if let Err(error) = self.drop_imported_mirrors() {
                 tracing::warn!(%error, "cannot drop the mirror of a governed realm");

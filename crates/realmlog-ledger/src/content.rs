@@ -16,6 +16,7 @@ use realmlog_protocol::RealmId;
 use realmlog_store::{IndexKey, SnapshotKey, Store, StoreError};
 
 use crate::changes::ChangeLog;
+use crate::closed_redactions;
 use crate::copies::CopyEncoder;
 use crate::erasure::{DroppedRealm, ErasureQueue};
 use crate::error::{LedgerError, Result};
@@ -185,6 +186,7 @@ impl Content {
         self.set_early_redactions(&mut realm, None);
         self.set_remote_prefix(&mut realm, None);
         self.remote.forget_realm(id);
+        self.state.lock().set_metadata(*id, closed_redactions::METADATA_NAME.to_owned(), None);
         self.changes.lock().remove_realm(&realm);
         let locations = realm.summary.view.start_location..end_location;
         self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));

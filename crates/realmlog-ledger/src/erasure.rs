@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::RealmId;
@@ -53,6 +54,11 @@ impl ErasureQueue {
 }
 
 impl Ledger {
+    /// Returns [`crate::LedgerOptions::message_retention`].
+    pub fn get_message_retention(&self) -> Option<Duration> {
+        self.shared.options.message_retention
+    }
+
     /// Returns whether the bodies of a dropped realm cannot be erased before the next checkpoint.
     /// Later redactions do not reach them, so the owner of a governed ledger must make one soon.
     pub fn is_erasure_awaiting_checkpoint(&self) -> bool {

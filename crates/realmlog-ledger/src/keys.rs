@@ -32,6 +32,9 @@ pub(crate) enum Key<'a> {
     CommitHashes(&'a RealmId, u64),
     /// The chunks that hold redactions that named this post before it was in the log.
     EarlyRedaction(&'a EventId),
+    /// The redactions of a closed realm that name this post.
+    ClosedRedaction(&'a EventId),
+    ClosedRedactionIndex(&'a RealmId, u64),
 }
 
 impl Key<'_> {
@@ -54,6 +57,10 @@ impl Key<'_> {
                 hasher.hash_sequence_number(12, realm.as_bytes(), count)
             }
             Self::EarlyRedaction(id) => hasher.hash_id(13, id.as_bytes()),
+            Self::ClosedRedaction(id) => hasher.hash_id(24, id.as_bytes()),
+            Self::ClosedRedactionIndex(realm, index) => {
+                hasher.hash_sequence_number(25, realm.as_bytes(), index)
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ mod bodies;
 mod build;
 mod changes;
 mod checkpoint;
+mod closed_redactions;
 mod commit_facts;
 mod commit_proofs;
 mod commit_record;
@@ -52,6 +53,7 @@ pub use bodies::BodyStatus;
 pub use build::{BuildOutcome, CommitInput};
 pub use changes::ChangeCursor;
 pub use checkpoint::PendingCheckpoint;
+pub use closed_redactions::ClosedRedactions;
 pub use copies::{CopiedRun, CopyDecoder, CopyFrame};
 pub use entry_reads::{
     EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,

@@ -155,6 +155,15 @@ impl Ledger {
         })?
     }
 
+    /// Lists the station of `realm` and the organizations that have a member in it.
+    pub fn list_current_organizations(&self, realm: &RealmId) -> Vec<OrganizationId> {
+        let organizations = self.shared.lock_content().inspect_realm(realm, |realm| {
+            let organizations = realm.summary.organizations.iter();
+            organizations.filter(|(_, removal)| removal.is_none()).map(|(id, _)| *id).collect()
+        });
+        organizations.unwrap_or_default()
+    }
+
     /// Returns the position after the latest change.
     pub fn get_change_cursor(&self) -> ChangeCursor {
         self.shared.lock_content().changes.lock().cursor

@@ -1,17 +1,17 @@
 //! Redactions: which bodies they cover, in whichever order a message's events commit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_core::RealmState;
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
 use realmlog_protocol::{
-    Action, CircleId, Cursor, Event, EventId, MessageId, MessageReference, RealmId, Timestamp,
-    decode, encode,
+    Action, CircleId, Cursor, Event, EventId, EvidenceObject, MessageId, MessageReference, RealmId,
+    Rejection, Timestamp, decode, encode, reject,
 };
-use realmlog_store::{Result, StoreError};
+use realmlog_store::Result;
 
 use crate::commit_facts::{CommitFacts, EntryKind};
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::content::Content;
-use crate::evidence_closure::load_closure;
 use crate::keys::{Key, hash_identity};
 use crate::ledger::Ledger;
 use crate::realm::Realm;
@@ -34,39 +34,74 @@ pub(crate) struct EarlyRedactions {
 }
 
 impl Ledger {
-    /// Returns whether the post of `message` is in the log of `realm`, and a redaction of `message`
-    /// in `circle` would cover neither it nor an edit.
-    pub fn is_redaction_misdirected(
+    /// Fails if a redaction of `message` in `circle` names an event of `realm` and would erase nothing.
+    pub fn check_redaction_target(
         &self,
         realm: &RealmId,
         circle: CircleId,
         message: &MessageReference,
-    ) -> crate::Result<bool> {
+    ) -> crate::Result<Result<(), Rejection>> {
+        let (id, mut target) = (message.post, None);
         let is_misdirected = self.read_log(realm, u64::MAX, |reader| {
             // A redaction must not wait for remote history.
             reader.may_fetch = false;
+            target = reader.find_post(circle, message)?;
             Ok(Some(
-                reader.find_post(circle, message)?.is_none()
-                    && reader.find_event(&message.post, 0)?.is_some()
+                target.is_none()
+                    && reader.find_event(&id, 0)?.is_some()
                     && reader.list_edits(circle, message)?.is_empty(),
             ))
         })?;
-        Ok(is_misdirected == Some(true))
+        let is_current = target.filter(is_record_put).and_then(|put| {
+            self.read_state(realm, |state| !state.is_closed() && is_current_value(state, &put))
+        });
+        Ok(if is_misdirected == Some(true) {
+            Err(reject!(
+                InvalidRequest,
+                "event {id} is not a message.post, record.put or record.delete of that author in circle {circle}"
+            ))
+        } else if is_current == Some(true) {
+            Err(reject!(
+                InvalidRequest,
+                "event {id} holds the current value of its record; replace or delete the record first"
+            ))
+        } else {
+            Ok(())
+        })
     }
+}
+
+fn is_record_put(entry: &LocatedEntry) -> bool {
+    matches!(entry.stored.entry.event.action, Action::RecordPut { .. })
+}
+
+fn is_record_write(action: &Action) -> bool {
+    matches!(action, Action::RecordPut { .. } | Action::RecordDelete { .. })
+}
+
+fn is_current_value(state: &RealmState, entry: &LocatedEntry) -> bool {
+    let event = &entry.stored.entry.event;
+    let Action::RecordPut { key, .. } = &event.action else { return false };
+    let record = state.get_circle(&event.circle).and_then(|circle| circle.records.get(key));
+    record.is_some_and(|record| record.version == entry.position.to_record_version())
 }
 
 impl RealmReader<'_> {
     pub fn is_redacted(&mut self, event: &Event) -> Result<bool> {
-        match &event.action {
-            Action::MessagePost if self.view.has_redactions => {
-                let id = event.compute_id();
-                Ok(self.has_redaction(Key::RedactedPost(&id), |post, _| post == id)?
-                    || (self.view.remote_commit_count > 0
-                        && self.is_released_post_redacted(event, id)?))
-            }
-            Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference),
-            _ => Ok(false),
+        if !self.view.has_redactions {
+            return Ok(false);
         }
+        let is_redacted_in_log = match &event.action {
+            Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference)?,
+            action if *action == Action::MessagePost || is_record_write(action) => {
+                let id = event.compute_id();
+                self.has_redaction(Key::RedactedPost(&id), |post, _| post == id)?
+                    || (self.view.remote_commit_count > 0
+                        && self.is_released_post_redacted(event, id)?)
+            }
+            _ => return Ok(false),
+        };
+        Ok(is_redacted_in_log || self.find_closed_redaction(event)?.is_some())
     }
 
     fn is_message_redacted(
@@ -86,12 +121,8 @@ impl RealmReader<'_> {
         if !self.has_redaction(Key::EarlyRedaction(&id), |post, _| post == id)? {
             return Ok(false);
         }
-        let cache = &self.content.remote.evidence_cache;
-        let bundle = load_closure(cache, &event.evidence_id, self.content)
-            .map_err(|error| error.to_string())
-            .and_then(|_| cache.get_bundle(&event.evidence_id).map_err(|error| error.to_string()));
-        let author = bundle.map_err(StoreError::RemoteUnavailable)?.get_identity();
-        self.is_message_redacted(event.circle, &MessageReference { author, post: id })
+        let message = self.content.identify_message(event)?;
+        message.map_or(Ok(false), |message| self.is_message_redacted(event.circle, &message))
     }
 
     /// Returns whether `key` indexes a matching redaction, in a chunk or in its substitute.
@@ -136,7 +167,8 @@ impl RealmReader<'_> {
         )
     }
 
-    /// The reducer accepts a reference to any event, so the post must be matched here.
+    /// Finds the post or the record write that `message` names. The reducer accepts a reference to
+    /// any event, so it must be matched here.
     fn find_post(
         &mut self,
         circle: CircleId,
@@ -148,12 +180,20 @@ impl RealmReader<'_> {
             Key::Event(&message.post),
             0,
             |stored| {
-                stored.entry.event.action == Action::MessagePost
-                    && stored.author_fingerprint == author_fingerprint
+                let action = &stored.entry.event.action;
+                is_record_write(action)
+                    || (*action == Action::MessagePost
+                        && stored.author_fingerprint == author_fingerprint)
             },
             |event| event.circle == circle && event.compute_id() == message.post,
         )?;
-        Ok(posts.pop())
+        match posts.pop() {
+            Some(write) if is_record_write(&write.stored.entry.event.action) => {
+                let actual = self.content.identify_message(&write.stored.entry.event)?;
+                Ok((actual == Some(*message)).then_some(write))
+            }
+            post => Ok(post),
+        }
     }
 
     fn list_edits(
@@ -275,6 +315,14 @@ impl Content {
     ) -> Result<bool> {
         let mut reader = RealmReader::new(self, &realm.summary.view);
         let Some(post) = reader.find_post(circle, message)? else { return Ok(false) };
+        if is_record_put(&post) {
+            if realm.get_loaded_state().is_none() || realm.has_state_delta() {
+                self.update_state(realm)?;
+            }
+            if realm.get_loaded_state().is_some_and(|state| is_current_value(state, &post)) {
+                return Ok(true);
+            }
+        }
         if !reader
             .has_redaction(Key::RedactedPost(&message.post), |post, _| post == message.post)?
         {
@@ -301,6 +349,33 @@ impl Content {
             }
         }
         Ok(())
+    }
+
+    /// Erases the post or record write that `message` names, and its edits.
+    pub fn erase_message(
+        &self,
+        realm: &mut Realm,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<()> {
+        let mut reader = RealmReader::new(self, &realm.summary.view);
+        let (post, edits) =
+            (reader.find_post(circle, message)?, reader.list_edits(circle, message)?);
+        post.iter().chain(&edits).try_for_each(|entry| self.erase_body(realm, entry))
+    }
+
+    /// Returns the reference by which a redaction names `event`, or which `event` itself holds.
+    pub fn identify_message(&self, event: &Event) -> Result<Option<MessageReference>> {
+        if let Action::MessageEdit(message) | Action::MessageRedact(message) = event.action {
+            return Ok(Some(message));
+        }
+        Ok(match self.read_evidence(&event.evidence_id)? {
+            Some(EvidenceObject::Grant(part)) => Some(MessageReference {
+                author: part.grant.get_identity(),
+                post: event.compute_id(),
+            }),
+            _ => None,
+        })
     }
 
     fn erase_body(&self, realm: &mut Realm, entry: &LocatedEntry) -> Result<()> {

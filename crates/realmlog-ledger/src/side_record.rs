@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_crypto::MountainRange;
 use realmlog_protocol::{
-    CircleId, CommitCertificate, Cursor, EventId, EvidenceId, EvidenceObject, Hash, MessageId,
-    RealmId,
+    CircleId, CommitCertificate, Cursor, Entry, EventId, EvidenceId, EvidenceObject, Hash,
+    MessageId, RealmId,
 };
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
@@ -59,6 +59,10 @@ pub(crate) enum SideRecord<'a> {
         realm_start: u64,
         messages: Vec<(EventId, MessageId)>,
     },
+    ClosedRedaction {
+        index: u64,
+        entry: Box<Entry>,
+    },
 }
 
 impl SideRecord<'_> {
@@ -109,6 +113,13 @@ impl Content {
                 self.missing_bodies.lock().mark_gone(&realm, &circles, commit_count)
             }
             SideRecord::Redactions { .. } => {}
+            SideRecord::ClosedRedaction { entry, .. } => {
+                let apply =
+                    |realm: &mut _| self.apply_closed_redaction(realm, &entry.event, location);
+                if let Some(Err(error)) = self.update_realm(&entry.event.realm, apply) {
+                    self.failure.get_or_init(|| error.to_string());
+                }
+            }
             SideRecord::DropRealm { realm } => self.remove_realm(&realm, location),
             SideRecord::Control { index, lookup_keys, .. } => {
                 insert_key(Key::ControlIndex(index));

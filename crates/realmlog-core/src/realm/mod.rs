@@ -82,6 +82,11 @@ impl RealmState {
         self.map.get_settings()
     }
 
+    /// Returns whether the log holds a `realm.close`.
+    pub fn is_closed(&self) -> bool {
+        self.get_settings().is_some_and(|settings| settings.closed)
+    }
+
     /// Returns the mountain range over all commit hashes, the head's included.
     pub fn get_commit_hashes(&self) -> &realmlog_crypto::MountainRange {
         &self.log.commit_hashes

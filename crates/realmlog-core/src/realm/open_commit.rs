@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
 use realmlog_protocol::{
-    Cursor, Event, EventId, Genesis, OrganizationId, RULES_VERSION, StateKey, StateValue,
-    Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
+    Action, Cursor, ErrorCode, Event, EventId, Genesis, OrganizationId, RULES_VERSION, StateKey,
+    StateValue, Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
 };
 
 use super::{Candidate, History, RealmState, reducer::Reducer, write_log::WriteLog};
@@ -63,6 +63,30 @@ impl RealmState {
         let candidate =
             Candidate { event, facts: &facts, cursor: open.cursor, timestamp: open.timestamp };
         self.check_candidate(candidate, &open, history)
+    }
+
+    /// Checks that `entry` is a redaction that only the closing of the realm keeps out of its log.
+    pub fn check_closed_redaction(
+        &self,
+        entry: &VerifiedEntry,
+        history: &impl History,
+    ) -> Result<(), CheckError> {
+        let (event, bundle, checkpoint) =
+            (entry.get_event(), entry.get_bundle(), entry.get_checkpoint());
+        require!(
+            self.is_closed() && matches!(event.action, Action::MessageRedact(_)),
+            InvalidRequest,
+            "event {} is not a redaction in a closed realm",
+            entry.get_event_id()
+        );
+        let frontier = self.get_frontier(&checkpoint.get_checkpoint().organization);
+        checkpoint.check_against_frontier(frontier, bundle, entry.get_entry().admission.time)?;
+        match self.check_event(event, bundle, 0, history) {
+            Err(CheckError::Invalid(rejection)) if rejection.code == ErrorCode::RealmClosed => {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     /// Returns whether the next commit is the first after a transfer.

@@ -70,14 +70,20 @@ impl Context {
         {
             stored = governed.read_entry(realm, cursor)?;
         }
-        let Some(StoredEntry { body: BodyStatus::Present(body), entry, event_id, .. }) = stored
+        let Some(StoredEntry {
+            body: BodyStatus::Present(body), entry, event_id, timestamp, ..
+        }) = stored
         else {
             return Ok(None);
         };
         let circle = entry.event.get_body_circle(event_id);
         let is_entitled = *caller == self.organization
             || ledger
-                .read_membership(realm, |state| is_entitled_to_circle(state, caller, &circle))
+                .read_membership(realm, |state| {
+                    let expiry = self.build_expiry_filter(state, caller);
+                    is_entitled_to_circle(state, caller, &circle)
+                        && !expiry.is_expired(&entry.event, cursor.commit_number, timestamp)
+                })
                 .ok_or(FederationError::Unavailable)?;
         Ok(is_entitled.then_some(body))
     }

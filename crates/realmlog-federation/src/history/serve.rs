@@ -111,13 +111,19 @@ impl Context {
         let circles: Vec<_> = entries.map(|entry| entry.event.find_body_circle()).collect();
         let mut entitlements: HashMap<_, _> =
             circles.iter().map(|circle| (*circle, false)).collect();
-        self.ledgers.select_ledger(&run.realm)?.read_membership(&run.realm, |state| {
-            for (circle, is_entitled) in &mut entitlements {
-                *is_entitled = is_entitled_to_circle(state, caller, circle);
+        let expiry =
+            self.ledgers.select_ledger(&run.realm)?.read_membership(&run.realm, |state| {
+                for (circle, is_entitled) in &mut entitlements {
+                    *is_entitled = is_entitled_to_circle(state, caller, circle);
+                }
+                self.build_expiry_filter(state, caller)
+            })?;
+        let mut bodies = circles.iter().zip(&mut page.bodies);
+        for (number, commit) in (run.first_number..).zip(&run.commits) {
+            for (entry, (circle, body)) in commit.entries.iter().zip(&mut bodies) {
+                let is_expired = expiry.is_expired(&entry.event, number, commit.timestamp);
+                body.take_if(|_| is_expired || !entitlements[circle]);
             }
-        })?;
-        for (circle, body) in circles.iter().zip(&mut page.bodies) {
-            body.take_if(|_| !entitlements[circle]);
         }
         Some(())
     }

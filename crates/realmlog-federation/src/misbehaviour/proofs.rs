@@ -170,7 +170,7 @@ impl Context {
 
     /// Returns the closure of `ids` among stored and `invalid_objects`. Stored revocation entries
     /// are omitted: their number is unbounded, and the receiver can fetch them.
-    pub(super) fn collect_proof_evidence(
+    pub fn collect_proof_evidence(
         &self,
         ids: impl IntoIterator<Item = EvidenceId>,
         invalid_objects: &[SharedObject],

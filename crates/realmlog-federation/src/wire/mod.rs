@@ -5,6 +5,7 @@
 mod bounds;
 mod byte_message;
 mod compact;
+mod erasure;
 
 use std::sync::Arc;
 
@@ -13,6 +14,9 @@ pub(crate) use bounds::create_frame_budget;
 pub(crate) use byte_message::{ByteMessage, MessageBuffer};
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
+pub use erasure::{
+    ERASURE_CHANNEL, ErasureSummary, RedactionPage, RedactionRequest, StationRetention,
+};
 use realmlog_ledger::RealmHead;
 pub use realmlog_ledger::{ChangeCursor, RevocationSegment};
 use realmlog_protocol::{

@@ -82,7 +82,11 @@ fn redaction_is_misdirected_if_its_post_is_known_and_it_would_cover_nothing() {
     let message = MessageReference { author: fixture.owner.get_identity(), post };
     let other_author = MessageReference { author: fixture.guest.get_identity(), post };
     let is_misdirected = |fixture: &Fixture, circle, message| {
-        fixture.governed.is_redaction_misdirected(&fixture.realm.id, circle, &message).unwrap()
+        fixture
+            .governed
+            .check_redaction_target(&fixture.realm.id, circle, &message)
+            .unwrap()
+            .is_err()
     };
 
     assert!(!is_misdirected(&fixture, root, message));

@@ -1,8 +1,9 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
 use realmlog_ledger::{AppliedCommit, LedgerBatch};
+use realmlog_protocol::{Entry, ErrorCode, Rejection};
 
-use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine};
+use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine, StationState};
 
 impl Machine {
     /// Commits those of `entries` whose verdict in `applied` is not yet a refusal.
@@ -15,6 +16,9 @@ impl Machine {
         if applied.entry_verdicts.iter().any(Result::is_err) {
             entries = entries.select_entries(|index| applied.entry_verdicts[index].is_ok());
         }
+        let redactions = entries.members.iter().filter(|member| member.is_redaction);
+        let redactions = redactions.map(|member| entries.get_entry(member).1.get_entry().clone());
+        let mut redactions = Vec::from_iter(redactions).into_iter();
         let GroupedEntries { mut groups, members, .. } = entries;
         let state = self.shared.state.read();
         for group in &mut groups {
@@ -35,10 +39,35 @@ impl Machine {
             let (commit_index, ref mut verdicts) = verdicts_by_group[member.group_index];
             let verdict = verdicts.next().expect("each entry of a group has a verdict");
             *final_verdict = verdict.map(|entry_index| EntryPosition { commit_index, entry_index });
+            if member.is_redaction
+                && let (Some(entry), Err(rejection)) = (redactions.next(), final_verdict)
+                && rejection.code == ErrorCode::RealmClosed
+            {
+                self.store_closed_redaction(batch, &entry, rejection)?;
+            }
         }
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
         self.observe_committed_entries(applied)
+    }
+
+    /// `realm_closed` is the last verdict that a redaction can get, so `entry` has passed all other rules.
+    fn store_closed_redaction(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        entry: &Entry,
+        rejection: &mut Rejection,
+    ) -> Result<(), Failure> {
+        if self
+            .shared
+            .state
+            .read()
+            .has_machine_version(&self.ledger, StationState::LINEAGE_VERSION)?
+        {
+            batch.store_closed_redaction(entry)?;
+            rejection.message += ", so the redaction takes effect without a commit";
+        }
+        Ok(())
     }
 
     fn account_for_commit(&self, AppliedCommit { commit, .. }: &AppliedCommit) {

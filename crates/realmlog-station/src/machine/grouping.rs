@@ -28,6 +28,7 @@ pub(super) struct GroupMember {
     entry_index: usize,
     /// The `rules_version` with which the entry creates or upgrades its realm.
     pub rules_version: Option<u32>,
+    pub is_redaction: bool,
 }
 
 impl GroupedEntries {
@@ -51,7 +52,8 @@ impl GroupedEntries {
                 Action::RealmUpgrade { rules_version } => Some(*rules_version),
                 _ => None,
             };
-            GroupMember { group_index, entry_index, rules_version }
+            let is_redaction = matches!(event.action, Action::MessageRedact(_));
+            GroupMember { group_index, entry_index, rules_version, is_redaction }
         };
         let members: Vec<_> = entries.iter().map(assign_group).collect();
         let ids = list_entry_evidence(entries.iter().map(|(entry, _)| entry.get_entry()));

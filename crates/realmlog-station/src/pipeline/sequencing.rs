@@ -80,15 +80,9 @@ fn check_redaction_target(node: &Node, event: &Event) -> Result<(), Rejection> {
     let Action::MessageRedact(message) = &event.action else { return Ok(()) };
     // During a takeover the post is only in the mirror, and its import can precede this proposal.
     let Some(ledger) = node.ledgers.select_ledger(&event.realm) else { return Ok(()) };
-    let is_misdirected = ledger.is_redaction_misdirected(&event.realm, event.circle, message);
-    require!(
-        !is_misdirected.map_err(convert_ledger_error)?,
-        InvalidRequest,
-        "event {} is not a message.post of that author in circle {}",
-        message.post,
-        event.circle
-    );
-    Ok(())
+    ledger
+        .check_redaction_target(&event.realm, event.circle, message)
+        .map_err(convert_ledger_error)?
 }
 
 fn pace_removal(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {

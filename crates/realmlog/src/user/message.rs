@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 use super::Session;
 use super::input::{CirclePath, ContentSource};
+use super::redaction::redact_events;
 
 /// Lines in one request of `post --lines`.
 const LINES_PER_REQUEST: usize = 1_024;
@@ -62,12 +63,20 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         event.action.get_permission()
     );
     let message = MessageReference { author: event.author.get_identity(), post: event.event_id };
-    session.output.print_commit(&match command {
+    let committed = match command {
         Command::Edit { content, .. } => {
             client.edit_message(realm, event.circle, message, content.read_content().await?).await?
         }
-        Command::Redact(_) => client.redact_message(realm, event.circle, message).await?,
-    })
+        Command::Redact(_) => match redact_events(&client, realm, &[event]).await?.pop() {
+            Some(committed) => committed,
+            None => {
+                return session
+                    .output
+                    .print(&json!({ "erased_count": 1 }), "erased the message".to_owned());
+            }
+        },
+    };
+    session.output.print_commit(&committed)
 }
 
 pub async fn post_messages(arguments: PostArguments, session: &Session) -> Result<()> {

@@ -20,6 +20,7 @@ mod person;
 mod realm;
 mod record;
 mod record_access;
+mod redaction;
 mod seen_version;
 mod seen_versions;
 mod session;

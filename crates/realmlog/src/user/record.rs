@@ -7,11 +7,12 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::{Committed, RecordListQuery};
 use realmlog_protocol::{EventId, ExpectedVersion};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Session;
 use super::input::{CirclePath, ContentSource, parse_duration};
 use super::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
+use super::redaction::erase_record_values;
 use crate::output::{describe_commit, format_content, format_expiry, format_name, format_table};
 
 /// Characters of a value that `record list` shows.
@@ -68,6 +69,8 @@ pub enum Command {
         #[command(flatten)]
         condition: Condition,
     },
+    /// Erase the replaced and deleted values of a record; in a closed realm, also its last value
+    Erase(RecordReference),
 }
 
 #[derive(Args)]
@@ -110,6 +113,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let (client, seen_versions) = (session.create_client()?, session.create_seen_versions());
     let (Command::List { circle, .. }
     | Command::Get(RecordReference { circle, .. })
+    | Command::Erase(RecordReference { circle, .. })
     | Command::Put { record: RecordReference { circle, .. }, .. }
     | Command::Claim { record: RecordReference { circle, .. }, .. }
     | Command::Delete { record: RecordReference { circle, .. }, .. }) = &command;
@@ -117,6 +121,12 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let access = RecordAccess { client: &client, seen_versions: &seen_versions, realm, circle };
     let committed = match command {
         Command::Get(record) => return print_value(&access, &record.key, session).await,
+        Command::Erase(record) => {
+            let count = erase_record_values(&client, realm, circle, &record.key).await?;
+            return session
+                .output
+                .print(&json!({ "erased_count": count }), format!("erased {count} values"));
+        }
         Command::List { prefix, limit, after, .. } => {
             let query = RecordListQuery { prefix: Some(prefix), after, limit, min_commit: None };
             return list_records(&access, &query, session).await;

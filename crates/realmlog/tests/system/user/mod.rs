@@ -9,6 +9,7 @@ mod confidentiality;
 mod console;
 mod display_names;
 mod enrolment;
+mod erasure;
 mod example;
 mod http;
 mod labels;

@@ -1,0 +1,149 @@
+//! A closed realm takes no commits, so its station keeps later redactions in a list beside the log.
+//! Members fetch that list, and judge each item as if it were the next entry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use realmlog_core::{CheckError, Pending, SignaturePolicy, VerifiedEntry, Verifier};
+use realmlog_ledger::{ClosedRedactions, LedgerError, LogId};
+use realmlog_protocol::{Entry, EvidenceId, OrganizationId, RealmId, decode, encode};
+use realmlog_transport::Session;
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{
+    CommitReference, ERASURE_CHANNEL, ErasureSummary, EvidenceRequest, MAX_REQUEST_ITEMS,
+    RedactionPage, RedactionRequest,
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// For each stored copy of a realm, how much of one peer's list has been judged.
+pub(super) type RedactionCursors = HashMap<LogId, u64>;
+
+impl Context {
+    /// Returns, for each member organization, the lists of the closed realms that this one governs.
+    pub(super) fn list_closed_realms(&self) -> HashMap<OrganizationId, Vec<ClosedRedactions>> {
+        let mut lists = HashMap::<_, Vec<_>>::default();
+        for list in self.ledgers.governed.list_closed_redactions() {
+            for member in self.ledgers.governed.list_current_organizations(&list.realm) {
+                lists.entry(member).or_default().push(list);
+            }
+        }
+        lists
+    }
+
+    pub(super) fn serve_closed_redactions(
+        &self,
+        caller: &OrganizationId,
+        RedactionRequest { realm, first_index }: RedactionRequest,
+    ) -> Result<RedactionPage> {
+        let is_sibling = *caller == self.organization;
+        let ledger = if is_sibling { &self.ledgers.mirror } else { &self.ledgers.governed };
+        if !is_sibling && !ledger.list_current_organizations(&realm).contains(caller) {
+            return Err(FederationError::NotFound);
+        }
+        let entries = ledger.read_closed_redactions(&realm, first_index, MAX_REQUEST_ITEMS)?;
+        let evidence = self.collect_proof_evidence(entries.iter().flat_map(list_evidence_ids), &[]);
+        Ok(RedactionPage { entries, evidence })
+    }
+
+    /// Makes one attempt for each list in `summary` that differs from the mirror's.
+    pub(super) async fn fetch_closed_redactions(
+        self: &Arc<Self>,
+        session: &Session,
+        summary: &ErasureSummary,
+        cursors: &mut RedactionCursors,
+    ) {
+        let mirror = &self.ledgers.mirror;
+        for list in &summary.closed_realms {
+            let is_source = session.is_own_organization()
+                || self.get_mirrored_station(&list.realm) == Some(session.peer().organization);
+            if !is_source || mirror.get_closed_redactions(&list.realm) == *list {
+                continue;
+            }
+            let Some(log_id) = mirror.get_log_id(&list.realm) else { continue };
+            let next_index = cursors.entry(log_id).or_default();
+            if *next_index > list.count {
+                // The sibling's mirror has been reset.
+                *next_index = 0;
+            }
+            while *next_index < list.count {
+                match self.fetch_redaction_page(session, list.realm, *next_index).await {
+                    Ok(entry_count) => *next_index += entry_count,
+                    Err(error) => {
+                        tracing::debug!(realm = %list.realm, %error, "cannot fetch redactions");
+                        break;
+                    }
+                }
+            }
+            *next_index = list.count.min(*next_index);
+        }
+    }
+
+    /// Stores the valid redactions of one page, and returns its length, which is not zero.
+    async fn fetch_redaction_page(
+        self: &Arc<Self>,
+        session: &Session,
+        realm: RealmId,
+        first_index: u64,
+    ) -> Result<u64> {
+        let is_closed = self.ledgers.mirror.read_membership(&realm, |state| state.is_closed());
+        if is_closed != Some(true) {
+            return Err(FederationError::Unavailable);
+        }
+        let request = encode(&RedactionRequest { realm, first_index });
+        let page: Option<RedactionPage> =
+            decode(&session.call(ERASURE_CHANNEL, &request, REQUEST_TIMEOUT).await?)?;
+        let RedactionPage { entries, evidence } =
+            page.filter(|page| !page.entries.is_empty()).ok_or(FederationError::NotFound)?;
+        let named_by = Some(CommitReference { realm, number: 0 });
+        let ids = entries.iter().flat_map(list_evidence_ids);
+        let requests = ids.map(|id| EvidenceRequest::new(id, named_by)).collect();
+        self.resolve_evidence(requests, &evidence, &[session.link()]).await?;
+        let (context, entry_count) = (self.clone(), entries.len() as u64);
+        self.workers.run_job(true, move || context.store_redactions(&realm, entries)).await?;
+        Ok(entry_count)
+    }
+
+    fn store_redactions(&self, realm: &RealmId, entries: Vec<Entry>) -> Result<()> {
+        let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+        let mut batch = self.ledgers.mirror.begin_batch();
+        for result in verifier.verify_entries(entries) {
+            let verdict = match result {
+                Ok(entry) => self.judge_redaction(realm, &entry)?.map(|()| entry),
+                Err(unverified) => Err(unverified.error),
+            };
+            match verdict {
+                Ok(entry) => batch.store_closed_redaction(entry.get_entry())?,
+                Err(CheckError::Invalid(rejection)) => {
+                    tracing::warn!(%realm, %rejection, "ignoring an invalid redaction of a closed realm")
+                }
+                Err(CheckError::Pending(pending)) => {
+                    if let Pending::MissingEvidence(id) = &pending {
+                        self.load_local_evidence(id)?;
+                    }
+                    return Err(LedgerError::from(pending).into());
+                }
+            }
+        }
+        Ok(batch.finish().map(drop)?)
+    }
+
+    fn judge_redaction(
+        &self,
+        realm: &RealmId,
+        entry: &VerifiedEntry,
+    ) -> Result<Result<(), CheckError>> {
+        Ok(self.ledgers.mirror.read_state_with_history(realm, |state, history| {
+            state.check_closed_redaction(entry, history)
+        })?)
+    }
+}
+
+fn list_evidence_ids(entry: &Entry) -> impl Iterator<Item = EvidenceId> + use<> {
+    let checkpoint = &entry.admission.checkpoint;
+    let ids = [entry.event.evidence_id, checkpoint.station_certificate, checkpoint.revocation_hash];
+    ids.into_iter().filter(|id| *id != EvidenceId::ZERO)
+}

@@ -1,0 +1,121 @@
+//! Erasures that are not in a realm's log: a station's retention, and the redactions of closed realms.
+//!
+//! A gateway announces them to each peer and sibling when a session starts and after each change.
+//! They have a channel of their own, which builds without it ignore.
+
+mod closed_realms;
+mod retention;
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_protocol::{decode, encode};
+use realmlog_transport::{Frame, Link, Session, SessionId};
+
+use self::closed_realms::RedactionCursors;
+use crate::context::Context;
+use crate::wire::{ERASURE_CHANNEL, ErasureSummary};
+
+#[derive(Default)]
+pub(crate) struct Erasures {
+    sent: Mutex<HashMap<SessionId, ErasureSummary>>,
+    received: Mutex<HashMap<Link, ReceivedSummary>>,
+}
+
+#[derive(Clone)]
+struct ReceivedSummary {
+    session: Session,
+    summary: Arc<ErasureSummary>,
+    /// Locked by the task that fetches from `session`.
+    cursors: Arc<tokio::sync::Mutex<RedactionCursors>>,
+}
+
+impl Context {
+    pub fn register_erasure_handler(self: &Arc<Self>) {
+        let weak_context = Arc::downgrade(self);
+        let handle_frames = move |session: &Session, frames: Vec<Frame>| {
+            let Some(context) = weak_context.upgrade() else { return };
+            for Frame { payload, responder } in frames {
+                let result = match responder {
+                    Some(responder) => decode(&payload).map(|request| {
+                        context.answer_in_background(session, responder, move |context, caller| {
+                            encode(&context.serve_closed_redactions(caller, request).ok())
+                        })
+                    }),
+                    None => decode(&payload).map(|summary| context.keep_summary(session, summary)),
+                };
+                context.counters.messages_malformed.add(usize::from(result.is_err()));
+            }
+        };
+        self.transport.register(ERASURE_CHANNEL, Arc::new(handle_frames));
+    }
+
+    fn keep_summary(&self, session: &Session, summary: ErasureSummary) {
+        if matches!(session.link(), Link::Bulk(_)) {
+            return;
+        }
+        let mut received = self.erasures.received.lock();
+        let previous = received.remove(&session.link());
+        let previous = previous.filter(|previous| previous.session.id() == session.id());
+        let cursors = previous.map(|previous| previous.cursors).unwrap_or_default();
+        let (session, summary) = (session.clone(), Arc::new(summary));
+        received.insert(session.link(), ReceivedSummary { session, summary, cursors });
+    }
+
+    /// Sends each session its summary, if that has changed.
+    pub fn announce_erasures(&self) {
+        let mut sent = self.erasures.sent.lock();
+        let mut previous = std::mem::take(&mut *sent);
+        if !self.is_gateway() {
+            return;
+        }
+        let closed_realms = self.list_closed_realms();
+        for session in self.transport.list_sessions() {
+            let summary = match session.link() {
+                Link::Bulk(_) => continue,
+                Link::Sibling(_) => ErasureSummary {
+                    retentions: self.list_known_retentions(),
+                    closed_realms: self.ledgers.mirror.list_closed_redactions(),
+                },
+                Link::Organization(peer) => ErasureSummary {
+                    retentions: vec![(self.organization, self.get_own_retention())],
+                    closed_realms: closed_realms.get(&peer).cloned().unwrap_or_default(),
+                },
+            };
+            if previous.remove(&session.id()).as_ref() == Some(&summary)
+                || session.send(ERASURE_CHANNEL, &encode(&summary)).is_ok()
+            {
+                sent.insert(session.id(), summary);
+            }
+        }
+    }
+
+    /// Stores the announced retentions, and fetches the announced redactions that the mirror lacks.
+    pub fn follow_announced_erasures(self: &Arc<Self>) {
+        let summaries = {
+            let mut received = self.erasures.received.lock();
+            received.retain(|_, received| !received.session.is_closed());
+            Vec::from_iter(received.values().cloned())
+        };
+        for ReceivedSummary { session, summary, cursors } in summaries {
+            // A former gateway's summary is outdated.
+            if session.is_own_organization()
+                && self.transport.gateway() != Some(session.peer().index)
+            {
+                continue;
+            }
+            if let Err(error) = self.store_retentions(session.link(), &summary.retentions) {
+                tracing::warn!(%error, "cannot store the retention of a station");
+            }
+            if !summary.closed_realms.is_empty()
+                && let Ok(mut cursors) = cursors.try_lock_owned()
+            {
+                let context = self.clone();
+                self.spawn_task(async move {
+                    context.fetch_closed_redactions(&session, &summary, &mut cursors).await
+                });
+            }
+        }
+    }
+}

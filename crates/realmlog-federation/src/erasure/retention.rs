@@ -1,0 +1,104 @@
+//! A member keeps the messages that it has, but does not pass on those that their station has expired.
+
+use std::time::SystemTime;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_core::RealmState;
+use realmlog_protocol::{Action, Event, OrganizationId, RealmId, Timestamp, decode, encode};
+use realmlog_transport::Link;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::wire::StationRetention;
+
+/// The mirror's metadata that holds a [`StationExpiry`] under the id of each station.
+const METADATA_NAME: &str = "station_expiry";
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct StationExpiry {
+    retention_ms: Option<u64>,
+    /// The commit time before which the station's earlier settings have expired all messages.
+    earlier_cutoff: Timestamp,
+}
+
+impl StationExpiry {
+    /// Returns the commit time before which the station's messages have expired.
+    fn get_cutoff(self) -> Timestamp {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Timestamp;
+        self.retention_ms.map_or(0, |period| now.saturating_sub(period)).max(self.earlier_cutoff)
+    }
+}
+
+/// Decides which bodies of one realm are withheld from one caller.
+#[derive(Default)]
+pub(crate) struct ExpiryFilter {
+    /// The first commit and the cutoff of each tenure.
+    cutoffs: Vec<(u64, Timestamp)>,
+}
+
+impl ExpiryFilter {
+    pub fn is_expired(&self, event: &Event, commit_number: u64, commit_time: Timestamp) -> bool {
+        let tenure = self.cutoffs.iter().rfind(|(start, _)| *start <= commit_number);
+        matches!(event.action, Action::MessagePost | Action::MessageEdit(_))
+            && tenure.is_some_and(|(_, cutoff)| commit_time < *cutoff)
+    }
+}
+
+impl Context {
+    /// A message expires with the station that committed it, and with each later one. Nothing is
+    /// withheld from the station of the head, which asks only for what it has lost.
+    pub fn build_expiry_filter(&self, state: &RealmState, caller: &OrganizationId) -> ExpiryFilter {
+        let station = state.get_head().and_then(|head| state.find_station_at(head.header.number));
+        if *caller == self.organization
+            || station == Some(*caller)
+            || station == Some(self.organization)
+        {
+            return ExpiryFilter::default();
+        }
+        let (mut cutoffs, mut cutoff) = (Vec::new(), 0);
+        for (start, station) in state.list_tenures().iter().rev() {
+            cutoff = self.read_station_expiry(station).get_cutoff().max(cutoff);
+            cutoffs.push((*start, cutoff));
+        }
+        cutoffs.reverse();
+        ExpiryFilter { cutoffs }
+    }
+
+    pub(super) fn get_own_retention(&self) -> Option<u64> {
+        let retention = self.ledgers.governed.get_message_retention()?;
+        Some(u64::try_from(retention.as_millis()).unwrap_or(u64::MAX))
+    }
+
+    pub(super) fn list_known_retentions(&self) -> Vec<StationRetention> {
+        let ids = self.ledgers.mirror.list_realm_metadata(METADATA_NAME).into_iter();
+        let stations = ids.map(|(id, _)| OrganizationId(id.0));
+        stations.map(|station| (station, self.read_station_expiry(&station).retention_ms)).collect()
+    }
+
+    /// Another organization can announce only its own retention.
+    pub(super) fn store_retentions(
+        &self,
+        link: Link,
+        retentions: &[StationRetention],
+    ) -> Result<()> {
+        let sender = self.get_link_organization(link);
+        let max_count = if sender == self.organization { usize::MAX } else { 1 };
+        for &(station, retention_ms) in retentions.iter().take(max_count) {
+            let known = self.read_station_expiry(&station);
+            if known.retention_ms != retention_ms && [station, self.organization].contains(&sender)
+            {
+                let expiry = StationExpiry { retention_ms, earlier_cutoff: known.get_cutoff() };
+                let mut batch = self.ledgers.mirror.begin_batch();
+                let value = Some(encode(&expiry).into());
+                batch.set_realm_metadata(&RealmId(station.0), METADATA_NAME, value)?;
+                batch.finish()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_station_expiry(&self, station: &OrganizationId) -> StationExpiry {
+        let value = self.ledgers.mirror.get_realm_metadata(&RealmId(station.0), METADATA_NAME);
+        value.and_then(|value| decode(&value).ok()).unwrap_or_default()
+    }
+}

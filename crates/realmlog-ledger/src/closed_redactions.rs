@@ -1,0 +1,143 @@
+//! The redactions of closed realms, which are in no commit. Each realm has a numbered list of them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::{Action, Entry, Event, Hash, RealmId, decode, encode};
+use realmlog_store::StoreError;
+
+use crate::batch::LedgerBatch;
+use crate::content::Content;
+use crate::error::{LedgerError, Result};
+use crate::keys::Key;
+use crate::ledger::Ledger;
+use crate::realm::Realm;
+use crate::realm_reader::RealmReader;
+use crate::side_record::SideRecord;
+
+/// The realm metadata that holds [`ClosedRedactions`].
+pub(crate) const METADATA_NAME: &str = "closed_redactions";
+
+/// Summarizes the redactions that a ledger has stored since a realm was closed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClosedRedactions {
+    /// The closed realm.
+    pub realm: RealmId,
+    /// The length of the list.
+    pub count: u64,
+    /// The XOR of their message ids, which does not depend on their order.
+    pub digest: Hash,
+}
+
+impl LedgerBatch<'_> {
+    /// Stores and carries out `entry`, a redaction that has failed only because its realm is closed.
+    /// Does nothing if the list has a redaction of the same message.
+    pub fn store_closed_redaction(&mut self, entry: &Entry) -> Result<()> {
+        self.needs_flush = true;
+        let id = entry.event.realm;
+        self.ledger.shared.write(|content| {
+            let result = content.update_realm(&id, |realm| {
+                let reader = RealmReader::new(content, &realm.summary.view);
+                if reader.find_closed_redaction(&entry.event)?.is_some() {
+                    return Ok(());
+                }
+                let index = content.get_closed_redactions(&id).count;
+                let record = SideRecord::ClosedRedaction { index, entry: Box::new(entry.clone()) };
+                let location = record.append(&mut content.store.lock_writer());
+                content.apply_closed_redaction(realm, &entry.event, location)
+            });
+            Ok(result.ok_or(LedgerError::UnknownRealm(id))??)
+        })
+    }
+}
+
+impl Ledger {
+    /// Returns the summary of the list of `realm`, which may be empty.
+    pub fn get_closed_redactions(&self, realm: &RealmId) -> ClosedRedactions {
+        self.shared.lock_content().get_closed_redactions(realm)
+    }
+
+    /// Returns the summaries of the lists that are not empty.
+    pub fn list_closed_redactions(&self) -> Vec<ClosedRedactions> {
+        let values = self.list_realm_metadata(METADATA_NAME);
+        values.iter().filter_map(|(_, value)| decode(value).ok()).collect()
+    }
+
+    /// Reads up to `max_count` items of the list of `realm`.
+    pub fn read_closed_redactions(
+        &self,
+        realm: &RealmId,
+        first_index: u64,
+        max_count: usize,
+    ) -> Result<Vec<Entry>> {
+        let indexes = (first_index..self.get_closed_redactions(realm).count).take(max_count);
+        let entries = self.read_log(realm, u64::MAX, |reader| {
+            let read_entry = |expected| {
+                let key = Key::ClosedRedactionIndex(realm, expected);
+                reader.content.find_side_record(key, reader.view.start_location, |record| {
+                    match record {
+                        SideRecord::ClosedRedaction { index, entry } => {
+                            ((&entry.event.realm, index) == (realm, expected)).then_some(*entry)
+                        }
+                        _ => None,
+                    }
+                })
+            };
+            indexes.map(read_entry).collect()
+        })?;
+        entries.ok_or(LedgerError::UnknownRealm(*realm))
+    }
+}
+
+impl RealmReader<'_> {
+    /// Finds the stored redaction that covers `event`, or that has the same target as `event`.
+    pub fn find_closed_redaction(&self, event: &Event) -> Result<Option<Box<Entry>>, StoreError> {
+        let realm = self.view.head.realm;
+        if self.content.get_closed_redactions(&realm).count == 0 {
+            return Ok(None);
+        }
+        let Some(message) = self.content.identify_message(event)? else { return Ok(None) };
+        let key = Key::ClosedRedaction(&message.post);
+        self.content.find_side_record(key, self.view.start_location, |record| match record {
+            SideRecord::ClosedRedaction { entry, .. } => {
+                let stored = &entry.event;
+                let expected = (realm, event.circle, &Action::MessageRedact(message));
+                ((stored.realm, stored.circle, &stored.action) == expected).then_some(entry)
+            }
+            _ => None,
+        })
+    }
+}
+
+impl Content {
+    fn get_closed_redactions(&self, realm: &RealmId) -> ClosedRedactions {
+        let state = self.state.lock();
+        let value = state.metadata.get(METADATA_NAME).and_then(|values| values.get(realm));
+        let empty = ClosedRedactions { realm: *realm, ..ClosedRedactions::default() };
+        value.and_then(|value| decode(value).ok()).unwrap_or(empty)
+    }
+
+    /// Indexes the `redaction` in the record at `location`, and erases what it covers.
+    pub fn apply_closed_redaction(
+        &self,
+        realm: &mut Realm,
+        redaction: &Event,
+        location: u64,
+    ) -> Result<(), StoreError> {
+        let Action::MessageRedact(message) = &redaction.action else { return Ok(()) };
+        let (id, circle) = (redaction.realm, redaction.circle);
+        let mut list = self.get_closed_redactions(&id);
+        self.insert_key(Key::ClosedRedaction(&message.post), location);
+        self.insert_key(Key::ClosedRedactionIndex(&id, list.count), location);
+        list.count += 1;
+        let message_id = message.compute_message_id(id, circle);
+        list.digest
+            .0
+            .iter_mut()
+            .zip(message_id.as_bytes())
+            .for_each(|(byte, other)| *byte ^= other);
+        self.state.lock().set_metadata(id, METADATA_NAME.to_owned(), Some(encode(&list).into()));
+        realm.summary.view.has_redactions = true;
+        self.erase_message(realm, circle, message).map_err(|error| {
+            self.build_corruption_error(format!("a redaction was not carried out: {error}"))
+        })
+    }
+}

@@ -1,0 +1,93 @@
+//! Redactions of record values, and redactions in closed realms.
+
+use std::time::Duration;
+
+use realmlog_ledger::{BodyStatus, StoredEntry};
+use realmlog_protocol::{Action, ExpectedVersion, Hash, Identity, MessageReference, RecordKey};
+
+use crate::fixture::{Fixture, TestLedger, wait_until};
+
+const KEY: RecordKey = RecordKey(Hash([7; 32]));
+
+pub fn put_record(fixture: &mut Fixture, value: &str) -> StoredEntry {
+    let expected = ExpectedVersion::Any;
+    let action = Action::RecordPut { key: KEY, expected, hold_until: None, override_hold: false };
+    fixture.commit_action(action, value)
+}
+
+fn build_redaction(author: Identity, target: &StoredEntry) -> Action {
+    Action::MessageRedact(MessageReference { author, post: target.event_id })
+}
+
+fn create_erasing_mirror(fixture: &Fixture) -> TestLedger {
+    fixture.create_mirror(|options| options.maintenance_interval = Duration::from_millis(10))
+}
+
+#[test]
+fn redaction_erases_a_replaced_value_of_its_author_and_never_the_current_one() {
+    let mut fixture = Fixture::new();
+    let mut mirror = create_erasing_mirror(&fixture);
+    let (owner, guest) = (fixture.owner.get_identity(), fixture.guest.get_identity());
+    let [erased, misattributed, current] = ["confidential value", "second value", "third value"]
+        .map(|value| put_record(&mut fixture, value));
+    for (author, target, is_valid) in
+        [(owner, &erased, true), (guest, &misattributed, false), (owner, &current, false)]
+    {
+        let message = MessageReference { author, post: target.event_id };
+        let (realm, circle) = (fixture.realm.id, fixture.realm.get_root_circle());
+        let verdict = fixture.governed.check_redaction_target(&realm, circle, &message).unwrap();
+        assert_eq!(verdict.is_ok(), is_valid, "{verdict:?}");
+        fixture.commit_action(Action::MessageRedact(message), "");
+    }
+    fixture.synchronize(&mirror, true);
+    mirror.flush().unwrap();
+
+    wait_until("the value is erased", || !mirror.has_text_on_disk("confidential"));
+    mirror.reopen().unwrap();
+    for ledger in [&fixture.governed, &mirror] {
+        assert_eq!(ledger.read_body(&erased), BodyStatus::Redacted);
+        assert_eq!(ledger.read_body(&misattributed), misattributed.body);
+        assert_eq!(ledger.read_body(&current), current.body);
+    }
+}
+
+#[test]
+fn redaction_in_a_closed_realm_is_listed_once_and_survives_a_restart() {
+    let mut fixture = Fixture::new();
+    let mut mirror = create_erasing_mirror(&fixture);
+    let (realm, owner) = (fixture.realm.id, fixture.owner.clone());
+    let post = fixture.commit_action(Action::MessagePost, "confidential post");
+    let message = MessageReference { author: owner.get_identity(), post: post.event_id };
+    let edit = fixture.commit_action(Action::MessageEdit(message), "confidential edit");
+    let value = put_record(&mut fixture, "confidential value");
+    let kept = fixture.commit_action(Action::MessagePost, "public post");
+    fixture.commit_action(Action::RealmClose, "");
+    fixture.synchronize(&mirror, true);
+    let author = owner.get_identity();
+    let actions = [
+        build_redaction(author, &post),
+        build_redaction(author, &value),
+        build_redaction(fixture.guest.get_identity(), &kept),
+        build_redaction(author, &post),
+    ];
+    let entries = actions.map(|action| fixture.build_entry(&owner, action, "").0);
+
+    entries
+        .iter()
+        .for_each(|entry| mirror.write_batch(|batch| batch.store_closed_redaction(entry)));
+
+    wait_until("the bodies are erased", || !mirror.has_text_on_disk("confidential"));
+    for makes_checkpoint in [false, true] {
+        if makes_checkpoint {
+            mirror.write_checkpoint("");
+        }
+        mirror.reopen().unwrap();
+        for event in [&post, &edit, &value] {
+            assert_eq!(mirror.read_body(event), BodyStatus::Redacted);
+        }
+        assert_eq!(mirror.read_body(&kept), kept.body);
+        assert_eq!(mirror.read_closed_redactions(&realm, 1, 9).unwrap(), entries[1..3]);
+    }
+    mirror.write_batch(|batch| batch.drop_realm(&realm));
+    assert_eq!(mirror.list_closed_redactions(), []);
+}
