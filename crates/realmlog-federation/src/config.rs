@@ -57,6 +57,8 @@ pub struct MirrorPolicy {
     pub allowed_stations: BTreeSet<OrganizationId>,
     pub denied_stations: BTreeSet<OrganizationId>,
     pub denied_realms: BTreeSet<RealmId>,
+    /// No history of these realms is dropped, even if they are denied or the disk is short.
+    pub kept_realms: BTreeSet<RealmId>,
     /// New realms of a station are refused beyond this count.
     pub max_realms_per_station: u64,
     /// A station's realms stop advancing once they use this many bytes on disk.
@@ -69,6 +71,7 @@ impl Default for MirrorPolicy {
             allowed_stations: BTreeSet::new(),
             denied_stations: BTreeSet::new(),
             denied_realms: BTreeSet::new(),
+            kept_realms: BTreeSet::new(),
             max_realms_per_station: 100_000,
             max_bytes_per_station: None,
         }

@@ -51,6 +51,7 @@ pub(crate) struct Context {
     pub evidence_fetcher: evidence::EvidenceFetcher,
     pub body_repairs: bodies::BodyRepairs,
     pub early_bodies: bodies::EarlyBodies,
+    pub dropping: crate::dropping::Dropping,
     pub erasures: crate::erasure::Erasures,
     pub incidents: misbehaviour::Incidents,
     /// Asks for an fsync of the mirror.

@@ -58,6 +58,8 @@ define_counters! {
     bodies_discarded: "Bodies that did not match their event's digest.",
     bodies_fetched: "Bodies stored after their commit was applied.",
     evidence_objects_received: "Evidence objects received from any node, duplicates included.",
+    dropped_blocks_fetched: "Blocks of dropped history that were fetched and verified for a read.",
+    dropped_reads_failed: "Reads of dropped history that no source could answer.",
     evidence_objects_new: "Received evidence objects that this node did not have.",
     evidence_objects_pushed: "Evidence objects pushed to other organizations.",
     evidence_objects_requested: "Evidence ids in fetch requests, retries included.",

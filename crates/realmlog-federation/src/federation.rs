@@ -81,6 +81,7 @@ impl Federation {
             evidence_fetcher: Default::default(),
             body_repairs: Default::default(),
             early_bodies: Default::default(),
+            dropping: Default::default(),
             erasures: Default::default(),
             incidents: Default::default(),
             sync_request: Default::default(),
@@ -92,6 +93,7 @@ impl Federation {
         context.enforce_byte_quota();
         context.register_handlers();
         context.register_erasure_handler();
+        context.enable_dropping()?;
         register_listeners(&context);
         context.refresh_topology();
         for head in context.ledgers.mirror.list_heads() {
@@ -258,6 +260,7 @@ fn register_listeners(context: &Arc<Context>) {
         .governed
         .add_listener(build_listener(|context, batch| context.handle_governed_batch(batch)));
     context.ledgers.mirror.add_listener(build_listener(|context, batch| {
+        context.forget_outdated_blocks(batch);
         context.update_topology(batch);
         context.schedule_body_repairs(batch);
     }));

@@ -19,9 +19,10 @@ use crate::evidence::{Urgency, is_large_request};
 use crate::intake::PushedData;
 use crate::token_bucket::TokenBucket;
 use crate::wire::{
-    ByteMessage, ChangeCursor, HeadsKind, MAX_PAGE_BYTES, Message, PageRequest, REQUEST_CHANNEL,
-    Request, Response, STREAM_CHANNEL,
+    ByteMessage, ChangeCursor, CommitReference, HeadsKind, MAX_PAGE_BYTES, Message, PageRequest,
+    REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL,
 };
+use crate::workers::run_remote_read;
 
 /// The memory that the tasks started by one link's messages and requests may hold, apart from history.
 const TASK_BUDGET_BYTES_PER_LINK: usize = 48 << 20;
@@ -330,7 +331,25 @@ impl Context {
             self.wait_for_naming_commit(&caller, requests).await;
         }
         let (workers, context) = (self.select_workers(request.get_first_commit()), self.clone());
+        if self.reads_remote_history(&request) {
+            let response = run_remote_read(move || context.serve_request(&caller, request)).await;
+            return response.unwrap_or_else(|| encode(&Response::Unavailable));
+        }
         workers.run_job(is_large, move || context.serve_request(&caller, request)).await
+    }
+
+    fn reads_remote_history(&self, request: &Request) -> bool {
+        let first_commit = match request {
+            Request::Bodies { realm, cursors } => cursors
+                .first()
+                .map(|cursor| CommitReference { realm: *realm, number: cursor.commit_number }),
+            _ => request.get_first_commit(),
+        };
+        first_commit.is_some_and(|CommitReference { realm, number }| {
+            [&self.ledgers.governed, &self.ledgers.mirror]
+                .iter()
+                .any(|ledger| number < ledger.count_remote_commits(&realm))
+        })
     }
 
     /// Answers a call on another channel with up to a page, which `serve` builds for the caller.
@@ -347,9 +366,9 @@ impl Context {
         };
         let (context, caller) = (self.clone(), session.peer().organization);
         self.spawn_task(async move {
-            let worker_context = context.clone();
-            let response = context.workers.run_job(true, move || serve(&worker_context, &caller));
-            responder.respond(&response.await);
+            if let Some(response) = run_remote_read(move || serve(&context, &caller)).await {
+                responder.respond(&response);
+            }
             drop(reservation);
         });
     }

@@ -9,6 +9,7 @@ mod cache;
 mod config;
 mod context;
 mod counters;
+mod dropping;
 mod erasure;
 mod error;
 mod evidence;

@@ -43,6 +43,9 @@ impl Context {
             self.enforce_byte_quota();
             self.announce_erasures();
             self.follow_announced_erasures();
+            if let Err(error) = self.replay_resumed_realms() {
+                tracing::warn!(%error, "cannot replay a realm that is in use again");
+            }
             self.refresh_retired_certificates(&mut refreshed_epochs);
             if let Err(error) = self.drop_imported_mirrors() {
                 tracing::warn!(%error, "cannot drop the mirror of a governed realm");
@@ -115,6 +118,14 @@ impl Context {
         if let Err(error) = self.rewrite_incidents() {
             tracing::error!(%error, "cannot store misbehaviour proofs in the new mirror");
         }
+        if let Err(error) = self.exempt_earlier_realms() {
+            tracing::warn!(%error, "cannot mark the new mirror");
+        }
+        self.resubscribe_to_all();
+    }
+
+    /// Asks every peer and sibling for all its heads.
+    pub fn resubscribe_to_all(&self) {
         let peers = self.transport.directory().list_organizations();
         let peers = peers.iter().map(|record| Link::Organization(record.id));
         peers.chain(self.list_sibling_links()).for_each(|link| self.resubscribe(link));

@@ -6,14 +6,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_core::{RealmState, SignaturePolicy, Verifier};
-use realmlog_ledger::RealmHead;
-use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
+use realmlog_ledger::{HistoryRequest, RealmHead};
+use realmlog_protocol::{Commit, EvidenceId, KeyEpoch, OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{AnnouncedHead, CertifiedHeaders, Message, Request, Response};
+use crate::wire::{AnnouncedHead, CertifiedHeaders, MAX_PAGE_BYTES, Message, Request, Response};
+use crate::workers::run_remote_read;
 
 const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_REALM_COUNT: usize = 32;
@@ -129,6 +130,42 @@ impl Context {
         keys.map(|key| key.key_epoch).max().unwrap_or_default()
     }
 
+    /// Brings the mirror of `realm` to the governed head. Returns `false` if it was there already.
+    async fn copy_governed_commits(self: &Arc<Self>, realm: RealmId) -> Result<bool> {
+        let mut has_copied = false;
+        loop {
+            let context = self.clone();
+            let result = run_remote_read(move || context.copy_governed_page(&realm)).await;
+            if !result.ok_or(FederationError::ShuttingDown)?? {
+                return Ok(has_copied);
+            }
+            has_copied = true;
+        }
+    }
+
+    fn copy_governed_page(&self, realm: &RealmId) -> Result<bool> {
+        let request = HistoryRequest {
+            first_number: self.get_next_number(realm),
+            last_number: u64::MAX,
+            max_bytes: MAX_PAGE_BYTES as usize,
+            include_bodies: true,
+        };
+        let Some(page) = self.ledgers.governed.read_history_page(realm, &request)? else {
+            return Ok(false);
+        };
+        let ids = Vec::from_iter(page.run.commits.iter().flat_map(Commit::list_evidence_ids));
+        let _pin = self.evidence_cache.pin_evidence(ids.clone());
+        for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
+            self.load_local_evidence(id)?;
+        }
+        let commits = Verifier::restore_run(&self.evidence_cache, page.run)
+            .map_err(|unverified| FederationError::EvidenceUnavailable(unverified.error[0]))?;
+        let mut batch = self.ledgers.mirror.begin_batch();
+        let outcome = batch.apply_commits(realm, commits, page.bodies, page.certificate)?;
+        batch.finish()?;
+        Ok(outcome.failure.is_none())
+    }
+
     async fn recover_realm(
         self: Arc<Self>,
         link: Link,
@@ -144,6 +181,12 @@ impl Context {
         loop {
             match self.pull_commits(realm, origin, number).await {
                 Err(FederationError::RetiredKey) => {}
+                // The peer may have dropped the commits that this station still has.
+                Err(FederationError::NotFound | FederationError::Unavailable)
+                    if self.copy_governed_commits(realm).await? =>
+                {
+                    continue;
+                }
                 result => break result?,
             }
             match self.pull_retired_commits(realm, origin, number).await {

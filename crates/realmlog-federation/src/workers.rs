@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock, mpsc};
 
 use parking_lot::Mutex;
-use realmlog_ledger::{ThreadPriority, lower_thread_priority};
+use realmlog_ledger::{ThreadPriority, allow_remote_wait, lower_thread_priority};
 use realmlog_transport::Link;
 use tokio::sync::oneshot;
 
@@ -106,4 +106,11 @@ pub(crate) async fn run_by_size<T: Send + 'static>(
     job: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
     if is_large { tokio::task::spawn_blocking(job).await.ok() } else { Some(job()) }
+}
+
+/// Runs `job` on a thread of its own, on which it may wait for released history without blocking a pool.
+pub(crate) async fn run_remote_read<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    run_by_size(true, || allow_remote_wait((), job)).await
 }

@@ -1,6 +1,6 @@
 //! Bodies: storing them after their commit, and reading them.
 
-use realmlog_protocol::{Body, Cursor};
+use realmlog_protocol::{Action, Body, Cursor, Event};
 use realmlog_store::{BodyLocation, Result, filter_local};
 
 use crate::commit_record::{SALT_BYTES, select_body_log};
@@ -109,14 +109,20 @@ impl RealmReader<'_> {
         })
     }
 
-    /// Returns whether `entry` has a body that was never stored, is not redacted and is not remote.
+    /// Returns whether `entry` has a body that was never stored, is not redacted and belongs in the local files.
     pub fn is_body_missing(&mut self, entry: &LocatedEntry) -> Result<bool> {
         let event = &entry.stored.entry.event;
         Ok(event.body.is_some()
-            && entry.position.commit_number >= self.view.remote_commit_count
+            && (entry.position.commit_number >= self.view.remote_commit_count
+                || is_state_body(event))
             && self.locate_body(entry)?.is_none()
             && !self.is_redacted(event)?)
     }
+}
+
+/// A mirror keeps such a body with its commit, also in a remote prefix.
+fn is_state_body(event: &Event) -> bool {
+    matches!(event.action, Action::RealmCreate(_) | Action::CircleCreate | Action::RecordPut { .. })
 }
 
 impl Content {
@@ -158,7 +164,8 @@ impl Content {
         let start = if commits.is_empty() { number } else { commits.start.min(number) };
         *commits = start..commits.end.max(number + 1);
         summary.usage.body_bytes += u64::from(body.length);
-        summary.usage.missing_body_count -= 1;
+        // A body that has been released can arrive a second time.
+        summary.usage.missing_body_count = summary.usage.missing_body_count.saturating_sub(1);
         self.missing_bodies.lock().remove_cursor(&summary.view.head.realm, position);
     }
 }

@@ -89,6 +89,9 @@ impl RealmReader<'_> {
 
     /// Reads the hash of commit `number` from its successor. Both numbers are before the head.
     fn read_commit_hash(&mut self, number: u64, last_number: u64) -> Result<Hash, StoreError> {
+        if let Some(anchor) = self.find_commit_stub(number + 1)?.and_then(|(_, stub)| stub.anchor) {
+            return Ok(anchor.previous_hash);
+        }
         let successor = self.read_first_chunk(number + 1, last_number + 1)?;
         successor.get_previous_hash().ok_or_else(|| {
             self.content.build_corruption_error(format!("commit {} is truncated", number + 1))

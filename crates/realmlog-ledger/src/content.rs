@@ -184,8 +184,7 @@ impl Content {
         let mut realm = shared.write();
         realm.is_dropped = true;
         self.set_early_redactions(&mut realm, None);
-        self.set_remote_prefix(&mut realm, None);
-        self.remote.forget_realm(id);
+        self.remove_remote_prefix(id);
         self.state.lock().set_metadata(*id, closed_redactions::METADATA_NAME.to_owned(), None);
         self.changes.lock().remove_realm(&realm);
         let locations = realm.summary.view.start_location..end_location;

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use realmlog_protocol::{BodyDigest, CircleId, Cursor, Entry, Event, EventId, RealmId, Timestamp};
-use realmlog_store::StoreError;
+use realmlog_store::{StoreError, filter_local};
 
 use crate::bodies::BodyStatus;
 use crate::error::{LedgerError, Result};
@@ -128,9 +128,7 @@ impl Ledger {
     ) -> Result<MissingBodyPage> {
         let page = self.read_log(realm, start.commit_number, |reader| {
             let mut bodies = Vec::new();
-            let commit_number = reader.view.remote_commit_count;
-            let start = start.max(Cursor { commit_number, entry_index: 0 });
-            let next = reader.scan_entries(start, |reader, entry| {
+            let next = reader.scan_local_entries(start, |reader, entry| {
                 let event = &entry.stored.entry.event;
                 if let (Some(digest), None) = (event.body, entry.stored.body)
                     && let circle = event.get_body_circle(event.compute_id())
@@ -255,6 +253,33 @@ impl RealmReader<'_> {
     pub fn attach_body(&mut self, entry: LocatedEntry) -> Result<StoredEntry, StoreError> {
         let body = self.read_body_status(&entry)?;
         Ok(entry.into_stored_entry(body))
+    }
+
+    /// Like [`Self::scan_entries`], but skips the commits that have been released.
+    fn scan_local_entries(
+        &mut self,
+        start: Cursor,
+        mut visit: impl FnMut(&mut Self, LocatedEntry) -> Result<ControlFlow<()>, StoreError>,
+    ) -> Result<Cursor, StoreError> {
+        self.may_fetch = false;
+        let end =
+            self.view.remote_commit_count.min(start.commit_number + MAX_SCANNED_ENTRIES as u64);
+        if start.commit_number >= end {
+            return self.scan_entries(start, visit);
+        }
+        for number in start.commit_number..end {
+            let mut current = filter_local(self.read_first_chunk(number, end - 1))?;
+            while let Some(chunk) = current {
+                for entry in self.decode_chunk(&chunk)?.into_located_entries() {
+                    let position = entry.position;
+                    if position >= start && visit(self, entry)?.is_break() {
+                        return Ok(position);
+                    }
+                }
+                current = self.read_next_chunk(&chunk)?;
+            }
+        }
+        Ok(Cursor { commit_number: end, entry_index: 0 })
     }
 
     /// Offers `visit` a bounded number of entries from `start`, and returns the position of the

@@ -9,6 +9,7 @@ use realmlog_store::{IndexKey, Result, StoreError};
 
 use crate::content::Content;
 use crate::keys::Key;
+use crate::ledger::LedgerKind;
 use crate::realm::{RealmView, RecentCommit};
 use crate::realm_reader::{RealmReader, find_recent_index};
 
@@ -39,7 +40,7 @@ impl<'a> LedgerHistory<'a> {
             view,
             recent_commits,
             absent_keys: None,
-            min_basis: 0,
+            min_basis: if content.kind == LedgerKind::Mirror { view.oldest_basis } else { 0 },
             last_read: Cell::new(None),
             error: Cell::new(None),
         }
@@ -47,7 +48,7 @@ impl<'a> LedgerHistory<'a> {
 
     /// Refuses every basis that only some replicas still have.
     pub(crate) fn restrict_to_local_bases(self) -> Self {
-        Self { min_basis: self.view.remote_commit_count.saturating_sub(1), ..self }
+        Self { min_basis: self.view.oldest_basis, ..self }
     }
 
     /// Returns the storage error behind a [`Pending::HistoryUnavailable`], if there was one.
@@ -119,12 +120,16 @@ impl History for LedgerHistory<'_> {
     }
 
     fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending> {
-        // A verdict cannot rest on a source's claim that it has no such event.
-        let remote_numbers = basis_number + 1..self.view.remote_commit_count;
         let is_found = self.find_local_event(event_id, basis_number).and_then(|position| {
-            Ok(position.is_some()
-                || (!remote_numbers.is_empty()
-                    && self.create_reader().find_event_in(remote_numbers, event_id)?.is_some()))
+            if position.is_some() || basis_number + 1 >= self.view.remote_commit_count {
+                return Ok(position.is_some());
+            }
+            let mut reader = self.create_reader();
+            let stub =
+                reader.find_stub(Key::Event(event_id), |stub| stub.event_ids.contains(event_id))?;
+            // A verdict cannot rest on a source's claim that it has no such event.
+            let remote_numbers = basis_number + 1..self.view.first_local_ids;
+            Ok(stub.is_some() || reader.find_event_in(remote_numbers, event_id)?.is_some())
         });
         is_found.map_err(|error| self.record_error(error))
     }

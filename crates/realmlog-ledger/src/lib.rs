@@ -68,7 +68,9 @@ pub use missing_bodies::{RepairPlan, RepairScope};
 pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
-pub use remote::{ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey, allow_remote_wait};
+pub use remote::{
+    DroppedBlock, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey, allow_remote_wait,
+};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
 pub use search::{

@@ -46,7 +46,10 @@ impl Drop for MaintenanceThread {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Release);
         self.wake();
-        if self.handle.take().is_some_and(|handle| handle.join().is_err()) {
+        // A `RemoteHistory` can hold the last reference to the ledger while that thread calls it.
+        let handle =
+            self.handle.take().filter(|handle| handle.thread().id() != thread::current().id());
+        if handle.is_some_and(|handle| handle.join().is_err()) {
             tracing::error!("the ledger's maintenance thread panicked");
         }
     }

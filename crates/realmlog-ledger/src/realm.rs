@@ -82,6 +82,11 @@ pub(crate) struct RealmView {
     /// The length of the remote prefix, which the ledger's state saves.
     #[borsh(skip)]
     pub remote_commit_count: u64,
+    /// This and the next are copies of the fields of `RemotePrefix`.
+    #[borsh(skip)]
+    pub oldest_basis: u64,
+    #[borsh(skip)]
+    pub first_local_ids: u64,
 }
 
 /// The part of a realm that is always in memory.
@@ -97,7 +102,7 @@ pub(crate) struct RealmSummary {
     pub builder: Option<OrganizationId>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecentCommit {
     pub summary: CommitSummary,
     pub location: u64,

@@ -164,6 +164,13 @@ impl Ledger {
         organizations.unwrap_or_default()
     }
 
+    /// Returns whether [`Ledger::list_current_organizations`] has `organization`.
+    pub fn has_current_organization(&self, realm: &RealmId, organization: &OrganizationId) -> bool {
+        let is_current =
+            |realm: &Realm| realm.summary.organizations.get(organization) == Some(&None);
+        self.shared.lock_content().inspect_realm(realm, is_current) == Some(true)
+    }
+
     /// Returns the position after the latest change.
     pub fn get_change_cursor(&self) -> ChangeCursor {
         self.shared.lock_content().changes.lock().cursor

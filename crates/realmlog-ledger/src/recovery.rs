@@ -19,19 +19,18 @@ use crate::evidence_closure::{EvidenceReloader, load_closure};
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
 use crate::realm::{Realm, ResidentState};
-use crate::remote::RemoteReads;
 use crate::side_record::SideRecord;
 
 impl Content {
     pub fn open(
         directory: &Path,
         kind: LedgerKind,
-        evidence_cache: &Arc<EvidenceCache>,
+        evidence_cache: &EvidenceCache,
         disk: &Disk,
         options: &LedgerOptions,
     ) -> Result<Self> {
         let store = Store::open(directory, disk.clone(), options.segment_bytes)?;
-        let content = Self::load_checkpoint(store, kind, RemoteReads::new(evidence_cache.clone()))?;
+        let content = Self::load_checkpoint(store, kind)?;
         content.load_remote_prefixes();
         content.load_early_redactions()?;
         content.load_missing_bodies()?;
@@ -44,7 +43,7 @@ impl Content {
     }
 
     /// Reads each realm's summary. States are loaded when they are first used.
-    fn load_checkpoint(store: Store, kind: LedgerKind, remote: Arc<RemoteReads>) -> Result<Self> {
+    fn load_checkpoint(store: Store, kind: LedgerKind) -> Result<Self> {
         let mut changes = ChangeLog::new();
         let mut realms = HashMap::default();
         for id in store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
@@ -66,7 +65,7 @@ impl Content {
             changes: Mutex::new(changes),
             missing_bodies: Mutex::default(),
             stored_evidence: Mutex::default(),
-            remote,
+            remote: Arc::default(),
             write_gate: RwLock::new(()),
             creation_lock: Mutex::new(()),
             failure: OnceLock::new(),

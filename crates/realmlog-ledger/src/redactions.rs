@@ -16,7 +16,7 @@ use crate::keys::{Key, hash_identity};
 use crate::ledger::Ledger;
 use crate::realm::Realm;
 use crate::realm_reader::{LocatedEntry, RealmReader};
-use crate::side_record::SideRecord;
+use crate::remote::ChunkStub;
 
 /// The realm metadata that holds [`EarlyRedactions`].
 const METADATA_NAME: &str = "early_redactions";
@@ -34,6 +34,12 @@ pub(crate) struct EarlyRedactions {
 }
 
 impl Ledger {
+    /// Returns whether a redaction covers `event`, an event of `realm`. Reads only local files.
+    pub fn is_redacted(&self, realm: &RealmId, event: &Event) -> crate::Result<bool> {
+        Ok(self.read_log(realm, u64::MAX, |reader| reader.is_redacted(event).map(Some))?
+            == Some(true))
+    }
+
     /// Fails if a redaction of `message` in `circle` names an event of `realm` and would erase nothing.
     pub fn check_redaction_target(
         &self,
@@ -79,7 +85,7 @@ fn is_record_write(action: &Action) -> bool {
     matches!(action, Action::RecordPut { .. } | Action::RecordDelete { .. })
 }
 
-fn is_current_value(state: &RealmState, entry: &LocatedEntry) -> bool {
+pub(crate) fn is_current_value(state: &RealmState, entry: &LocatedEntry) -> bool {
     let event = &entry.stored.entry.event;
     let Action::RecordPut { key, .. } = &event.action else { return false };
     let record = state.get_circle(&event.circle).and_then(|circle| circle.records.get(key));
@@ -125,7 +131,7 @@ impl RealmReader<'_> {
         message.map_or(Ok(false), |message| self.is_message_redacted(event.circle, &message))
     }
 
-    /// Returns whether `key` indexes a matching redaction, in a chunk or in its substitute.
+    /// Returns whether `key` indexes a matching redaction, in a chunk or in its stub.
     fn has_redaction(
         &mut self,
         key: Key,
@@ -140,14 +146,11 @@ impl RealmReader<'_> {
         let is_chunk_match = |circle, message: &MessageReference| {
             is_match(message.post, message.compute_message_id(realm, circle))
         };
-        let select_substitute = |record: SideRecord| match record {
-            SideRecord::Redactions { realm_start, messages } if realm_start == start => {
-                messages.into_iter().find(|(post, message)| is_match(*post, *message))
-            }
-            _ => None,
+        let is_stub_match = |stub: &ChunkStub| {
+            stub.redactions.iter().any(|(post, message)| is_match(*post, *message))
         };
         Ok(!self.list_redactions(key, 0, is_chunk_match)?.is_empty()
-            || content.find_side_record(key, start, select_substitute)?.is_some())
+            || self.find_stub(key, is_stub_match)?.is_some())
     }
 
     fn list_redactions(

@@ -6,8 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_crypto::MountainRange;
 use realmlog_protocol::{
-    CircleId, CommitCertificate, Cursor, Entry, EventId, EvidenceId, EvidenceObject, Hash,
-    MessageId, RealmId,
+    CircleId, CommitCertificate, Cursor, Entry, EvidenceId, EvidenceObject, Hash, RealmId,
 };
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
@@ -15,6 +14,7 @@ use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
 use crate::commit_record::ChunkHeader;
 use crate::content::Content;
 use crate::keys::Key;
+use crate::remote::ChunkStub;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum SideRecord<'a> {
@@ -54,11 +54,8 @@ pub(crate) enum SideRecord<'a> {
         circles: Vec<CircleId>,
         commit_count: u64,
     },
-    /// Never appended. It substitutes a released chunk, and lists the posts that this redacted.
-    Redactions {
-        realm_start: u64,
-        messages: Vec<(EventId, MessageId)>,
-    },
+    /// Never appended. It substitutes a released chunk.
+    Stub(ChunkStub),
     ClosedRedaction {
         index: u64,
         entry: Box<Entry>,
@@ -112,7 +109,7 @@ impl Content {
             SideRecord::GoneBodies { realm, circles, commit_count } => {
                 self.missing_bodies.lock().mark_gone(&realm, &circles, commit_count)
             }
-            SideRecord::Redactions { .. } => {}
+            SideRecord::Stub(_) => {}
             SideRecord::ClosedRedaction { entry, .. } => {
                 let apply =
                     |realm: &mut _| self.apply_closed_redaction(realm, &entry.event, location);

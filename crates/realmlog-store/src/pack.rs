@@ -14,7 +14,7 @@ use crate::files::{
 };
 
 const RANGES_PER_BLOCK: u64 = 64;
-const RANGE_BYTES: u64 = 21;
+pub(crate) const RANGE_BYTES: u64 = 21;
 /// The length of a Borsh list and the checksum after it.
 const LIST_OVERHEAD_BYTES: u64 = 8;
 const FULL_BLOCK_BYTES: u64 = RANGES_PER_BLOCK * RANGE_BYTES + LIST_OVERHEAD_BYTES;

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::Result;
 use crate::manifest::Manifest;
-use crate::pack::{PackDescriptor, PackWriter, RangeKind};
+use crate::pack::{PackDescriptor, PackWriter, RANGE_BYTES, RangeKind};
 use crate::record::{BodyLocation, RECORD_HEADER_BYTES, Record};
 use crate::store::{LOG_COUNT, LOG_EXTENSIONS, LogEnds, RECORD_LOG, Store};
 use crate::writer::complete_record_header;
@@ -95,6 +95,27 @@ impl KeptItems {
             kind: RangeKind::Substitute,
             content: Some(bytes.into()),
         });
+    }
+
+    /// Returns about the length of the packs that would hold these items.
+    pub fn count_bytes(&mut self) -> u64 {
+        let count_log_bytes = |ranges: &mut Vec<KeptRange>| {
+            ranges.sort_unstable_by_key(|range| range.location);
+            let (mut byte_count, mut end, mut kind) = (0, 0, RangeKind::Substitute);
+            for range in ranges {
+                let range_end = range.location + u64::from(range.length);
+                if range_end > end {
+                    let is_joined = range.location <= end
+                        && range.kind == kind
+                        && kind != RangeKind::Substitute;
+                    byte_count += range_end - range.location.max(end)
+                        + if is_joined { 0 } else { RANGE_BYTES };
+                    (end, kind) = (range_end, range.kind);
+                }
+            }
+            byte_count
+        };
+        self.0.iter_mut().map(count_log_bytes).sum()
     }
 
     fn keep_range(&mut self, log: usize, locations: Range<u64>, kind: RangeKind) {

@@ -36,8 +36,8 @@ pub trait History {
     /// Returns whether the event is in the log. It can only be in a commit after `basis_number`.
     fn contains_event(&self, event_id: &EventId, basis_number: u64) -> Result<bool, Pending>;
 
-    /// Returns the oldest basis that a station accepts for a commit that it builds, which can be
-    /// later than rule V6 requires. It is zero for commits that others have built.
+    /// Returns a number below which every basis is stale. Only for a commit that a station builds
+    /// can that be stricter than rule V6.
     fn get_min_basis(&self) -> u64 {
         0
     }
@@ -74,7 +74,7 @@ impl RealmState {
             require!(
                 number >= min_number,
                 StaleBasis,
-                "basis commit {number} is before {min_number}, the last one that the station has archived"
+                "basis commit {number} is before {min_number}, the oldest one that is still accepted"
             );
             check_basis(&event.basis, self.get_head(), cursor.entry_index, timestamp, |number| {
                 history.get_commit_summary(number).map_err(CheckError::from)

@@ -101,7 +101,7 @@ impl Context {
         let named_by = Some(CommitReference { realm, number: 0 });
         let ids = entries.iter().flat_map(list_evidence_ids);
         let requests = ids.map(|id| EvidenceRequest::new(id, named_by)).collect();
-        self.resolve_evidence(requests, &evidence, &[session.link()]).await?;
+        self.resolve_evidence(requests, &evidence, &[session.link()], None).await?;
         let (context, entry_count) = (self.clone(), entries.len() as u64);
         self.workers.run_job(true, move || context.store_redactions(&realm, entries)).await?;
         Ok(entry_count)

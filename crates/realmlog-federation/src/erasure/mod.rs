@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{decode, encode};
+use realmlog_protocol::{OrganizationId, decode, encode};
 use realmlog_transport::{Frame, Link, Session, SessionId};
 
 use self::closed_realms::RedactionCursors;
@@ -63,6 +63,16 @@ impl Context {
         received.insert(session.link(), ReceivedSummary { session, summary, cursors });
     }
 
+    /// Returns whether the own gateway has a session with `station`, as far as this node knows.
+    pub fn is_connected_to(&self, station: &OrganizationId) -> bool {
+        let Some(gateway) = self.transport.gateway().filter(|_| !self.is_gateway()) else {
+            return self.transport.get_session(Link::Organization(*station)).is_some();
+        };
+        let received = self.erasures.received.lock();
+        let summary = received.get(&Link::Sibling(gateway)).map(|received| &received.summary);
+        summary.is_some_and(|summary| summary.connected_stations.binary_search(station).is_ok())
+    }
+
     /// Sends each session its summary, if that has changed.
     pub fn announce_erasures(&self) {
         let mut sent = self.erasures.sent.lock();
@@ -71,16 +81,24 @@ impl Context {
             return;
         }
         let closed_realms = self.list_closed_realms();
-        for session in self.transport.list_sessions() {
+        let sessions = self.transport.list_sessions();
+        let peers =
+            sessions.iter().filter(|session| matches!(session.link(), Link::Organization(_)));
+        let mut connected_stations =
+            Vec::from_iter(peers.map(|session| session.peer().organization));
+        connected_stations.sort_unstable();
+        for session in sessions {
             let summary = match session.link() {
                 Link::Bulk(_) => continue,
                 Link::Sibling(_) => ErasureSummary {
                     retentions: self.list_known_retentions(),
                     closed_realms: self.ledgers.mirror.list_closed_redactions(),
+                    connected_stations: connected_stations.clone(),
                 },
                 Link::Organization(peer) => ErasureSummary {
                     retentions: vec![(self.organization, self.get_own_retention())],
                     closed_realms: closed_realms.get(&peer).cloned().unwrap_or_default(),
+                    connected_stations: Vec::new(),
                 },
             };
             if previous.remove(&session.id()).as_ref() == Some(&summary)

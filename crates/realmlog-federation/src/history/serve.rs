@@ -34,6 +34,16 @@ impl Context {
         if request.is_authority_probe() && !self.has_authority(realm, request.first_number) {
             return Err(FederationError::Unavailable);
         }
+        if request.is_for_dropped_commits()
+            && self
+                .ledgers
+                .governed
+                .get_head(realm)
+                .is_none_or(|head| head.number < request.first_number)
+            && request.first_number < self.ledgers.mirror.count_remote_commits(realm)
+        {
+            return Err(FederationError::NotFound);
+        }
         let request = HistoryRequest {
             first_number: request.first_number,
             last_number: request.last_number.min(last_visible),
@@ -51,7 +61,7 @@ impl Context {
     }
 
     /// A mirror, and a governed ledger during a recovery, have certificates but may lack bodies.
-    fn has_authority(&self, realm: &RealmId, number: u64) -> bool {
+    pub fn has_authority(&self, realm: &RealmId, number: u64) -> bool {
         self.ledgers.governed.get_head(realm).is_some_and(|head| head.number >= number)
             && self.certify_commits(&[]).is_some()
     }

@@ -25,6 +25,9 @@ pub struct ErasureSummary {
     /// The shared realms that the sender governs, or for a sibling those that it mirrors.
     #[borsh(deserialize_with = "bounds::read_list")]
     pub closed_realms: Vec<ClosedRedactions>,
+    /// For a sibling, the organizations to which the gateway is connected, in order.
+    #[borsh(deserialize_with = "bounds::read_list")]
+    pub connected_stations: Vec<OrganizationId>,
 }
 
 /// Asks for the redactions of a closed realm, in the order in which the receiver stored them.

@@ -6,6 +6,7 @@ mod bounds;
 mod byte_message;
 mod compact;
 mod erasure;
+mod lookup;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ pub use compact::{decode_compact_runs, encode_compact_run};
 pub use erasure::{
     ERASURE_CHANNEL, ErasureSummary, RedactionPage, RedactionRequest, StationRetention,
 };
+pub use lookup::{LOOKUP_CHANNEL, LookupRequest, LookupResponse};
 use realmlog_ledger::RealmHead;
 pub use realmlog_ledger::{ChangeCursor, RevocationSegment};
 use realmlog_protocol::{
@@ -211,12 +213,25 @@ pub struct PageRequest {
 impl PageRequest {
     /// Marks an authority probe. A node of an older version answers it as any other request.
     const AUTHORITY_PROBE_BYTES: u32 = 2;
+    /// Marks a request for dropped commits in the same way.
+    const DROPPED_COMMITS_BYTES: u32 = (1 << 20) + 3;
 
     /// Asks for commit `number`, which a node returns only if its station governs that commit and
     /// can sign. Only such a node holds every body through it that is not gone.
     pub(crate) fn for_authority_probe(realm: RealmId, number: u64) -> Self {
         let max_bytes = Self::AUTHORITY_PROBE_BYTES;
         Self { realm, first_number: number, last_number: number, max_bytes }
+    }
+
+    /// Asks for commits that the caller has dropped. A node that has dropped them too refuses, so
+    /// that members do not ask one another in a cycle.
+    pub(crate) fn for_dropped_commits(realm: RealmId, numbers: std::ops::Range<u64>) -> Self {
+        let max_bytes = Self::DROPPED_COMMITS_BYTES;
+        Self { realm, first_number: numbers.start, last_number: numbers.end - 1, max_bytes }
+    }
+
+    pub(crate) fn is_for_dropped_commits(&self) -> bool {
+        self.max_bytes == Self::DROPPED_COMMITS_BYTES
     }
 
     pub(crate) fn is_authority_probe(&self) -> bool {

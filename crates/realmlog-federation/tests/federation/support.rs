@@ -12,7 +12,7 @@ use realmlog_federation::wire::{
 use realmlog_federation::{
     Federation, FederationConfig, FederationCounters, RealmCondition, StationLink,
 };
-use realmlog_ledger::{BodyStatus, Ledger, LedgerKind, Ledgers};
+use realmlog_ledger::{BodyStatus, Ledger, LedgerKind, LedgerOptions, Ledgers};
 use realmlog_protocol::{
     Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
     KeyEpoch, RealmId, Role, Signable, SigningKey, decode, encode, limits::MAX_BODY_BYTES,
@@ -67,6 +67,7 @@ pub struct Node {
     pub transport: Transport,
     pub ledgers: Ledgers,
     pub cache: Arc<EvidenceCache>,
+    pub disk: Disk,
     directory: Arc<TempDir>,
 }
 
@@ -76,15 +77,17 @@ impl Node {
         directory: Arc<TempDir>,
         config: FederationConfig,
         station: Arc<TestStation>,
+        options: LedgerOptions,
     ) -> Self {
+        let disk = Disk::new();
         let cache = Arc::<EvidenceCache>::default();
         let open_ledger = |name, kind| {
             Ledger::open(
                 &directory.path().join(name),
                 kind,
                 cache.clone(),
-                Disk::new(),
-                Default::default(),
+                disk.clone(),
+                options.clone(),
             )
             .unwrap()
         };
@@ -95,7 +98,7 @@ impl Node {
         let federation =
             Federation::new(config, ledgers.clone(), cache.clone(), transport.clone()).unwrap();
         federation.start(station);
-        Self { federation, transport, ledgers, cache, directory }
+        Self { federation, transport, ledgers, cache, disk, directory }
     }
 
     pub fn get_head_hash(&self, realm: &TestRealm) -> Option<Hash> {
@@ -150,6 +153,8 @@ pub struct Organization {
     pub person: TestSigner,
     pub station: Arc<TestStation>,
     pub config: FederationConfig,
+    /// For the nodes that are restarted.
+    pub ledger_options: LedgerOptions,
     pub nodes: Vec<Node>,
     gateway: (u16, u64),
     network: Arc<TestNetwork>,
@@ -158,7 +163,8 @@ pub struct Organization {
 /// Organizations are named by their index.
 pub struct Consortium {
     pub organizations: Vec<Organization>,
-    realm_count: u64,
+    /// Determines the id of the next realm.
+    pub realm_count: u64,
 }
 
 impl Consortium {
@@ -206,10 +212,21 @@ impl Consortium {
                     Arc::new(TempDir::new().unwrap()),
                     config.clone(),
                     station.clone(),
+                    LedgerOptions::default(),
                 )
             };
             let nodes = transports.into_iter().map(open_node).collect();
-            Organization { keys, person, station, config, nodes, gateway: (0, 1), network }
+            let ledger_options = LedgerOptions::default();
+            Organization {
+                keys,
+                person,
+                station,
+                config,
+                ledger_options,
+                nodes,
+                gateway: (0, 1),
+                network,
+            }
         };
         let organizations: Vec<_> = (0..).zip(node_counts).map(create_organization).collect();
         for Organization { nodes, network, .. } in &organizations {
@@ -253,6 +270,7 @@ impl Consortium {
             directory,
             organization.config.clone(),
             organization.station.clone(),
+            organization.ledger_options.clone(),
         );
         node.transport.set_gateway(Some(organization.gateway.0), organization.gateway.1);
         organization.network.start(&node.transport);

@@ -8,7 +8,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use realmlog_core::EvidenceCache;
 use realmlog_protocol::RealmId;
 use realmlog_store::{Result, StoreError};
 
@@ -101,17 +100,13 @@ struct FetchState {
     last_error: Option<String>,
 }
 
+#[derive(Default)]
 pub(crate) struct RemoteReads {
     pub source: OnceLock<Arc<dyn RemoteHistory>>,
-    pub evidence_cache: Arc<EvidenceCache>,
     state: Mutex<FetchState>,
 }
 
 impl RemoteReads {
-    pub fn new(evidence_cache: Arc<EvidenceCache>) -> Arc<Self> {
-        Arc::new(Self { source: OnceLock::new(), evidence_cache, state: Mutex::default() })
-    }
-
     /// Returns a block that has commit `number`.
     pub fn fetch_block(self: &Arc<Self>, realm: RealmId, number: u64) -> Result<Arc<RemoteBlock>> {
         match self.fetch_answer(realm, Query::Commit(number))? {

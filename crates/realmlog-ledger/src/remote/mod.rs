@@ -2,10 +2,12 @@
 //!
 //! Each realm has a remote prefix. Reads of its commits use the local copy while there is one.
 
+mod dropping;
 mod fetching;
 mod prefix;
 mod reading;
 mod release;
+mod stubs;
 
 use std::sync::Arc;
 
@@ -14,6 +16,8 @@ pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
 use realmlog_core::CommitSummary;
 use realmlog_protocol::{Action, CommitCertificate, Entry, EventId, Hash, MessageId, RealmId};
 pub(crate) use release::ReleaseProgress;
+pub use stubs::DroppedBlock;
+pub(crate) use stubs::{ANCHOR_COMMIT_INTERVAL, ChunkStub};
 
 use crate::bodies::BodyStatus;
 use crate::ledger::Ledger;
@@ -51,7 +55,7 @@ impl RemoteCommit {
 }
 
 /// What remote commits can be found by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum RemoteKey {
     /// The commit that holds this event.
     Event(EventId),
@@ -66,6 +70,8 @@ pub enum ReleasePolicy {
     Keep,
     /// Oldest first, while the disk budget is short.
     ReleaseWhenShort,
+    /// At once and with the current record values, because the organization has given up the realm.
+    ReleaseNow,
 }
 
 /// The source of a ledger's released commits. Its methods block, with their own timeouts, and an

@@ -1,10 +1,11 @@
 //! The remote prefix of each realm: the commits that can be fetched from elsewhere.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_core::CommitSummary;
 use realmlog_protocol::{RealmId, decode, encode};
-use realmlog_store::Result;
+use realmlog_store::{Result, filter_local};
 
+use super::ChunkStub;
+use super::dropping::ABANDONED_METADATA_NAME;
 use crate::batch::LedgerBatch;
 use crate::content::{Content, LedgerState};
 use crate::error::LedgerError;
@@ -15,14 +16,16 @@ use crate::realm_reader::RealmReader;
 /// The realm metadata that holds a [`RemotePrefix`].
 const METADATA_NAME: &str = "remote_prefix";
 
-/// With the last commit of the prefix, which stays a valid basis for as long as the realm is idle.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RemotePrefix {
     /// Identifies the copy of the realm.
     pub start_location: u64,
     pub commit_count: u64,
-    pub last_summary: CommitSummary,
-    pub last_location: u64,
+    /// The number of the oldest basis that a new commit may have, and its commit. At a station it is
+    /// the last of the prefix. In a mirror no earlier basis passes rule V6.
+    pub oldest_basis: Option<(u64, RecentCommit)>,
+    /// From this commit on, the local files have the summary and the event ids of each.
+    pub first_local_ids: u64,
 }
 
 impl LedgerState {
@@ -46,57 +49,96 @@ impl LedgerBatch<'_> {
             let shared = content.get_realm(realm).ok_or(LedgerError::UnknownRealm(*realm))?;
             let (mut realm, number) = (shared.write(), commit_count - 1);
             let last = RealmReader::new(content, &realm.summary.view).locate_commit(number)?;
-            content.set_remote_prefix(&mut realm, Some((commit_count, last)));
+            content.set_remote_prefix(&mut realm, commit_count, Some((number, last)), commit_count);
             Ok(())
         })
     }
 }
 
 impl Ledger {
-    /// Returns the length of the remote prefix of `realm`.
+    /// Returns the length of the remote prefix of `realm`. It does not wait for the realm's writer.
     pub fn count_remote_commits(&self, realm: &RealmId) -> u64 {
         let content = self.shared.lock_content();
-        content.inspect_realm(realm, |realm| realm.summary.view.remote_commit_count).unwrap_or(0)
+        let state = content.state.lock();
+        let value = state.metadata.get(METADATA_NAME).and_then(|values| values.get(realm));
+        value
+            .and_then(|value| decode(value).ok())
+            .map_or(0, |prefix: RemotePrefix| prefix.commit_count)
     }
 }
 
 impl Content {
-    /// `prefix` is its length and its last commit. The next checkpoint saves it.
-    pub fn set_remote_prefix(&self, realm: &mut Realm, prefix: Option<(u64, RecentCommit)>) {
+    /// The next checkpoint saves the prefix.
+    pub fn set_remote_prefix(
+        &self,
+        realm: &mut Realm,
+        commit_count: u64,
+        oldest_basis: Option<(u64, RecentCommit)>,
+        first_local_ids: u64,
+    ) {
         let view = &mut realm.summary.view;
-        view.remote_commit_count = prefix.map_or(0, |(commit_count, _)| commit_count);
-        let value = prefix.map(|(commit_count, last)| {
-            let (last_summary, last_location) = (last.summary, last.location);
-            let start_location = view.start_location;
-            encode(&RemotePrefix { start_location, commit_count, last_summary, last_location })
-                .into()
-        });
+        let prefix = RemotePrefix {
+            start_location: view.start_location,
+            commit_count,
+            oldest_basis,
+            first_local_ids,
+        };
+        view.copy_prefix(&prefix);
+        let value = Some(encode(&prefix).into());
         self.state.lock().set_metadata(view.head.realm, METADATA_NAME.to_owned(), value);
+    }
+
+    /// Forgets everything about the remote history of a dropped realm.
+    pub fn remove_remote_prefix(&self, realm: &RealmId) {
+        for name in [METADATA_NAME, ABANDONED_METADATA_NAME] {
+            self.state.lock().set_metadata(*realm, name.to_owned(), None);
+        }
+        self.remote.forget_realm(realm);
     }
 
     /// Reverses [`Self::set_remote_prefix`].
     pub fn load_remote_prefixes(&self) {
         for realm in self.list_realms() {
             let view = &mut realm.write().summary.view;
-            let prefix = self.state.lock().get_remote_prefix(view);
-            view.remote_commit_count = prefix.map_or(0, |prefix| prefix.commit_count);
+            if let Some(prefix) = self.state.lock().get_remote_prefix(view) {
+                view.copy_prefix(&prefix);
+            }
         }
+    }
+}
+
+impl RealmView {
+    fn copy_prefix(&mut self, prefix: &RemotePrefix) {
+        self.remote_commit_count = prefix.commit_count;
+        self.oldest_basis = prefix.oldest_basis.map_or(0, |(number, _)| number);
+        self.first_local_ids = prefix.first_local_ids;
     }
 }
 
 impl RealmReader<'_> {
     /// Returns the summary of commit `number`, and a location that no later commit precedes.
     pub fn locate_commit(&mut self, number: u64) -> Result<RecentCommit> {
-        if number + 1 == self.view.remote_commit_count
-            && let Some(prefix) = self.content.state.lock().get_remote_prefix(&self.view)
-            && prefix.commit_count == number + 1
-        {
-            return Ok(RecentCommit {
-                summary: prefix.last_summary,
-                location: prefix.last_location,
-            });
+        if number < self.view.remote_commit_count {
+            let prefix = self.content.state.lock().get_remote_prefix(&self.view);
+            if let Some((oldest, commit)) = prefix.and_then(|prefix| prefix.oldest_basis)
+                && oldest == number
+            {
+                return Ok(commit);
+            }
         }
-        let chunk = self.read_first_chunk(number, number)?;
+        // In this order, because a release can replace the chunk by its stub at any time.
+        let may_fetch = std::mem::take(&mut self.may_fetch);
+        let local_chunk = filter_local(self.read_first_chunk(number, number));
+        self.may_fetch = may_fetch;
+        let chunk = match local_chunk? {
+            Some(chunk) => chunk,
+            None => match self.find_commit_stub(number)? {
+                Some((location, ChunkStub { commit: Some((_, summary)), .. })) => {
+                    return Ok(RecentCommit { summary, location });
+                }
+                _ => self.read_first_chunk(number, number)?,
+            },
+        };
         let location = chunk.get_local_record().map_or(self.view.start_location, |at| at.location);
         Ok(RecentCommit { summary: chunk.header.summary, location })
     }

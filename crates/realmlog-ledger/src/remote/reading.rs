@@ -8,6 +8,7 @@ use realmlog_store::{Result, StoreError};
 use super::{RemoteBlock, RemoteCommit, RemoteKey};
 use crate::bodies::BodyStatus;
 use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES};
+use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, RealmReader};
 
@@ -15,6 +16,38 @@ use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, RealmReader};
 const REMOTE_LOCATION: u64 = u64::MAX;
 
 impl Ledger {
+    /// Returns the numbers of all commits of `realm` that match `key`, and maybe others.
+    pub fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> crate::Result<Vec<u64>> {
+        let message = match key {
+            RemoteKey::Event(id) => {
+                return Ok(Vec::from_iter(self.find_event(realm, &id)?.map(|at| at.commit_number)));
+            }
+            RemoteKey::Message(id) => id,
+        };
+        let numbers = self.read_log(realm, u64::MAX, |reader| {
+            let (content, mut numbers) = (reader.content, Vec::new());
+            for key in [Key::Edit(&message), Key::Redaction(&message)] {
+                content.store.find_by_key(
+                    content.hash_key(key),
+                    reader.view.start_location,
+                    |location| {
+                        numbers.extend(
+                            reader
+                                .read_chunk_record(location)?
+                                .map(|chunk| chunk.header.commit_number),
+                        );
+                        Ok(None::<()>)
+                    },
+                )?;
+            }
+            numbers.extend(&*reader.find_remote_commits(key)?);
+            numbers.sort_unstable();
+            numbers.dedup();
+            Ok(Some(numbers))
+        })?;
+        numbers.ok_or(crate::LedgerError::UnknownRealm(*realm))
+    }
+
     /// Passes the commits of `realm` from `first_number` on to `visit`, in the form that a
     /// [`super::RemoteHistory`] must return, until it returns `false` or the log ends.
     pub fn visit_commits(

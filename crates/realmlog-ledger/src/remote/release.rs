@@ -5,11 +5,12 @@
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
-use realmlog_protocol::{Action, RealmId};
+use realmlog_protocol::{Action, Cursor, Entry, RealmId};
 use realmlog_store::disk::BudgetLevel;
-use realmlog_store::{KeptItems, Record, Result, Span, StoreReader, filter_local};
+use realmlog_store::{BodyLocation, KeptItems, Record, Result, Span, StoreReader, filter_local};
 
-use super::ReleasePolicy;
+use super::dropping::{ABANDONED_METADATA_NAME, SweepProgress};
+use super::{ChunkStub, ReleasePolicy};
 use crate::commit_record::{Chunk, ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
 use crate::content::{Content, LedgerState, read_snapshot};
 use crate::keys::LEDGER_STATE_KEY;
@@ -18,36 +19,44 @@ use crate::realm::{RealmView, RecentCommit};
 use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
-/// The commit that stopped the last release. It saves scanning the span again in vain.
 #[derive(Default)]
 pub(crate) struct ReleaseProgress {
+    /// The commit that stopped the last release. It saves scanning the span again in vain.
     blocking_commit: Option<ChunkHeader>,
+    pub(super) sweeps: SweepProgress,
 }
 
-struct RealmPlan {
-    view: RealmView,
-    policy: ReleasePolicy,
+pub(super) struct RealmPlan {
+    pub view: RealmView,
+    pub policy: ReleasePolicy,
     /// The length of the remote prefix in the last checkpoint.
     saved_commit_count: u64,
-    /// The number and the summary of the realm's last commit in the span so far.
-    last_commit: Option<(u64, RecentCommit)>,
+    /// How far the span extends a mirror's [`super::prefix::RemotePrefix`].
+    pub commit_count: u64,
+    pub oldest_basis: Option<(u64, RecentCommit)>,
+    pub first_local_ids: u64,
 }
 
 /// Decides what stays of one span.
-struct SpanPlan<'a> {
-    content: &'a Content,
+pub(super) struct SpanPlan<'a> {
+    pub content: &'a Content,
     reader: StoreReader<'a>,
     /// By the location of commit 0. The records of other realms belong to dropped ones.
-    realms: HashMap<u64, RealmPlan>,
+    pub realms: HashMap<u64, RealmPlan>,
     min_local_history_ms: u64,
     /// Whether the span was sealed more than `min_local_history_ms` ago.
     is_span_old: bool,
-    kept: KeptItems,
+    is_span_compacted: bool,
+    /// Whether a commit that must stay for now is kept, instead of ending the scan.
+    pub keeps_blocking_commits: bool,
+    /// Whether a mirror keeps what rules V6 and V7 need of the commits in the basis window.
+    pub keeps_basis_window: bool,
+    pub kept: KeptItems,
 }
 
 impl Shared {
-    /// Seals the open span once it is full, and releases one span if the budget calls for that.
-    /// Returns whether it did the latter.
+    /// Seals the open span once it is full, and compacts one span if that is due. Returns whether
+    /// more work may be due at once.
     pub(crate) fn release_history(
         &self,
         content: &Content,
@@ -58,40 +67,66 @@ impl Shared {
         if !content.store.is_disk_full() {
             content.store.seal_span(now, self.options.span_bytes)?;
         }
-        let min_level = match self.kind {
-            LedgerKind::Governed => BudgetLevel::Release,
-            LedgerKind::Mirror => BudgetLevel::Short,
-        };
-        if self.disk.get_budget().get_level() < min_level || content.remote.source.get().is_none() {
-            return Ok(false);
+        match self.kind {
+            _ if content.remote.source.get().is_none() => Ok(false),
+            LedgerKind::Mirror => self.drop_history(content, progress, now),
+            _ if self.disk.get_budget().get_level() < BudgetLevel::Release => Ok(false),
+            LedgerKind::Governed => self.release_oldest_span(content, progress, now),
         }
+    }
+
+    /// Returns `false` if there is no span to release, or it has a commit that must stay for now.
+    pub(super) fn release_oldest_span(
+        &self,
+        content: &Content,
+        progress: &mut ReleaseProgress,
+        now: u64,
+    ) -> Result<bool> {
         let spans = content.store.list_spans();
         let Some(span) = spans.iter().find(|span| !span.is_compacted()) else { return Ok(false) };
-        let min_local_history_ms = convert_to_milliseconds(self.options.min_local_history);
-        let mut plan = SpanPlan {
-            content,
-            reader: content.store.create_reader(),
-            realms: content.plan_realms()?,
-            min_local_history_ms,
-            is_span_old: span.get_seal_time().saturating_add(min_local_history_ms) <= now,
-            kept: KeptItems::default(),
-        };
-        // Until a drop is in a checkpoint, a restart can bring the realm back.
-        if content.is_erasure_awaiting_checkpoint()
-            || progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header))
-        {
+        let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
+        if progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header)) {
             return Ok(false);
         }
         progress.blocking_commit = plan.scan_span(span)?;
         if progress.blocking_commit.is_some() {
             return Ok(false);
         }
+        self.compact_span(plan, span).map(|()| true)
+    }
+
+    /// Returns `None` while a restart can bring a dropped realm back.
+    pub(super) fn create_plan<'a>(
+        &self,
+        content: &'a Content,
+        span: &Span,
+        now: u64,
+    ) -> Result<Option<SpanPlan<'a>>> {
+        let min_local_history_ms = convert_to_milliseconds(self.options.min_local_history);
+        let plan = SpanPlan {
+            content,
+            reader: content.store.create_reader(),
+            realms: content.plan_realms()?,
+            min_local_history_ms,
+            is_span_old: span.get_seal_time().saturating_add(min_local_history_ms) <= now,
+            is_span_compacted: span.is_compacted(),
+            keeps_blocking_commits: false,
+            keeps_basis_window: self.can_keep_basis_window(content),
+            kept: KeptItems::default(),
+        };
+        Ok((!content.is_erasure_awaiting_checkpoint()).then_some(plan))
+    }
+
+    pub(super) fn compact_span(&self, plan: SpanPlan, span: &Span) -> Result<()> {
+        let content = plan.content;
         if self.kind == LedgerKind::Mirror {
-            plan.save_remote_prefixes()?;
+            // No restart may go back to a head or a record version that the plan found outdated.
+            plan.extend_remote_prefixes();
+            content.write_checkpoint(content.plan_checkpoint(None))?;
         }
         content.store.compact_span(span, plan.kept)?;
         while content.store.merge_compacted_spans(self.options.segment_bytes)? {}
-        content.store.purge_index_runs().map(|()| true)
+        content.store.purge_index_runs()
     }
 }
 
@@ -100,15 +135,27 @@ fn convert_to_milliseconds(duration: Duration) -> u64 {
 }
 
 impl Content {
+    pub(super) fn get_release_policy(&self, realm: &RealmId) -> ReleasePolicy {
+        self.remote.source.get().map_or(ReleasePolicy::Keep, |source| source.get_policy(realm))
+    }
+
     fn plan_realms(&self) -> Result<HashMap<u64, RealmPlan>> {
         let saved: LedgerState = read_snapshot(&self.store, &LEDGER_STATE_KEY)?.unwrap_or_default();
         let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         let plan_realm = |view: RealmView| {
-            let source = self.remote.source.get();
-            let policy =
-                source.map_or(ReleasePolicy::Keep, |source| source.get_policy(&view.head.realm));
+            let policy = self.get_release_policy(&view.head.realm);
             let saved_commit_count = saved.get_remote_prefix(&view).map_or(0, |p| p.commit_count);
-            (view.start_location, RealmPlan { view, policy, saved_commit_count, last_commit: None })
+            (
+                view.start_location,
+                RealmPlan {
+                    first_local_ids: view.first_local_ids,
+                    view,
+                    policy,
+                    saved_commit_count,
+                    commit_count: 0,
+                    oldest_basis: None,
+                },
+            )
         };
         Ok(views.map(plan_realm).collect())
     }
@@ -123,11 +170,11 @@ impl SpanPlan<'_> {
             LedgerKind::Governed => header.commit_number < realm.saved_commit_count,
             LedgerKind::Mirror => self.is_span_old || age_ms >= self.min_local_history_ms,
         };
-        realm.policy != ReleasePolicy::Keep && !is_releasable
+        realm.policy == ReleasePolicy::ReleaseWhenShort && !is_releasable
     }
 
     /// Fills `kept`, or returns the first commit that blocks the release.
-    fn scan_span(&mut self, span: &Span) -> Result<Option<ChunkHeader>> {
+    pub fn scan_span(&mut self, span: &Span) -> Result<Option<ChunkHeader>> {
         let starts = self.realms.iter().map(|(start, realm)| (realm.view.head.realm, *start));
         let starts: HashMap<_, _> = starts.collect();
         let (mut locations, mut commit_records) = (span.get_record_locations(), Vec::new());
@@ -136,7 +183,7 @@ impl SpanPlan<'_> {
                 self.plan_side_record(&record, &starts)?;
                 continue;
             };
-            if self.is_blocked_by(&header) {
+            if self.is_blocked_by(&header) && !self.keeps_blocking_commits {
                 return Ok(Some(header));
             }
             commit_records.push(record);
@@ -149,40 +196,37 @@ impl SpanPlan<'_> {
     }
 
     fn plan_commit(&mut self, header: &ChunkHeader, records: &[Record]) -> Result<()> {
-        let Some(realm) = self.realms.get_mut(&header.realm_start) else { return Ok(()) };
-        let (id, number) = (realm.view.head.realm, header.commit_number);
-        if realm.policy == ReleasePolicy::Keep {
+        let Some(realm) = self.realms.get(&header.realm_start) else { return Ok(()) };
+        let id = realm.view.head.realm;
+        if realm.policy == ReleasePolicy::Keep || self.is_blocked_by(header) {
             return self.keep_commit(id, records);
         }
-        let location = records[0].location;
-        realm.last_commit = Some((number, RecentCommit { summary: header.summary, location }));
-        // A mirror proves its head with that commit's certificate.
-        if self.content.kind == LedgerKind::Mirror && number == realm.view.head.number {
-            return self.keep_commit(id, records);
+        if self.content.kind == LedgerKind::Mirror {
+            return self.plan_dropped_commit(header, records);
         }
         let mut redacting_records = Vec::new();
         for record in records {
-            let actions = self.peek_actions(id, record)?;
-            if actions.iter().any(is_circle_creation) {
+            let entries = self.peek_entries(id, record)?;
+            if entries.iter().any(|entry| is_circle_creation(&entry.event.action)) {
                 return self.keep_commit(id, records);
             }
-            if actions.iter().any(|action| matches!(action, Action::MessageRedact(_))) {
+            if entries.iter().any(|entry| matches!(entry.event.action, Action::MessageRedact(_))) {
                 redacting_records.push(record);
             }
         }
         redacting_records.into_iter().try_for_each(|record| self.keep_redactions(id, record))
     }
 
-    /// Reads no dictionary value, so only the kinds of the actions are valid.
-    fn peek_actions(&mut self, realm: RealmId, record: &Record) -> Result<Vec<Action>> {
+    /// Reads no dictionary value, so only the kinds of the actions and the body digests are valid.
+    pub fn peek_entries(&mut self, realm: RealmId, record: &Record) -> Result<Vec<Entry>> {
         let chunk = self.reader.decode_unverified(record, |input, dictionary| {
             decode_chunk_parts(realm, record.location, ChunkParts::Events(0), input, dictionary)
         });
         let chunk = chunk.map_or_else(|| self.decode_chunk(realm, record), Ok)?;
-        Ok(chunk.entries.into_iter().map(|stored| stored.entry.event.content.action).collect())
+        Ok(chunk.entries.into_iter().map(|stored| stored.entry).collect())
     }
 
-    fn decode_chunk(&mut self, realm: RealmId, record: &Record) -> Result<Chunk> {
+    pub fn decode_chunk(&mut self, realm: RealmId, record: &Record) -> Result<Chunk> {
         self.reader.take_references();
         self.reader.decode_record(record, |input, dictionary| {
             decode_chunk(realm, record.location, input, dictionary)
@@ -191,28 +235,38 @@ impl SpanPlan<'_> {
 
     fn keep_commit(&mut self, realm: RealmId, records: &[Record]) -> Result<()> {
         for record in records {
-            let entries = self.decode_chunk(realm, record)?.entries;
-            self.kept.keep_record(record);
-            entries.iter().flat_map(|entry| &entry.body).for_each(|body| self.kept.keep_body(body));
-            self.reader.take_references().into_iter().for_each(|at| self.kept.keep_literal(at));
+            let entries = self.keep_chunk(realm, record)?.entries;
+            entries
+                .iter()
+                .flat_map(|entry| &entry.body)
+                .try_for_each(|body| self.keep_body(body))?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the chunk in `record` without its bodies.
+    pub fn keep_chunk(&mut self, realm: RealmId, record: &Record) -> Result<Chunk> {
+        let chunk = self.decode_chunk(realm, record)?;
+        self.kept.keep_record(record);
+        self.reader.take_references().into_iter().for_each(|at| self.kept.keep_literal(at));
+        Ok(chunk)
+    }
+
+    /// Keeps `body`, unless an earlier compaction has released it.
+    pub fn keep_body(&mut self, body: &BodyLocation) -> Result<()> {
+        if !self.is_span_compacted || filter_local(self.reader.read_body(body))?.is_some() {
+            self.kept.keep_body(body);
         }
         Ok(())
     }
 
     /// A redaction also covers later edits, and hides what a remote source has not erased yet.
     fn keep_redactions(&mut self, realm: RealmId, record: &Record) -> Result<()> {
-        let Chunk { header, entries, .. } = self.decode_chunk(realm, record)?;
-        let messages = entries.iter().filter_map(|stored| match &stored.entry.event.action {
-            Action::MessageRedact(message) => {
-                Some((message.post, message.compute_message_id(realm, stored.entry.event.circle)))
-            }
-            _ => None,
-        });
-        let substitute = SideRecord::Redactions {
-            realm_start: header.realm_start,
-            messages: messages.collect(),
-        };
-        self.kept.substitute_record(record, &realmlog_protocol::encode(&substitute));
+        let chunk = self.decode_chunk(realm, record)?;
+        let (realm_start, redactions) = (chunk.header.realm_start, chunk.list_redactions(realm));
+        let payload =
+            ChunkStub { realm_start, redactions, ..ChunkStub::default() }.encode_unless_empty();
+        payload.iter().for_each(|payload| self.kept.substitute_record(record, payload));
         Ok(())
     }
 
@@ -231,9 +285,13 @@ impl SpanPlan<'_> {
                 | SideRecord::GoneBodies { .. },
             ) => false,
             Some(SideRecord::CommitHashes { realm, .. }) => find_realm(&realm).is_some(),
-            Some(SideRecord::Redactions { realm_start, .. }) => {
-                self.realms.contains_key(&realm_start)
-            }
+            Some(SideRecord::Stub(stub)) => match self.realms.get(&stub.realm_start) {
+                Some(realm) if realm.policy != ReleasePolicy::Keep => {
+                    self.plan_dropped_stub(record, stub);
+                    false
+                }
+                realm => realm.is_some(),
+            },
             Some(SideRecord::LateCertificate { realm, number, .. }) => find_realm(&realm)
                 .is_some_and(|realm| {
                     realm.policy == ReleasePolicy::Keep || number == realm.view.head.number
@@ -241,18 +299,11 @@ impl SpanPlan<'_> {
             Some(SideRecord::LateBody { realm, position, body }) => {
                 let is_kept = match find_realm(&realm) {
                     Some(realm) if realm.policy == ReleasePolicy::Keep => true,
-                    Some(realm) => {
-                        let entry =
-                            RealmReader::new(self.content, &realm.view).peek_entry(position, false);
-                        let entry = filter_local(entry)?.flatten();
-                        entry.is_some_and(|entry| {
-                            is_circle_creation(&entry.stored.entry.event.action)
-                        })
-                    }
+                    Some(realm) => self.is_late_body_kept(realm, position)?,
                     None => false,
                 };
                 if is_kept {
-                    self.kept.keep_body(&body);
+                    self.keep_body(&body)?;
                 }
                 is_kept
             }
@@ -264,24 +315,47 @@ impl SpanPlan<'_> {
         Ok(())
     }
 
-    /// Extends a mirror's remote prefixes over the span, and makes that durable.
-    fn save_remote_prefixes(&self) -> Result<()> {
-        for plan in self.realms.values() {
-            if let Some((number, last)) = plan.last_commit
-                && let Some(realm) = self.content.get_realm(&plan.view.head.realm)
-                && let mut realm = realm.write()
-                && !realm.is_dropped
-                && realm.summary.view.start_location == plan.view.start_location
-                && realm.summary.view.remote_commit_count <= number
-            {
-                self.content.set_remote_prefix(&mut realm, Some((number + 1, last)));
+    fn is_late_body_kept(&self, realm: &RealmPlan, position: Cursor) -> Result<bool> {
+        let entry = RealmReader::new(self.content, &realm.view).read_entry(position);
+        let Some(entry) = filter_local(entry)?.flatten() else { return Ok(false) };
+        Ok(match self.content.kind {
+            LedgerKind::Governed => is_circle_creation(&entry.stored.entry.event.action),
+            LedgerKind::Mirror => {
+                position.commit_number >= realm.commit_count.max(realm.view.remote_commit_count)
+                    || self.is_body_needed(realm.view.start_location, &entry)?
+            }
+        })
+    }
+
+    /// Extends a mirror's remote prefixes over the span.
+    pub fn extend_remote_prefixes(&self) {
+        for plan in self.realms.values().filter(|plan| plan.commit_count > 0) {
+            let id = plan.view.head.realm;
+            let Some(realm) = self.content.get_realm(&id) else { continue };
+            let mut realm = realm.write();
+            let view = &realm.summary.view;
+            if realm.is_dropped || view.start_location != plan.view.start_location {
+                continue;
+            }
+            let previous = self.content.state.lock().get_remote_prefix(view);
+            let bases = [previous.and_then(|prefix| prefix.oldest_basis), plan.oldest_basis];
+            let oldest_basis = bases.into_iter().flatten().max_by_key(|(number, _)| *number);
+            let commit_count = plan.commit_count.max(view.remote_commit_count);
+            self.content.set_remote_prefix(
+                &mut realm,
+                commit_count,
+                oldest_basis,
+                plan.first_local_ids,
+            );
+            if plan.policy == ReleasePolicy::ReleaseNow {
+                let name = ABANDONED_METADATA_NAME.to_owned();
+                self.content.state.lock().set_metadata(id, name, Some(Default::default()));
             }
         }
-        self.content.write_checkpoint(self.content.plan_checkpoint(None))
     }
 }
 
 /// Every write of a record needs the secret in the body of such an event.
-fn is_circle_creation(action: &Action) -> bool {
+pub(super) fn is_circle_creation(action: &Action) -> bool {
     matches!(action, Action::RealmCreate(_) | Action::CircleCreate)
 }

@@ -10,6 +10,7 @@ use realmlog_store::StoreError;
 use crate::error::{LedgerError, Result};
 use crate::ledger::Ledger;
 use crate::realm_reader::RealmReader;
+use crate::remote::ANCHOR_COMMIT_INTERVAL;
 
 impl Ledger {
     /// Returns the number of entries of `realm` whose position is in `range`.
@@ -74,7 +75,15 @@ impl RealmReader<'_> {
     ) -> Result<u64, StoreError> {
         let mut numbers = 0..self.view.head.number + 1;
         while !numbers.is_empty() {
-            let middle = numbers.start.midpoint(numbers.end);
+            let mut middle = numbers.start.midpoint(numbers.end);
+            if middle < self.view.remote_commit_count {
+                // These have local summaries, so at most the last steps fetch a block.
+                let anchor = middle - middle % ANCHOR_COMMIT_INTERVAL;
+                let mut candidates =
+                    [self.view.remote_commit_count, anchor, anchor + ANCHOR_COMMIT_INTERVAL]
+                        .into_iter();
+                middle = candidates.find(|number| numbers.contains(number)).unwrap_or(middle);
+            }
             match is_before(&self.read_commit_summary(middle)?) {
                 true => numbers.start = middle + 1,
                 false => numbers.end = middle,
@@ -84,6 +93,6 @@ impl RealmReader<'_> {
     }
 
     fn read_commit_summary(&mut self, number: u64) -> Result<CommitSummary, StoreError> {
-        Ok(self.read_first_chunk(number, number)?.header.summary)
+        Ok(self.locate_commit(number)?.summary)
     }
 }

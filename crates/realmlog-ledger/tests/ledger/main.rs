@@ -4,6 +4,7 @@ mod bodies;
 mod checkpoints;
 mod copies;
 mod corruption;
+mod dropping;
 mod erasure;
 mod fixture;
 mod groups;

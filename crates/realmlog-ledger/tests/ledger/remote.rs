@@ -13,15 +13,15 @@ use crate::fixture::{Fixture, TestLedger, wait_until};
 
 /// Holds the commits of one realm as they were when they were copied. It erases nothing.
 #[derive(Default)]
-struct MemorySource {
+pub struct MemorySource {
     commits: Mutex<Vec<RemoteCommit>>,
-    is_down: AtomicBool,
+    pub is_down: AtomicBool,
     is_kept: AtomicBool,
-    call_count: AtomicUsize,
+    pub call_count: AtomicUsize,
 }
 
 impl MemorySource {
-    fn copy_commits(&self, ledger: &Ledger, realm: &RealmId) -> u64 {
+    pub fn copy_commits(&self, ledger: &Ledger, realm: &RealmId) -> u64 {
         let mut commits = self.commits.lock();
         let first_number = commits.len() as u64;
         let copy_commit = |commit| {
@@ -66,15 +66,15 @@ fn configure_release(options: &mut LedgerOptions) {
 }
 
 /// Reopens `ledger` at a new checkpoint, with `source` and an exceeded budget.
-fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
+pub fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
     ledger.write_checkpoint("");
     configure_release(&mut ledger.options);
     ledger.reopen().unwrap();
     ledger.set_remote_history(source.clone());
-    ledger.disk.get_budget().set_usage(u64::MAX, 1);
+    ledger.disk.get_budget().set_usage(u64::MAX, 1 << 40);
 }
 
-fn wait_for_release(ledger: &TestLedger) {
+pub fn wait_for_release(ledger: &TestLedger) {
     wait_until("only packs are left", || {
         ledger.write_checkpoint("");
         ledger.list_files(".records").len() == ledger.list_files(".pack.records").len()

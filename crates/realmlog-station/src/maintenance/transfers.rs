@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
-use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead};
+use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead, allow_remote_wait};
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
 
 use super::transfer_records::SignedLeaf;
@@ -117,10 +117,12 @@ impl Node {
                 max_bytes: IMPORT_PAGE_BYTES,
                 include_bodies: true,
             };
-            let page = self
-                .ledgers
-                .mirror
-                .read_history_page(&realm, &request)
+            let mirror = self.ledgers.mirror.clone();
+            let read_page =
+                move || allow_remote_wait((), || mirror.read_history_page(&realm, &request));
+            let page = tokio::task::spawn_blocking(read_page).await;
+            let page = page
+                .map_err(|error| reject!(Internal, "{error}"))?
                 .map_err(convert_ledger_error)?;
             let Some(HistoryPage {
                 run, certificate: Some(certificate), bodies, last_header, ..

@@ -1,9 +1,7 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{
-    Action, ErrorCode, Event, EvidenceId, RealmId, Rejection, reject, require,
-};
+use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, RealmId, Rejection, reject};
 use tokio::time::Instant;
 
 use super::Lookup;

@@ -1,0 +1,78 @@
+//! History that the mirror drops: which realms it may drop, and how it reads their commits again.
+
+mod fetch;
+mod lookup;
+mod policy;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use realmlog_ledger::{AppliedBatch, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey};
+use realmlog_protocol::RealmId;
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+
+/// The longest that a read waits for all sources together.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Dropping {
+    /// Held by the one lookup that may read a whole dropped history.
+    scan_lock: tokio::sync::Mutex<()>,
+}
+
+struct PeerHistory(Weak<Context>);
+
+impl PeerHistory {
+    fn run_query<T>(
+        &self,
+        query: impl AsyncFnOnce(&Arc<Context>) -> Result<T>,
+    ) -> Result<T, String> {
+        let context = self.0.upgrade().ok_or(FederationError::ShuttingDown.to_string())?;
+        let result = context.runtime.block_on(context.shutdown.run_until_cancelled(async {
+            tokio::time::timeout(READ_TIMEOUT, query(&context)).await
+        }));
+        let cause = match result {
+            Some(Ok(Ok(value))) => return Ok(value),
+            Some(Ok(Err(error))) => error.to_string(),
+            Some(Err(_)) => format!("no answer within {READ_TIMEOUT:?}"),
+            None => FederationError::ShuttingDown.to_string(),
+        };
+        context.counters.dropped_reads_failed.add(1);
+        Err(format!(
+            "this node has dropped it, and neither the realm's station nor a member has supplied it: {cause}"
+        ))
+    }
+}
+
+impl RemoteHistory for PeerHistory {
+    fn read_commits(&self, realm: &RealmId, number: u64) -> Result<Vec<RemoteCommit>, String> {
+        self.run_query(async |context| context.fetch_dropped_block(*realm, number).await)
+    }
+
+    fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String> {
+        self.run_query(async |context| context.find_dropped_commits(*realm, key).await)
+    }
+
+    fn get_policy(&self, realm: &RealmId) -> ReleasePolicy {
+        self.0.upgrade().map_or(ReleasePolicy::Keep, |context| context.select_release_policy(realm))
+    }
+}
+
+impl Context {
+    /// Allows the mirror to drop history from now on.
+    pub fn enable_dropping(self: &Arc<Self>) -> Result<()> {
+        self.exempt_earlier_realms()?;
+        self.register_lookup_handler();
+        self.ledgers.mirror.set_remote_history(Arc::new(PeerHistory(Arc::downgrade(self))));
+        Ok(())
+    }
+
+    /// The mirror's listener. A fetched block has only the bodies to which the node was entitled.
+    pub fn forget_outdated_blocks(&self, batch: &AppliedBatch) {
+        for run in batch.runs.iter().filter(|run| run.membership_changed) {
+            self.ledgers.mirror.forget_remote_commits(&run.head.realm);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! A mirror drops only what it can fetch again, and the realms that its own organization has given up.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::{RealmHead, ReleasePolicy};
+use realmlog_protocol::{Action, RealmId, decode, encode};
+
+use crate::context::Context;
+use crate::error::Result;
+
+/// The mirror's metadata that holds the [`Abandonment`] of each realm at the first start of a build
+/// that drops history. Earlier builds promised to keep such realms. The zero id marks that start.
+const EXEMPTION_METADATA_NAME: &str = "abandoned_before_dropping";
+
+/// The ways in which the own organization has given up a realm.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Abandonment {
+    is_denied: bool,
+    has_left: bool,
+}
+
+impl Context {
+    pub(super) fn select_release_policy(&self, realm: &RealmId) -> ReleasePolicy {
+        let Some(head) = self.ledgers.mirror.get_head(realm) else { return ReleasePolicy::Keep };
+        // A transfer or a recovery reads the whole mirror, and a proof needs the log before it.
+        if self.config.mirror_policy.kept_realms.contains(realm)
+            || head.station == self.organization
+            || self.ledgers.governed.get_head(realm).is_some()
+            || self.incidents.get_condition(realm).is_some()
+        {
+            return ReleasePolicy::Keep;
+        }
+        let (current, exempt) = (self.find_abandonment(&head), self.read_exemption(realm));
+        if (current.is_denied && !exempt.is_denied) || (current.has_left && !exempt.has_left) {
+            ReleasePolicy::ReleaseNow
+        } else if self.can_fetch_again(&head) {
+            ReleasePolicy::ReleaseWhenShort
+        } else {
+            ReleasePolicy::Keep
+        }
+    }
+
+    /// A former member gets no bodies, and an absent station may never return.
+    fn can_fetch_again(&self, head: &RealmHead) -> bool {
+        self.is_member(&head.realm) && !self.is_denied(head) && self.is_connected_to(&head.station)
+    }
+
+    fn is_member(&self, realm: &RealmId) -> bool {
+        self.ledgers.mirror.has_current_organization(realm, &self.organization)
+    }
+
+    fn is_denied(&self, head: &RealmHead) -> bool {
+        let policy = &self.config.mirror_policy;
+        policy.denied_realms.contains(&head.realm) || policy.denied_stations.contains(&head.station)
+    }
+
+    fn find_abandonment(&self, head: &RealmHead) -> Abandonment {
+        let has_left = !self.is_member(&head.realm) && self.is_own_removal(head);
+        Abandonment { is_denied: self.is_denied(head), has_left }
+    }
+
+    /// Another organization must not be able to erase this one's copy by removing it.
+    fn is_own_removal(&self, head: &RealmHead) -> bool {
+        let commit = self.ledgers.mirror.read_commit_without_bodies(&head.realm, head.number);
+        let entries = commit.ok().flatten().map(|commit| commit.entries).unwrap_or_default();
+        let last_removal = entries.iter().rfind(|entry| {
+            let removed = match &entry.event.action {
+                Action::MemberLeave => entry.admission.checkpoint.organization,
+                Action::MemberRemove { member } => member.organization,
+                Action::OrganizationRemove { organization } => *organization,
+                _ => return false,
+            };
+            removed == self.organization && entry.event.circle == head.realm.get_root_circle()
+        });
+        last_removal
+            .is_some_and(|entry| entry.admission.checkpoint.organization == self.organization)
+    }
+
+    fn read_exemption(&self, realm: &RealmId) -> Abandonment {
+        let value = self.ledgers.mirror.get_realm_metadata(realm, EXEMPTION_METADATA_NAME);
+        value.and_then(|value| decode(&value).ok()).unwrap_or_default()
+    }
+
+    /// Exempts what is abandoned at the first start, and at later ones ends the exemptions whose
+    /// cause has ended.
+    pub fn exempt_earlier_realms(&self) -> Result<()> {
+        let mirror = &self.ledgers.mirror;
+        let is_first_start =
+            mirror.get_realm_metadata(&RealmId::ZERO, EXEMPTION_METADATA_NAME).is_none();
+        let mut batch = mirror.begin_batch();
+        for head in mirror.list_heads() {
+            let (mut exemption, previous) =
+                (self.find_abandonment(&head), self.read_exemption(&head.realm));
+            exemption.is_denied &= is_first_start || previous.is_denied;
+            exemption.has_left &= is_first_start || previous.has_left;
+            if exemption != previous {
+                batch.set_realm_metadata(
+                    &head.realm,
+                    EXEMPTION_METADATA_NAME,
+                    Some(encode(&exemption).into()),
+                )?;
+            }
+        }
+        if is_first_start {
+            batch.set_realm_metadata(
+                &RealmId::ZERO,
+                EXEMPTION_METADATA_NAME,
+                Some(Default::default()),
+            )?;
+        }
+        Ok(batch.finish().map(drop)?)
+    }
+
+    /// Replays the realms that were abandoned and are in use again, since they lack their record values.
+    pub fn replay_resumed_realms(&self) -> Result<()> {
+        let mirror = &self.ledgers.mirror;
+        let mut realms = mirror.list_abandoned_realms();
+        realms
+            .retain(|realm| mirror.get_head(realm).is_some_and(|head| self.can_fetch_again(&head)));
+        if realms.is_empty() {
+            return Ok(());
+        }
+        let mut batch = mirror.begin_batch();
+        realms.iter().try_for_each(|realm| batch.drop_realm(realm))?;
+        batch.finish()?;
+        self.resubscribe_to_all();
+        Ok(())
+    }
+}

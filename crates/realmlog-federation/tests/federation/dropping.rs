@@ -1,0 +1,251 @@
+//! A mirror that drops history, and reads it from its peers.
+
+use std::time::Duration;
+
+use realmlog_core::testing::TestRealm;
+use realmlog_ledger::{
+    BodyStatus, EntryAccess, EntryRequest, Ledger, StoredEntry, allow_remote_wait,
+};
+use realmlog_protocol::{Action, CircleId, Cursor, EventId, Hash, Role, Signable};
+
+use crate::support::{Consortium, Node, Organization, wait_until};
+
+/// Restarts the nodes of organization `index` with small spans, and with a short disk if `is_short`.
+async fn enable_dropping(consortium: &mut Consortium, index: usize, is_short: bool) {
+    let options = &mut consortium.organizations[index].ledger_options;
+    options.span_bytes = 1;
+    options.min_local_history = Duration::ZERO;
+    options.maintenance_interval = Duration::from_millis(20);
+    for node_index in 0..consortium.organizations[index].nodes.len() {
+        consortium.restart_node(index, node_index, true).await;
+        let disk = &consortium.organizations[index].nodes[node_index].disk;
+        disk.get_budget().set_usage(if is_short { u64::MAX } else { 0 }, 1 << 40);
+    }
+}
+
+/// Reads no remote history.
+fn is_dropped(node: &Node, realm: &TestRealm, number: u64) -> bool {
+    let mirror = &node.ledgers.mirror;
+    let is_dropped = mirror.count_remote_commits(&realm.id) > number && {
+        mirror.forget_remote_commits(&realm.id);
+        mirror.read_commit(&realm.id, number).is_err()
+    };
+    mirror.forget_remote_commits(&realm.id);
+    is_dropped
+}
+
+fn read_remotely<T>(read: impl FnOnce() -> T) -> T {
+    tokio::task::block_in_place(|| allow_remote_wait((), read))
+}
+
+fn read_entries(ledger: &Ledger, realm: &TestRealm) -> realmlog_ledger::Result<Vec<StoredEntry>> {
+    ledger.forget_remote_commits(&realm.id);
+    let request =
+        EntryRequest { start: Cursor::default(), max_entries: usize::MAX, max_bytes: usize::MAX };
+    Ok(read_remotely(|| ledger.read_entry_page(&realm.id, &request, |_| EntryAccess::WithBody))?
+        .entries)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_history_comes_from_the_station_or_a_member_or_not_at_all() {
+    let mut consortium = Consortium::start(&[1, 2, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.commit_posts(&mut realm, 0, 600);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    enable_dropping(&mut consortium, 1, true).await;
+    consortium
+        .wait_for_nodes(&[1], "has dropped history", |node| is_dropped(node, &realm, 590))
+        .await;
+    let expected = read_entries(&consortium.get_gateway(0).ledgers.governed, &realm).unwrap();
+    let follower = &consortium.organizations[1].nodes[1].ledgers.mirror;
+    let find_event = |id| read_remotely(|| follower.find_event(&realm.id, &id));
+
+    for blocked_peers in [&[][..], &[0]] {
+        consortium.block_links(1, blocked_peers);
+        wait_until("a source answers", || {
+            read_entries(follower, &realm).is_ok_and(|entries| entries == expected)
+        })
+        .await;
+        assert_eq!(find_event(expected[300].event_id).unwrap(), Some(expected[300].position));
+        assert_eq!(find_event(EventId(Hash::ZERO)).unwrap(), None);
+    }
+    consortium.block_links(1, &[0, 2]);
+    let error = read_entries(follower, &realm).unwrap_err();
+    assert!(!error.is_corruption() && error.to_string().contains("dropped"), "{error}");
+    assert!(find_event(EventId(Hash::ZERO)).is_err());
+
+    // A new member that reaches only organization 1 gets the history through it.
+    consortium.block_links(1, &[]);
+    consortium.block_links(3, &[0, 2]);
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 3);
+    consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_history_under_the_same_key_is_refused() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.commit_posts(&mut realm, 0, 20);
+    consortium.wait_for_head(&realm, &[1]).await;
+    enable_dropping(&mut consortium, 1, true).await;
+    consortium
+        .wait_for_nodes(&[1], "has dropped history", |node| is_dropped(node, &realm, 10))
+        .await;
+
+    consortium.restart_node(0, 0, false).await;
+    consortium.realm_count = 0;
+    let mut replaced = consortium.create_realm(0, &[1]);
+    replaced.time += 1;
+    consortium.commit_posts(&mut replaced, 0, 20);
+
+    let mirror = &consortium.get_gateway(1).ledgers.mirror;
+    wait_until("the copy is refused", || {
+        read_entries(mirror, &realm)
+            .unwrap_err()
+            .to_string()
+            .contains("not those that this node applied")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn circle_that_is_joined_after_the_drop_is_readable() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    let root = realm.get_root_circle();
+    let circle = CircleId(consortium.append_action(&mut realm, 0, root, Action::CircleCreate));
+    consortium.append_action(&mut realm, 0, circle, Action::MessagePost);
+    consortium.commit_posts(&mut realm, 0, 3);
+    consortium.wait_for_head(&realm, &[1]).await;
+    enable_dropping(&mut consortium, 1, true).await;
+    consortium
+        .wait_for_nodes(&[1], "has dropped history", |node| is_dropped(node, &realm, 3))
+        .await;
+    let node = consortium.get_gateway(1);
+    assert_eq!(read_remotely(|| node.read_body(&realm, 3)), BodyStatus::Unavailable);
+
+    consortium.add_member(&mut realm, 0, circle, 1);
+    consortium.commit_at_station(&mut realm, 0);
+
+    wait_until("the post is readable", || {
+        let entries = read_entries(&node.ledgers.mirror, &realm);
+        entries.is_ok_and(|entries| entries[3].body.get_present().is_some())
+    })
+    .await;
+    wait_until("the circle's secret is stored", || node.get_counters().bodies_fetched == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_own_decision_frees_a_realm_and_a_return_replays_it() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realms = [0; 4].map(|_| consortium.create_realm(0, &[1]));
+    for realm in &mut realms {
+        consortium.commit_posts(realm, 0, 100);
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    let [left, denied, removed, kept] = &mut realms;
+    let member = consortium.organizations[1].person.get_identity();
+    consortium.append_action(left, 1, left.get_root_circle(), Action::MemberLeave);
+    consortium.append_action(
+        removed,
+        0,
+        removed.get_root_circle(),
+        Action::MemberRemove { member },
+    );
+    for realm in [&mut *left, &mut *removed] {
+        consortium.commit_at_station(realm, 0);
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    let policy = &mut consortium.organizations[1].config.mirror_policy;
+    (policy.denied_realms, policy.kept_realms) = ([denied.id, kept.id].into(), [kept.id].into());
+
+    enable_dropping(&mut consortium, 1, false).await;
+
+    let node = consortium.get_gateway(1);
+    wait_until("the realms are dropped", || {
+        is_dropped(node, left, 50) && is_dropped(node, denied, 50)
+    })
+    .await;
+    assert!(
+        [removed, kept]
+            .iter()
+            .all(|realm| node.ledgers.mirror.count_remote_commits(&realm.id) == 0)
+    );
+    assert_eq!(node.get_head_hash(left), Some(left.get_head().hash));
+    consortium.append_action(
+        left,
+        0,
+        left.get_root_circle(),
+        Action::MemberAdd { member, role: Role::Reader },
+    );
+    consortium.commit_at_station(left, 0);
+    wait_until("the realm is whole again", || {
+        let is_whole = node.ledgers.mirror.count_remote_commits(&left.id) == 0;
+        is_whole && node.get_head_hash(left) == Some(left.get_head().hash)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn realm_that_an_earlier_build_denied_is_kept() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realms = [0; 2].map(|_| consortium.create_realm(0, &[1]));
+    for realm in &mut realms {
+        consortium.commit_posts(realm, 0, 100);
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    let [earlier, later] = &realms;
+    // An earlier build has not written this marker.
+    let mut batch = consortium.get_gateway(1).ledgers.mirror.begin_batch();
+    batch.set_realm_metadata(&Default::default(), "abandoned_before_dropping", None).unwrap();
+    batch.finish().unwrap();
+
+    for realm in [earlier, later] {
+        consortium.organizations[1].config.mirror_policy.denied_realms.insert(realm.id);
+        enable_dropping(&mut consortium, 1, realm.id == later.id).await;
+    }
+
+    let node = consortium.get_gateway(1);
+    wait_until("the later denial drops its realm", || is_dropped(node, later, 50)).await;
+    assert_eq!(node.ledgers.mirror.count_remote_commits(&earlier.id), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    enable_dropping(&mut consortium, 1, true).await;
+    consortium.get_gateway(1).disk.get_budget().set_usage(u64::MAX, 1);
+    consortium
+        .wait_for_nodes(&[1], "has a pack", |node| {
+            node.ledgers.mirror.count_remote_commits(&realm.id) > 0
+        })
+        .await;
+    consortium.commit_posts(&mut realm, 0, 5);
+    let Organization { keys, person, .. } = &consortium.organizations[0];
+    let event = realm.build_event(person, realm.get_root_circle(), Action::MessagePost);
+    let delayed = keys.admit_event(event.sign(&person.key));
+    consortium.commit_posts(&mut realm, 0, 20);
+    consortium
+        .wait_for_nodes(&[1], "has dropped history", |node| {
+            node.ledgers.mirror.count_remote_commits(&realm.id) > 20
+        })
+        .await;
+
+    // A prefix grows before its span is compacted, and the next one only afterwards.
+    consortium.commit_posts(&mut realm, 0, 1);
+    let commit_count = realm.get_head().header.number + 1;
+    consortium
+        .wait_for_nodes(&[1], "has compacted the span", |node| {
+            node.ledgers.mirror.count_remote_commits(&realm.id) == commit_count
+        })
+        .await;
+    realm.commit_entry(delayed).unwrap();
+    consortium.commit_at_station(&mut realm, 0);
+
+    consortium.wait_for_head(&realm, &[1]).await;
+    assert!(consortium.get_gateway(1).get_counters().dropped_blocks_fetched > 0);
+}

@@ -1,0 +1,160 @@
+//! What a mirror keeps of the history that it drops.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use realmlog_core::CheckError;
+use realmlog_ledger::*;
+use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
+use realmlog_protocol::*;
+
+use crate::erasure::put_record;
+use crate::fixture::{Fixture, TestLedger, wait_until};
+use crate::remote::{MemorySource, reopen_over_budget, wait_for_release};
+
+/// Returns a mirror that has dropped all it can, and whose source is down.
+fn create_dropped_mirror(
+    fixture: &Fixture,
+    include_bodies: bool,
+) -> (TestLedger, Arc<MemorySource>) {
+    let (mut mirror, source) = (fixture.create_mirror(|_| {}), Arc::new(MemorySource::default()));
+    fixture.synchronize(&mirror, include_bodies);
+    source.copy_commits(&fixture.governed, &fixture.realm.id);
+    source.is_down.store(true, Ordering::Relaxed);
+    reopen_over_budget(&mut mirror, &source);
+    wait_for_release(&mirror);
+    (mirror, source)
+}
+
+/// Returns the verdict of rules V6 to V9 on `entry` after the mirror's head.
+fn judge_entry(fixture: &Fixture, mirror: &TestLedger, entry: &Entry) -> Option<ErrorCode> {
+    let bundle = fixture.cache.get_bundle(&entry.event.evidence_id).unwrap();
+    let verdict = mirror.read_state_with_history(&fixture.realm.id, |state, history| {
+        state.check_event(&entry.event, &bundle, 0, history)
+    });
+    verdict.unwrap().err().map(|error| match error {
+        CheckError::Invalid(rejection) => rejection.code,
+        CheckError::Pending(pending) => panic!("the verdict waits: {pending}"),
+    })
+}
+
+#[test]
+fn every_basis_gets_its_verdict_without_the_source() {
+    let mut fixture = Fixture::new();
+    let owner = fixture.owner.clone();
+    let stale = fixture.build_entry(&owner, Action::MessagePost, "stale");
+    fixture.commit_posts(3, 1);
+    let after_pause = fixture.build_entry(&owner, Action::MessagePost, "after a pause");
+    fixture.realm.time += 2 * BASIS_WINDOW_MILLISECONDS;
+    fixture.commit_posts(3, 20);
+    let delayed = fixture.build_entry(&owner, Action::MessagePost, "delayed");
+    fixture.commit_posts(3, 20);
+    let committed = fixture.expected_entries[fixture.expected_entries.len() - 22].entry.clone();
+
+    let (mirror, source) = create_dropped_mirror(&fixture, true);
+
+    assert!(!mirror.has_text_on_disk("post 5"));
+    assert_eq!(judge_entry(&fixture, &mirror, &stale.0), Some(ErrorCode::StaleBasis));
+    assert_eq!(judge_entry(&fixture, &mirror, &committed), Some(ErrorCode::DuplicateEvent));
+    assert_eq!(fixture.commit_entries(vec![after_pause, delayed]), [None, None]);
+    fixture.synchronize(&mirror, true);
+    assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn current_value_stays_local_until_it_is_replaced() {
+    let mut fixture = Fixture::new();
+    put_record(&mut fixture, "first value");
+    let current = put_record(&mut fixture, "second value");
+    fixture.commit_posts(2, 1);
+
+    let (mirror, _) = create_dropped_mirror(&fixture, true);
+
+    assert!(!mirror.has_text_on_disk("first value"));
+    assert_eq!(mirror.read_entry(&fixture.realm.id, current.position).unwrap(), Some(current));
+    put_record(&mut fixture, "third value");
+    fixture.synchronize(&mirror, true);
+    wait_until("the replaced value is dropped", || !mirror.has_text_on_disk("second value"));
+}
+
+#[test]
+fn secrets_and_current_values_that_arrive_after_the_drop_are_stored() {
+    let mut fixture = Fixture::new();
+    let (realm, genesis) = (fixture.realm.id, fixture.expected_entries[0].clone());
+    put_record(&mut fixture, "first value");
+    let current = put_record(&mut fixture, "second value");
+    fixture.commit_posts(2, 1);
+    let (mirror, _) = create_dropped_mirror(&fixture, false);
+
+    let missing = mirror.list_missing_bodies(&realm, Cursor::default(), |_| true).unwrap().bodies;
+
+    assert_eq!(
+        Vec::from_iter(missing.iter().map(|body| body.position)),
+        [genesis.position, current.position]
+    );
+    for entry in [&genesis, &current] {
+        let body = entry.body.get_present().unwrap().clone();
+        assert!(mirror.write_batch(|batch| batch.put_body(&realm, entry.position, body)));
+        wait_for_release(&mirror);
+        assert_eq!(mirror.read_entry(&realm, entry.position).unwrap().as_ref(), Some(entry));
+    }
+}
+
+#[test]
+fn redaction_before_its_post_still_covers_it_after_a_drop() {
+    let mut fixture = Fixture::new();
+    let owner = fixture.owner.clone();
+    let post = fixture.build_entry(&owner, Action::MessagePost, "withdrawn");
+    let message =
+        MessageReference { author: owner.get_identity(), post: post.0.event.compute_id() };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    fixture.commit_posts(2, 1);
+    let (mirror, _) = create_dropped_mirror(&fixture, true);
+
+    fixture.commit_entries(vec![post.clone()]);
+    let run = fixture.realm.take_run(&fixture.station).run;
+    let mut bodies = vec![None; fixture.expected_entries.len() - 1];
+    bodies.push(Some(post.1));
+    let failure = fixture.apply_run(&mirror, run, bodies).failure;
+
+    assert_eq!(failure, None);
+    assert_eq!(mirror.read_body(fixture.expected_entries.last().unwrap()), BodyStatus::Redacted);
+}
+
+#[test]
+fn blocks_cover_the_prefix_and_stubs_leave_with_the_basis_window() {
+    let mut fixture = Fixture::new();
+    let realm = fixture.realm.id;
+    fixture.commit_posts(300, 1);
+    fixture.commit_action(Action::MessagePost, &"x".repeat(40_000));
+    fixture.commit_posts(30, 40);
+    let (mirror, _) = create_dropped_mirror(&fixture, true);
+    let count_pack_bytes = || -> u64 {
+        let lengths =
+            mirror.list_files(".pack.records").into_iter().filter_map(|path| path.metadata().ok());
+        lengths.map(|metadata| metadata.len()).sum()
+    };
+    let (window_bytes, commit_count) = (count_pack_bytes(), mirror.count_remote_commits(&realm));
+
+    fixture.realm.time += 2 * BASIS_WINDOW_MILLISECONDS;
+    fixture.commit_posts(1, 1);
+    fixture.synchronize(&mirror, true);
+
+    wait_until("the stubs are dropped", || count_pack_bytes() < window_bytes / 4);
+    let (mut starts, mut number) = (Vec::new(), 0);
+    while number < commit_count {
+        let block = mirror.locate_dropped_block(&realm, number).unwrap();
+        let read_header =
+            |number| fixture.governed.read_commit_header(&realm, number).unwrap().unwrap();
+        let count_events = |commit_number| {
+            let end = Cursor { commit_number, entry_index: 0 };
+            fixture.expected_entries.partition_point(|entry| entry.position < end) as u64
+        };
+        assert_eq!(block.previous_hash, read_header(number).previous_hash);
+        assert_eq!(block.last_hash, read_header(block.numbers.end - 1).compute_hash());
+        assert_eq!(block.ordinals, count_events(number)..count_events(block.numbers.end));
+        starts.push(block.numbers.start);
+        number = block.numbers.end;
+    }
+    assert_eq!(starts, [0, 256, 302, 321]);
+}
