@@ -1,16 +1,16 @@
-# A running copy of a node is reported, not prevented
+# A running copy of a node
 
 **Problem.** A copy of a node, started at an unpublished address, dials the siblings. Its session replaces the original's, it offers a new Raft id
 because its files are a copy, and the leader replaces the original's id. `doctor` on a sibling passed.
 
 | Option | Verdict |
 |---|---|
-| Refuse a second process while the first one's session is open | Not built. After a power loss the dead session stays open for up to half a minute, so each such restart would wait for it |
-| Accept a sibling only after dialing its published address | Not built. It prevents the eviction, but changes how links form during an address change and a one-way partition, which needs a run of the fault check |
-| `doctor` compares the TLS key at the published address with that of the sibling link | Not built. The link alternates between the two processes, so one sample misses it about half of the time, and it gives no metric |
-| Report a process key that returns after another one has replaced it | Chosen. A key lasts as long as its process, so a restart cannot cause this. No message, stored format or Raft rule changes |
+| Report a process key that returns after another one has replaced it | Built first. The copy still evicted the original |
+| Refuse a second process while the first one's session is open | Not enough. After a power loss each restart would wait for the dead session, and a copy that connected first would lock out the original |
+| Accept a sibling only if it answers at its published address | Breaks a change of address, in which the node dials before its new address is published |
+| **Refuse it if another process of that node answers at the published address** | Chosen. It costs one TLS handshake for each new sibling session, and changes no message. If nothing answers, an open session decides |
 
-The copy still evicts the original. Only siblings see the alternation, so `doctor` on the duplicated node itself does not name the cause.
+A copy can still replace an original that is stopped, and the original takes the link back when it returns. Only siblings see the copy, so `doctor` on the original does not name it.
 
 **Readiness on a full disk.** The first idea was that every node with a full disk is not ready. When all disks are full, a load balancer would then drop the
 leader too, and with it the revocations for which the reserve exists. The second was that every full follower is unready.

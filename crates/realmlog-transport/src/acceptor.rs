@@ -9,6 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::duplicates::check_sibling_process;
 use crate::handshake::{
     Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, SessionInfo, Verdict, read_message,
     write_message,
@@ -92,7 +93,11 @@ async fn admit_session(
             return Err(Verdict::Redirected(gateway));
         }
     }
-    RegisteredSession::register(shared, info).map_err(|reason| Verdict::Refused(reason.to_owned()))
+    let refuse = |reason: &str| Verdict::Refused(reason.to_owned());
+    if purpose == Purpose::Sibling {
+        check_sibling_process(shared, &info).await.map_err(refuse)?;
+    }
+    RegisteredSession::register(shared, info).map_err(refuse)
 }
 
 /// Waits for a gateway other than `unreachable`. Holding the request through an election lets the

@@ -13,11 +13,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::pacer::DialPacer;
 use crate::handshake::{
-    Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, Verdict, read_message, write_message,
+    Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, SessionInfo, Verdict, read_message,
+    write_message,
 };
 use crate::link::{Link, NodeId, NodeIndex};
 use crate::session::Session;
 use crate::session_table::RegisteredSession;
+use crate::tls::TlsStream;
 use crate::transport::Shared;
 
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -51,25 +53,44 @@ async fn request_session(
     target: NodeId,
     purpose: Purpose,
 ) -> io::Result<DialOutcome> {
-    shared.faults.delay_handshake(target).await;
-    let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    let mut stream = shared.tls.connect(socket).await?;
-    let request = Request { greeting: Greeting::new(shared), target, purpose };
-    write_message(&mut stream, &request).await?;
-    let Response { greeting, verdict } = read_message(&mut stream).await?;
-    if let Verdict::Refused(reason) = verdict {
-        let reason: String = reason.chars().take(300).collect();
-        return Err(io::Error::other(format!("the peer refused the session: {reason:?}")));
-    }
-    let info = greeting.authenticate(shared, &stream, purpose)?;
-    if info.peer != target {
-        return Err(io::Error::other(format!("reached node {}; expected {target}", info.peer)));
-    }
+    let mut stream = connect_tls(shared, address, target).await?;
+    let (info, verdict) = exchange_greetings(shared, &mut stream, target, purpose).await?;
     if let Verdict::Redirected(gateway) = verdict {
         return Ok(DialOutcome::Redirected(gateway));
     }
     let session = RegisteredSession::register(shared, info).map_err(io::Error::other)?;
     Ok(DialOutcome::Connected(session.spawn_connection(stream)))
+}
+
+pub(crate) async fn connect_tls(
+    shared: &Shared,
+    address: &str,
+    target: NodeId,
+) -> io::Result<TlsStream> {
+    shared.faults.delay_handshake(target).await;
+    let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    shared.tls.connect(socket).await
+}
+
+/// Fails if the other end refuses the session or is not `target`.
+pub(crate) async fn exchange_greetings(
+    shared: &Shared,
+    stream: &mut TlsStream,
+    target: NodeId,
+    purpose: Purpose,
+) -> io::Result<(SessionInfo, Verdict)> {
+    let request = Request { greeting: Greeting::new(shared), target, purpose };
+    write_message(stream, &request).await?;
+    let Response { greeting, verdict } = read_message(stream).await?;
+    if let Verdict::Refused(reason) = verdict {
+        let reason: String = reason.chars().take(300).collect();
+        return Err(io::Error::other(format!("the peer refused the session: {reason:?}")));
+    }
+    let info = greeting.authenticate(shared, stream, purpose)?;
+    if info.peer != target {
+        return Err(io::Error::other(format!("reached node {}; expected {target}", info.peer)));
+    }
+    Ok((info, verdict))
 }
 
 /// Starts a task that dials `link` until it is connected, unless none is needed or one runs.

@@ -10,6 +10,7 @@ mod connection;
 mod counters;
 mod dialer;
 mod directory;
+mod duplicates;
 mod error;
 mod faults;
 mod framing;

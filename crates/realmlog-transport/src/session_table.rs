@@ -20,7 +20,7 @@ use crate::transport::Shared;
 
 /// Two sessions that open within this time of each other count as a simultaneous dial.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(1);
-/// How long a sibling counts as duplicated after two of its processes last alternated on its link.
+/// How long a sibling counts as duplicated after a second process of it was last refused.
 const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(30);
 /// The bulk sessions that one organization may hold; a further one closes its oldest.
 const MAX_BULK_SESSIONS_PER_ORGANIZATION: usize = 32;
@@ -53,8 +53,6 @@ struct TableState {
 struct LinkState {
     /// The latest session, open or not. Inbound bulk sessions are never a link's session.
     session: Option<Session>,
-    /// The TLS key of the process that preceded the one of `session`. Only for siblings.
-    previous_tls_key: Option<Vec<u8>>,
     duplicate_seen_at: Option<Instant>,
     is_maintained: bool,
     is_dialing: bool,
@@ -71,18 +69,6 @@ impl LinkState {
 
     fn is_duplicated(&self) -> bool {
         self.duplicate_seen_at.is_some_and(|time| time.elapsed() < DUPLICATE_REPORT_DURATION)
-    }
-
-    /// A TLS key lasts as long as its process, so after a restart the former key never returns.
-    fn detect_duplicate(&mut self, new: &SessionInfo) {
-        let old_key = self.session.as_ref().map(|session| &session.info().tls_key);
-        let Some(old_key) = old_key.filter(|key| **key != new.tls_key) else { return };
-        if self.previous_tls_key.replace(old_key.clone()).as_ref() == Some(&new.tls_key) {
-            if !self.is_duplicated() {
-                tracing::error!(node = %new.peer, "two processes run as one node");
-            }
-            self.duplicate_seen_at = Some(Instant::now());
-        }
     }
 
     fn is_required(&self, shared: &Shared, link: Link) -> bool {
@@ -147,6 +133,16 @@ impl SessionTable {
 
     pub fn record_error(&self, link: Link, error: String) {
         self.update_link(link, |state| state.last_error = Some(error));
+    }
+
+    /// Records that the process of `refused` is not the one at its node's published address.
+    pub fn report_duplicate(&self, refused: &SessionInfo) {
+        self.update_link(refused.link, |state| {
+            if !state.is_duplicated() {
+                tracing::error!(node = %refused.peer, "two processes run as one node");
+            }
+            state.duplicate_seen_at = Some(Instant::now());
+        });
     }
 
     pub fn get_last_peer_index(&self, link: Link) -> Option<NodeIndex> {
@@ -225,9 +221,6 @@ impl RegisteredSession {
             if let Some(old) = link_state.get_open_session() {
                 check_replacement(old.info(), info)?;
                 old.close_with_reason("replaced by a newer session");
-            }
-            if matches!(info.link, Link::Sibling(_)) {
-                link_state.detect_duplicate(info);
             }
             link_state.last_error = None;
             predecessor = link_state.session.replace(session.clone());

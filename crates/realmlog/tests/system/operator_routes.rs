@@ -217,7 +217,7 @@ async fn doctor_and_metrics_report_an_expiring_certificate() {
 }
 
 #[tokio::test]
-async fn siblings_report_a_running_copy_of_a_node_but_not_its_restart() {
+async fn siblings_refuse_and_report_a_running_copy_of_a_node_but_not_its_restart() {
     let federation = start_federation(1, 3).await;
     let (organization, cli) = (federation.organization(0), Cli::new());
     let (sibling, original) = (organization.node(0), organization.node(2));
@@ -228,6 +228,7 @@ async fn siblings_report_a_running_copy_of_a_node_but_not_its_restart() {
     original.start().unwrap();
     original.wait_until_ready().await.unwrap();
     assert_eq!(count_duplicates().await, 0);
+    let raft_id = original.get_status().await.unwrap().consensus.raft_id;
 
     let [peer_port, client_port] = [(); 2].map(|()| ReservedPort::reserve().unwrap());
     let configuration = format!(
@@ -246,4 +247,15 @@ async fn siblings_report_a_running_copy_of_a_node_but_not_its_restart() {
     detection.await.unwrap();
     let doctor = &format!("doctor --config {}", sibling.directory().display());
     cli.assert_failure(doctor, "two processes run as node 2").await;
+
+    // A sibling that starts has no session yet to tell it which process is the original.
+    for node in &organization.nodes()[..2] {
+        node.restart().unwrap();
+        node.wait_until_ready().await.unwrap();
+    }
+    organization.enroll_person("alice").await.unwrap();
+    original.wait_until_ready().await.unwrap();
+    let status = sibling.get_status().await.unwrap().consensus;
+    let members = status.members.iter().filter(|member| member.node_index == 2);
+    assert_eq!(Vec::from_iter(members.map(|member| member.raft_id)), [raft_id]);
 }
