@@ -24,7 +24,10 @@ resent alone. A station now withholds the receipts of the events behind an `unkn
 
 The independent check then saw one reordering in 45,333 batches without a transfer, while a station with a slow disk stalled for 2.3 s. The first guess, that a new leader searches the log
 before it has applied earlier terms, was wrong: a node counts as leader only after that. By reading, a leader that loses its quorum abandons its proposals and forgot their ids, yet it commits
-them if the quorum returns in the same term. The ids now stay until a later proposal is applied or another node leads. The cause is inferred; no test reproduces it.
+them if the quorum returns in the same term. A test now reproduces it: the followers' fsync takes 4 s, and their answers are blocked until the leader gives up.
+
+The first fix kept the ids until an empty proposal was applied, and polled for that. Consensus already knows which abandoned proposals it has not yet applied or refused, so it now withholds the leader's role
+until there are none. That needs no task in the station, and also protects every other caller that reads the state and then proposes.
 
 A forwarded message merges many requests. A new message type would fail at a 747dab0 peer, so the lengths travel as a last lookup item, which such a station refuses like any unknown realm.
 Both directions were run against that release: they work, with the old order. The lookups' cost was not measured.

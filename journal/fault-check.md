@@ -223,7 +223,7 @@ Seed 403122 failed on 65d3638. A forced recovery's seed lost power, and the comm
 with a second, so the station had no leader, and the command asked for `--restored`. Nothing was lost. An empty replica now retires when a running sibling has a later generation. The race lasts
 milliseconds, so a unit test of the decision covers it and the seed does not reproduce it on demand.
 
-Two more of those 200 seeds failed, both on narrow timing, and neither fix has a test of its own:
+Two more of those 200 seeds failed, both on narrow timing:
 
 | Seed | Fault | Fix |
 |---|---|---|

@@ -50,3 +50,21 @@ mirrored realm that it had served at commit 3,661, in 4 of 11 replacements.
 | After every start, wait for the first heads of each sibling | Chosen. It is a fixed target per realm, from a trusted source that already listed it |
 
 If all nodes of an organization lose mirrored commits together, nobody inside it knows, and reads without `min_commit` lag until the stations have sent them again.
+
+## `chown` or a restore in place?
+
+Both set change times, which were the only evidence of a restore in place. So `chown -R` on all nodes demanded the root key. After `cp -a` over the files, their content, inodes, birth times and
+modification times are exactly those of an intact old disk. The evidence must be something that changes with each acknowledgement and that no restore can set back.
+
+| Option | Verdict |
+|---|---|
+| Ignore change times, or accept them if the owner has changed | The first misses every restore in place. The second misses a restore followed by `chown`, and refuses a `chown` to the same owner |
+| Compare the modification time with one in the content | `cp -a` and `rsync -a` restore both |
+| A new inode at each shutdown, or every 5 s | Misses a copy from the last run, or from the last 5 s, after a SIGKILL |
+| Ask every sibling for its counter | Nothing for one node, or for a station that is restored whole |
+| **Rename an empty file after each fsync** | Chosen. One `rename` per Raft round. Tools that walk a running node's directory can see it vanish |
+
+The marker only excuses changed times, so files that nobody has touched are judged as before, and no stored format changes. It is not synced, since that would double a round's fsyncs.
+That is the one loss of strictness: after a power loss it can have the name that it had when a copy was taken seconds before.
+
+A move to new disks cannot be told from a restore at all, so the operator declares it in two steps. A single `accept this copy` command would accept any old backup. The seal keeps the source from advancing, and the code names that seal.

@@ -31,6 +31,8 @@ pub struct ConsensusConfig {
     /// A checkpoint starts once an applied entry has been outside any checkpoint for this long.
     /// An entry leaves the log within twice this interval.
     pub checkpoint_interval: Duration,
+    /// An incoming snapshot is removed after this time without a chunk, as it may hold erased data.
+    pub snapshot_idle_timeout: Duration,
     /// Free disk space below which only [`Priority::High`](crate::Priority::High) proposals pass.
     pub reserved_disk_bytes: u64,
 }
@@ -48,6 +50,7 @@ impl ConsensusConfig {
             leader_timeout: Duration::from_millis(1300),
             checkpoint_log_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(300),
+            snapshot_idle_timeout: Duration::from_secs(30),
             reserved_disk_bytes: 256 << 20,
         }
     }

@@ -14,7 +14,7 @@ use crate::message::Command;
 use crate::node::{Node, Phase, run_blocking};
 use crate::proposals::{ProposalResult, check_payload_size, enqueue_proposal};
 use crate::records::{get_index_or_zero, get_node_index};
-use crate::recovery::{Doubt, inspect_disk};
+use crate::recovery::{Doubt, check_unsealed, inspect_disk};
 use crate::replica::RunningReplica;
 use crate::{
     ConsensusConfig, ConsensusError, Health, Member, Network, NodeIndex, PayloadFilter, Priority,
@@ -83,6 +83,7 @@ impl Consensus {
         raft::create_raft_config(&config)?;
         let open = move || {
             config.disk.create_directory(&config.directory)?;
+            check_unsealed(&config)?;
             let doubts = config.is_restored.then_some(Doubt::Stale).into_iter().collect();
             let machine = MachineHost::new(state_machine, config.disk.clone())?;
             let node = Arc::new(Node::new(config, network, machine));
@@ -164,12 +165,7 @@ impl Consensus {
                 status.raft_id = report.raft_id;
                 status.last_log_index = get_index_or_zero(report.usable_last);
             }
-            Phase::Running(running) => {
-                add_replica_status(&mut status, &running);
-                // A snapshot is applied, with its members, before the log is moved to its end.
-                let applied_index = get_index_or_zero(node.machine.get_applied().last);
-                status.last_log_index = status.last_log_index.max(applied_index);
-            }
+            Phase::Running(running) => add_replica_status(&mut status, &running),
         }
         status
     }
@@ -247,7 +243,7 @@ fn add_replica_status(status: &mut Status, running: &RunningReplica) {
     status.raft_id = replica.raft_id;
     status.members = membership.members.iter().map(describe_member).collect();
     status.members.sort_by_key(|member| member.node_index);
-    status.last_log_index = get_index_or_zero(replica.wal.read_state(|state| state.last));
+    status.last_log_index = get_index_or_zero(replica.get_history_end());
     status.log_bytes = replica.wal.get_total_bytes();
     status.fsync_count = replica.wal.get_fsync_count();
     status.read_round_count = replica.barriers.round_count.load(Ordering::Relaxed);

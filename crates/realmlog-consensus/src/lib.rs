@@ -44,11 +44,12 @@ pub use error::ConsensusError;
 pub use handle::{Consensus, PendingProposal, Proposer};
 pub use network::{MessageClass, Network};
 pub use proposals::Priority;
-pub use recovery::initialize;
+pub use recovery::{begin_move, finish_move, initialize};
 pub use state_machine::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
 pub use status::{Health, Member, RecoveryReason, Role, Status};
+pub use wal::read_boot_id;
 
 /// The stable number of a node within its organization. It survives recovery; Raft ids do not.
 pub type NodeIndex = u16;

@@ -33,6 +33,7 @@ pub enum Priority {
 pub(crate) type ProposalResult = Result<AnyValue, ConsensusError>;
 
 struct Pending {
+    ballot: Ballot,
     context: Option<AnyValue>,
     /// Dropping it reports [`ConsensusError::OutcomeUnknown`].
     result_sender: oneshot::Sender<ProposalResult>,
@@ -46,6 +47,8 @@ struct State {
     pending: BTreeMap<u64, Pending>,
     pending_bytes: usize,
     unsubmitted: Vec<(Ballot, Proposal)>,
+    /// The abandoned proposals that Raft has received and has neither applied nor refused.
+    undecided: BTreeMap<u64, Ballot>,
 }
 
 impl State {
@@ -87,13 +90,29 @@ impl ProposalQueue {
             state.pending_bytes -= pending.byte_count;
             drop(state);
             let _ = pending.result_sender.send(result);
+        } else {
+            state.undecided.remove(&proposal_id);
         }
+    }
+
+    /// Returns whether the leader of `ballot` may still commit a proposal that it has abandoned. A
+    /// later leader decides those of earlier ballots with its first entry.
+    pub fn has_undecided(&self, ballot: Ballot) -> bool {
+        let undecided = &mut self.state.lock().undecided;
+        undecided.retain(|_, proposal_ballot| *proposal_ballot >= ballot);
+        !undecided.is_empty()
     }
 
     /// Ends every pending proposal with [`ConsensusError::OutcomeUnknown`].
     pub fn abandon_all(&self) {
         let mut state = self.state.lock();
-        let empty = State { next_id: state.next_id, ..State::default() };
+        let mut undecided = take(&mut state.undecided);
+        undecided.extend(state.pending.iter().map(|(id, pending)| (*id, pending.ballot)));
+        state
+            .unsubmitted
+            .iter()
+            .for_each(|(_, proposal)| _ = undecided.remove(&proposal.proposal_id));
+        let empty = State { next_id: state.next_id, undecided, ..State::default() };
         let abandoned = std::mem::replace(&mut *state, empty);
         // Contexts are dropped outside the lock, because their destructors are the application's.
         drop(state);
@@ -143,7 +162,13 @@ pub(crate) fn enqueue_proposal(
     state.pending_bytes += byte_count;
     state.pending.insert(
         proposal_id,
-        Pending { context: Some(context), result_sender, byte_count, proposed_at: Instant::now() },
+        Pending {
+            ballot,
+            context: Some(context),
+            result_sender,
+            byte_count,
+            proposed_at: Instant::now(),
+        },
     );
     state.unsubmitted.push((
         ballot,

@@ -21,7 +21,7 @@ use crate::peers::{CONTACT_TIMEOUT, PeerTable};
 use crate::planted_bug::PlantedBug;
 use crate::proposals::{self, ProposalQueue};
 use crate::raft::{self, DeferredAppends, Raft, RequestQueue};
-use crate::records::{Ballot, Lineage, Membership, RaftId, get_next_index, get_node_index};
+use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
 use crate::recovery::{self, Doubt};
 use crate::snapshot::{self, IncomingStep};
 use crate::wal::{LoadedLog, Wal, WalOptions};
@@ -161,6 +161,12 @@ impl Replica {
         }
     }
 
+    /// Returns the last entry that the log or the state machine holds. A snapshot is applied, with its
+    /// members, before the log is moved to its end.
+    pub fn get_history_end(&self) -> Option<LogId> {
+        self.wal.read_state(|state| state.last).max(self.node.machine.applied.borrow().last)
+    }
+
     /// Returns the latest membership in the log, committed or not.
     pub fn get_membership(&self) -> Arc<Membership> {
         let logged = self.wal.get_last_membership();
@@ -234,7 +240,9 @@ impl Replica {
             .voter_sets
             .first()
             .is_some_and(|voters| voters.contains(&self.raft_id));
-        if is_voter && self.is_leading_quorum() {
+        // A leader that regains its quorum in the same term first decides what it had abandoned.
+        let is_undecided = |ballot| self.proposals.has_undecided(ballot);
+        if is_voter && self.is_leading_quorum() && !ballot.is_some_and(is_undecided) {
             return Health { role: Role::Leader, leader: Some(self.node.config.node_index), term };
         }
         let contact = self

@@ -26,8 +26,6 @@ use crate::{ConsensusConfig, SnapshotFile, StateMachineError};
 const CHUNK_BYTES: u64 = 512 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
-/// A transfer that sends no chunk for this long is abandoned. Its files may hold erased data.
-const ABANDONED_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// If leadership comes back this often, the other voters have damaged checkpoints too.
 const MAX_HANDOVERS_PER_TARGET: u32 = 2;
 
@@ -160,10 +158,10 @@ pub(crate) fn start_receiver(
         paths: BTreeSet::new(),
         has_files: false,
     };
+    let idle_timeout = replica.node.config.snapshot_idle_timeout;
     tasks.spawn(async move {
         loop {
-            let Ok(next) = tokio::time::timeout(ABANDONED_TRANSFER_TIMEOUT, steps.recv()).await
-            else {
+            let Ok(next) = tokio::time::timeout(idle_timeout, steps.recv()).await else {
                 // Before its first chunk, a transfer may wait for the sender's checkpoint.
                 if receiver.has_files
                     && let Err(error) = receiver.discard_transfer().await

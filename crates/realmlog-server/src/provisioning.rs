@@ -1,4 +1,4 @@
-//! Writes the directory from which a new node starts.
+//! Writes the directory from which a new node starts, and lets a stopped node's data move.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -6,9 +6,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use realmlog_client::files::write_private_file;
+use realmlog_consensus::ConsensusConfig;
 use realmlog_transport::NodeIndex;
 
 use crate::config::{CONFIG_FILE_NAME, NodeConfig};
+use crate::data_lock::DataLock;
 use crate::identity::{DirectoryFile, NodeSecrets};
 
 /// The sockets on which a node listens.
@@ -58,4 +60,21 @@ pub fn check_directory_is_unused(node_directory: &Path) -> Result<()> {
         ensure!(!exists, "{} already exists; choose an empty directory", path.display());
     }
     Ok(())
+}
+
+/// Seals the data of the stopped node of `config`, and returns the code for [`finish_move`].
+pub fn begin_move(config: &NodeConfig) -> Result<String> {
+    let (_lock, consensus) = lock_replica(config)?;
+    realmlog_consensus::begin_move(&consensus).context("cannot begin the move")
+}
+
+/// Lets the node of `config` run from its sealed data, without a recovery.
+pub fn finish_move(config: &NodeConfig, code: &str) -> Result<()> {
+    let (_lock, consensus) = lock_replica(config)?;
+    realmlog_consensus::finish_move(&consensus, code).context("cannot finish the move")
+}
+
+fn lock_replica(config: &NodeConfig) -> Result<(DataLock, ConsensusConfig)> {
+    let lock = DataLock::acquire(&config.data_directory)?;
+    Ok((lock, ConsensusConfig::new(config.raft_directory(), config.node_index)))
 }

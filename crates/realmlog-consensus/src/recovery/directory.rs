@@ -105,7 +105,7 @@ pub(crate) fn remove_directory(directory: &Path) -> io::Result<()> {
     ignore_not_found(fs::remove_dir_all(directory))
 }
 
-fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+pub(super) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

@@ -10,6 +10,7 @@ mod directory;
 mod inspection;
 mod planning;
 mod rebuild;
+mod relocation;
 mod report;
 
 pub use self::directory::initialize;
@@ -19,4 +20,6 @@ pub(crate) use self::directory::{
 pub(crate) use self::inspection::{Inspection, inspect_disk};
 pub(crate) use self::planning::{Decision, SeedPlan, StationView};
 pub(crate) use self::rebuild::{create_empty_log, create_seed_log};
+pub(crate) use self::relocation::check_unsealed;
+pub use self::relocation::{begin_move, finish_move};
 pub(crate) use self::report::Report;

@@ -33,7 +33,7 @@ pub(crate) struct Report {
 impl Report {
     pub fn describe_replica(replica: &Replica) -> Self {
         let applied = replica.node.machine.get_applied();
-        let last = replica.wal.read_state(|state| state.last).max(applied.last);
+        let last = replica.get_history_end();
         Self {
             raft_id: replica.raft_id,
             is_recovering: false,

@@ -8,8 +8,9 @@ use realmlog_store::disk::Disk;
 
 use super::batch::{BatchHeader, SECTOR_BYTES, decode_checksummed, is_zero};
 use super::index::LogIndex;
+use super::position_marker::PositionMarker;
 use super::segment::{Segment, list_segments};
-use super::state_file::read_saved_state;
+use super::state_file::{StateFile, read_saved_state};
 use super::{HardState, MembershipHistory, create_corruption_error, is_corruption};
 use crate::records::{Entry, Membership, get_next_index};
 
@@ -68,14 +69,25 @@ impl LoadedLog {
             log.state.counter = saved.state.counter;
             log.state.peer_counters.clone_from(&saved.state.peer_counters);
         }
-        log.is_copy = saved.is_copy;
+        log.is_copy = saved.is_changed
+            && !PositionMarker::find(directory)?
+                .is_some_and(|marker| marker.is_reached_by(log.state.counter));
         let is_certain = saved.is_latest && saved.state.sequence >= log.state.sequence;
         log.acknowledged = match log.damage {
-            _ if saved.is_copy => None,
+            _ if log.is_copy => None,
             Some(_) => is_certain.then_some(saved.state),
             None => Some(log.state.clone()),
         };
         Ok(log)
+    }
+
+    /// Durably records that the files in `directory`, which hold this log, are no copy.
+    pub fn adopt_files(&self, disk: &Disk, directory: &Path) -> io::Result<()> {
+        let mut state_file = StateFile::open(disk, directory)?;
+        state_file.write_state(self.state.clone(), true)?;
+        state_file.sync()?;
+        state_file.advance_marker(self.state.counter)?;
+        disk.sync_directory(directory)
     }
 
     /// Returns `None` if the valid prefix does not hold `index`.

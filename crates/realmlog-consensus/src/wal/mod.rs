@@ -4,6 +4,7 @@ mod appender;
 mod batch;
 mod index;
 mod load;
+mod position_marker;
 mod segment;
 mod state_file;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 
 use self::index::LogIndex;
 pub(crate) use self::load::LoadedLog;
+pub use self::state_file::read_boot_id;
 use self::writer::Writer;
 use crate::peers::PeerTable;
 use crate::records::{

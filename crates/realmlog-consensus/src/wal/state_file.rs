@@ -12,12 +12,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_store::disk::{Disk, DiskFile};
 
 use super::batch::{SECTOR_BYTES, decode_checksummed, encode_checksummed};
+use super::position_marker::PositionMarker;
 use super::{FORMAT_VERSION, HardState};
 
 const MAGIC: [u8; 8] = *b"RLRAFTID";
-const STATE_NAME: &str = "state";
+pub(super) const STATE_NAME: &str = "state";
 /// Holds the format version and is never modified, so that its change time is constant.
-const IDENTITY_NAME: &str = "identity";
+pub(super) const IDENTITY_NAME: &str = "identity";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StateRecord {
@@ -30,8 +31,9 @@ struct StateRecord {
 /// The content of a valid `state` file.
 pub(super) struct SavedState {
     pub state: HardState,
-    /// The files are not the ones that the replica created.
-    pub is_copy: bool,
+    /// The files are not the ones that the replica created, or another program has changed them or
+    /// their attributes.
+    pub is_changed: bool,
     /// No power loss can have dropped a later write of this file.
     pub is_latest: bool,
 }
@@ -40,6 +42,7 @@ pub(super) struct StateFile {
     file: DiskFile,
     file_identity: u32,
     boot_id: u32,
+    marker: Option<PositionMarker>,
 }
 
 impl StateFile {
@@ -50,7 +53,15 @@ impl StateFile {
         if !identity_path.try_exists()? {
             disk.replace_file(&identity_path, &encode_checksummed(&(MAGIC, FORMAT_VERSION), 0))?;
         }
-        Ok(Self { file, file_identity: compute_file_identity(directory)?, boot_id: read_boot_id() })
+        let (file_identity, marker) =
+            (compute_file_identity(directory)?, PositionMarker::open(directory)?);
+        Ok(Self { file, file_identity, boot_id: read_boot_id(), marker })
+    }
+
+    /// Call it once `counter` is durable, and before anything is acknowledged with it.
+    pub fn advance_marker(&mut self, counter: u64) -> io::Result<()> {
+        self.marker = self.marker.take().map_or(Ok(None), |marker| marker.advance(counter))?;
+        Ok(())
     }
 
     pub fn write_state(&self, state: HardState, is_closing: bool) -> io::Result<()> {
@@ -87,7 +98,8 @@ pub(super) fn read_saved_state(directory: &Path) -> io::Result<Option<SavedState
     let is_restored_in_place = metadata.ctime() - metadata.mtime() > 1;
     Ok(Some(SavedState {
         state: record.state,
-        is_copy: is_restored_in_place || record.file_identity != compute_file_identity(directory)?,
+        is_changed: is_restored_in_place
+            || record.file_identity != compute_file_identity(directory)?,
         is_latest: record.open_during_boot.is_none_or(|boot_id| boot_id == read_boot_id()),
     }))
 }
@@ -99,22 +111,23 @@ fn read_record<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
     Ok(decode_checksummed(&fs::read(path)?, 0))
 }
 
+/// Returns a file's inode number, and its birth time in nanoseconds if the file system has one.
+pub(super) fn read_birth(metadata: &Metadata) -> (u64, Option<u128>) {
+    let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    (metadata.ino(), time.map(|time| time.as_nanos()))
+}
+
 /// Hashes the attributes that a copy does not keep: inodes, birth times and one change time.
 fn compute_file_identity(directory: &Path) -> io::Result<u32> {
-    let get_birth_time = |metadata: &Metadata| {
-        Some(metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
-    };
     let identity = fs::metadata(directory.join(IDENTITY_NAME))?;
     let state = fs::metadata(directory.join(STATE_NAME))?;
-    let attributes = (
-        (identity.ino(), get_birth_time(&identity), identity.ctime(), identity.ctime_nsec()),
-        (state.ino(), get_birth_time(&state)),
-    );
+    let attributes =
+        (read_birth(&identity), identity.ctime(), identity.ctime_nsec(), read_birth(&state));
     Ok(crc32fast::hash(&borsh::to_vec(&attributes)?))
 }
 
 /// Returns a hash of the kernel's boot id, or a random value where there is none.
-fn read_boot_id() -> u32 {
+pub fn read_boot_id() -> u32 {
     fs::read("/proc/sys/kernel/random/boot_id")
         .map_or_else(|_| rand::random(), |id| crc32fast::hash(&id))
 }

@@ -89,6 +89,7 @@ impl Writer {
         };
         writer.write_batch()?;
         writer.state_file.sync()?;
+        writer.disk.sync_directory(directory)?;
         writer.start_allocation(MIN_SEGMENT_BYTES, Allocation::ZeroFill)?;
         spawn_thread("raft-wal", move || {
             let result = writer.run().inspect_err(on_failure);
@@ -118,7 +119,8 @@ impl Writer {
                 self.write_batch()?;
             }
             if is_closed {
-                return self.sync_state_file(true);
+                self.sync_state_file(true)?;
+                return self.disk.sync_directory(&self.directory);
             }
             if now >= counter_deadline {
                 self.sync_state_file(false)?;
@@ -161,7 +163,7 @@ impl Writer {
         self.appender.append_bytes(&self.buffer)?;
         self.segment.file.sync()?;
         self.state_file.write_state(state.clone(), false)?;
-        self.publish_state(state);
+        self.publish_state(state)?;
 
         let mut queue = self.shared.queue.lock();
         for (entry, extent) in entries.iter().zip(extents) {
@@ -187,14 +189,15 @@ impl Writer {
         let state = HardState { counter, peer_counters, ..self.durable_state };
         self.state_file.write_state(state.clone(), is_closing)?;
         self.state_file.sync()?;
-        self.publish_state(state);
-        Ok(())
+        self.publish_state(state)
     }
 
-    fn publish_state(&mut self, state: HardState) {
+    fn publish_state(&mut self, state: HardState) -> io::Result<()> {
+        self.state_file.advance_marker(state.counter)?;
         self.shared.durable_counter.store(state.counter, Ordering::SeqCst);
         self.shared.fsync_count.fetch_add(1, Ordering::Relaxed);
         self.durable_state = state;
+        Ok(())
     }
 
     fn has_room(&self) -> bool {

@@ -3,8 +3,10 @@
 mod basics;
 mod disk_faults;
 mod fault_schedules;
+mod file_identity;
 mod machine;
 mod membership;
 mod network;
 mod recovery;
+mod snapshots;
 mod station;

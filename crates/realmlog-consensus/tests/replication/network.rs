@@ -18,6 +18,8 @@ pub struct Links {
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Whether a sender sees a blocked link as a closed connection.
     pub is_blocking_visible: bool,
+    /// While set, how many more messages of snapshot transfers are delivered.
+    pub snapshot_message_limit: Option<usize>,
     /// While set, one message in 50 is lost and one in 10 is delayed.
     pub fault_generator: Option<StdRng>,
 }
@@ -28,13 +30,18 @@ pub struct Endpoint {
 }
 
 impl Network for Endpoint {
-    fn send_message(&self, target: NodeIndex, _class: MessageClass, message: Bytes) -> bool {
+    fn send_message(&self, target: NodeIndex, class: MessageClass, message: Bytes) -> bool {
         let mut links = self.links.lock();
         let Some(inbox) = links.inboxes.get(&target).cloned() else { return false };
         if !links.inboxes.contains_key(&self.node_index)
             || links.blocked.contains(&(self.node_index, target))
         {
             return true;
+        }
+        match &mut links.snapshot_message_limit {
+            Some(0) if class == MessageClass::Snapshot => return true,
+            Some(limit) if class == MessageClass::Snapshot => *limit -= 1,
+            _ => {}
         }
         let delivery = (self.node_index, message);
         match links.fault_generator.as_mut().map(|generator| generator.random_range(0..500u64)) {

@@ -8,7 +8,9 @@ use realmlog_server::operator::{
     InvitationRequest, JoinRequest, JoinResponse, JoinToken, NodeStatus, OperatorClient,
     derive_metrics_token,
 };
-use realmlog_server::provisioning::{NodeSetup, check_directory_is_unused};
+use realmlog_server::provisioning::{
+    NodeSetup, begin_move, check_directory_is_unused, finish_move,
+};
 use realmlog_testkit::retry_until_ok;
 use realmlog_transport::{NodeAddress, NodeIndex};
 use serde_json::json;
@@ -60,6 +62,15 @@ pub enum Command {
         #[command(flatten)]
         config: ConfigArgument,
     },
+    /// Seal the data of this stopped node, so that a copy of it can run on another disk
+    BeginMove(ConfigArgument),
+    /// Unseal the copy that is to run, or the original to cancel the move
+    FinishMove {
+        /// The output of `realmlog node begin-move`
+        code: String,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
     /// Print the bearer token that can read /metrics and nothing else
     MetricsToken(ConfigArgument),
 }
@@ -92,6 +103,19 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
             let address = NodeAddress { index, peer_address, client_url };
             config.connect()?.post::<()>("/operator/nodes", &address).await?;
             Output { json }.print(&address, format!("Published the addresses of node {index}."))
+        }
+        Command::BeginMove(config) => {
+            let code = begin_move(&config.load()?)?;
+            let text = format!(
+                "Sealed the node's data. Copy its directory, then run `realmlog node finish-move {code}` on the copy."
+            );
+            Output { json }.print(&json!({ "code": code }), text)
+        }
+        Command::FinishMove { code, config } => {
+            let config = config.load()?;
+            finish_move(&config, &code)?;
+            let text = "Unsealed this copy. Start the node, and erase every other copy.";
+            Output { json }.print(&json!({ "data_directory": config.data_directory }), text)
         }
         Command::MetricsToken(config) => {
             let token =

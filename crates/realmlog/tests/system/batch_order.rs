@@ -1,10 +1,12 @@
 //! The order of a request's events when the same request is submitted again.
 
+use anyhow::ensure;
 use bytes::Bytes;
 use realmlog_client::Client;
 use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, RealmId, Submission};
+use realmlog_testkit::{partition_nodes_one_way, retry_until_ok};
 
-use crate::partners::Partners;
+use crate::partners::{Partners, connect_to_node};
 use crate::support::*;
 
 /// Signs a deletion of the absent record `key`, and a put that would let that deletion pass.
@@ -72,4 +74,48 @@ async fn refused_event_does_not_commit_behind_its_successor_at_the_next_station(
     let is_committed: Vec<_> =
         outcomes.iter().map(|outcome| matches!(outcome, Outcome::Committed(_))).collect();
     assert_eq!(is_committed, [false, true, true], "{outcomes:?}");
+}
+
+/// The followers keep hearing the leader, so it gives up its role and regains it in the same term.
+#[tokio::test]
+async fn refused_event_does_not_commit_behind_its_successor_in_an_abandoned_proposal() {
+    let federation = start_federation(1, 3).await;
+    let organization = federation.organization(0);
+    let owner = organization.enroll_person("owner").await.unwrap();
+    let realm = owner.create_realm("notes", organization.id()).await.unwrap();
+    let batch = sign_deletion_and_put(&owner, realm, "key").await;
+    let leader = organization.wait_for_leader().await.unwrap();
+    let mut followers = organization.nodes().to_vec();
+    followers.retain(|node| node.id() != leader.id());
+    let set_sync_delay = async |delay_ms| {
+        for follower in &followers {
+            follower.update_faults(|faults| faults.disk.sync_delay_ms = delay_ms).await.unwrap();
+        }
+    };
+    let get_log_end = async || leader.get_status().await.unwrap().consensus.last_log_index;
+    let (connection, log_end) = (connect_to_node(&leader), get_log_end().await);
+    set_sync_delay(4_000).await;
+    let cut_off_leader = async {
+        let is_proposed = || async {
+            ensure!(get_log_end().await > log_end, "the batch is not in the log");
+            Ok(())
+        };
+        retry_until_ok(TIMEOUT, is_proposed).await.unwrap();
+        partition_nodes_one_way(&followers, std::slice::from_ref(&leader)).await.unwrap();
+    };
+    let (first, ()) = tokio::join!(connection.submit_once(&batch), cut_off_leader);
+    assert!(!matches!(first.as_deref(), Ok([Outcome::Committed(_), _])), "{first:?}");
+    // Only the fsync in progress, which holds the first copy, stays slow.
+    set_sync_delay(0).await;
+    federation.heal_partitions().await.unwrap();
+
+    let outcomes = connection.submit(&batch).await;
+
+    // The SDK reports a refusal as `unknown` if an earlier attempt of the same call was unanswered.
+    let [Outcome::Refused(reason) | Outcome::Unknown(reason), Outcome::Committed(_)] =
+        &outcomes[..]
+    else {
+        panic!("{outcomes:?}")
+    };
+    assert_eq!(reason.code, ErrorCode::VersionConflict);
 }

@@ -114,3 +114,36 @@ async fn node_catches_up_with_its_siblings_before_it_serves_its_mirror() {
         event.unwrap();
     }
 }
+
+#[tokio::test]
+async fn stopped_station_moves_to_new_disks_without_a_recovery() {
+    let (federation, cli) = (start_federation(1, 3).await, Cli::new());
+    let organization = federation.organization(0);
+    let owner = organization.enroll_person("alice").await.unwrap();
+    let realm = owner.create_realm("notes", organization.id()).await.unwrap();
+    let members = organization.node(0).get_status().await.unwrap().consensus.members;
+    let format_command = |node: &Node, arguments: &str| {
+        format!("{arguments} --config {}", node.directory().display())
+    };
+    cli.assert_failure(&format_command(organization.node(0), "node begin-move"), "in use").await;
+    for node in organization.nodes() {
+        node.stop().await.unwrap();
+    }
+
+    for (index, node) in organization.nodes().iter().enumerate() {
+        let code = cli.run_json(&format_command(node, "node begin-move")).await["code"].take();
+        let copy = cli.directory().join(index.to_string());
+        node.copy_disk(&copy).unwrap();
+        node.restore_disk(&copy).unwrap();
+        cli.assert_failure(&format_command(node, "server"), "realmlog node finish-move").await;
+        let finish = format!("node finish-move {}", code.as_str().unwrap());
+        cli.run_json(&format_command(node, &finish)).await;
+    }
+
+    organization.start().await.unwrap();
+    let post = owner.post_message(realm, realm.get_root_circle(), "moved").await.unwrap();
+    assert_eq!(post.commit_number, 1);
+    for (node, member) in organization.nodes().iter().zip(members) {
+        assert_eq!(node.get_status().await.unwrap().consensus.raft_id, member.raft_id);
+    }
+}

@@ -182,3 +182,26 @@ async fn removed_node_stays_out_when_an_outdated_sibling_publishes_it_again() {
     });
     convergence.await.unwrap();
 }
+
+#[tokio::test]
+async fn starting_node_removes_no_voter_from_the_directory_alone() {
+    let federation = start_federation(1, 3).await;
+    let organization = federation.organization(0);
+    let (node, sibling) = (organization.node(0), organization.node(1));
+    node.stop().await.unwrap();
+    // The replica makes several fsyncs before it lists any member.
+    node.update_faults(|faults| faults.disk.sync_delay_ms = 400).await.unwrap();
+    node.start().unwrap();
+    retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+
+    let result = node.operator().post::<()>("/operator/nodes/2/removal", &()).await;
+
+    let published = node.get_status().await.unwrap().nodes;
+    assert_eq!(published.len(), if result.is_ok() { 2 } else { 3 }, "{result:?}");
+    let agreement = retry_until_ok(TIMEOUT, || async {
+        let members = sibling.get_status().await?.consensus.members;
+        ensure!(result.is_err() || members.len() == 2, "the members are {members:?}");
+        Ok(())
+    });
+    agreement.await.unwrap();
+}

@@ -1,0 +1,63 @@
+//! A follower while it receives and installs a snapshot.
+
+use std::time::Duration;
+
+use realmlog_consensus::NodeIndex;
+use realmlog_store::disk::DiskFaults;
+
+use crate::station::Station;
+
+/// Returns a stopped follower that only a snapshot of several chunks can bring up to date.
+async fn outdate_follower(station: &Station) -> NodeIndex {
+    let [leader, second, third] = station.wait_for_roles().await;
+    station.kill_node(third).await;
+    for byte in 1..=2 {
+        station.commit_payload(vec![byte; 1 << 20]).await;
+    }
+    for index in [leader, second] {
+        station.get_node(index).consensus.compact_log().await.unwrap();
+    }
+    third
+}
+
+#[tokio::test]
+async fn files_of_an_abandoned_transfer_are_removed() {
+    let station = Station::start(3).await;
+    let follower = outdate_follower(&station).await;
+    let directory = station.get_directory(follower).join("raft/incoming");
+    let has_files = || station.read_disk(follower).keys().any(|path| path.starts_with(&directory));
+    station.links.lock().snapshot_message_limit = Some(3);
+
+    station
+        .start_node_with(follower, |config| config.snapshot_idle_timeout = Duration::from_secs(2))
+        .await;
+
+    station.wait_until("the first chunk", has_files).await;
+    station.wait_until("the removal of the chunks", || !has_files()).await;
+    station.links.lock().snapshot_message_limit = None;
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn log_end_is_never_below_the_applied_index_during_an_installation() {
+    let station = Station::start(3).await;
+    let follower = outdate_follower(&station).await;
+    let snapshot_index = station.list_statuses()[0].checkpoint_index;
+
+    // Slow fsyncs separate the steps of the installation.
+    station
+        .start_node_with(follower, |config| {
+            config.disk.set_faults(DiskFaults { sync_delay_ms: 80, ..DiskFaults::default() })
+        })
+        .await;
+
+    let is_installed = || {
+        let status = station.get_status(follower);
+        assert!(
+            status.members.is_empty() || status.last_log_index >= status.applied_index,
+            "{status:?}"
+        );
+        status.applied_index >= snapshot_index
+    };
+    station.wait_until("the installation", is_installed).await;
+}
