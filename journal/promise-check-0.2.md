@@ -56,7 +56,7 @@ The median rate was about 1,470 to 1,700 receipts/s in seeds 303 to 606. No run 
 | `before=` with the first cursor of a new generation got `invalid_cursor`, so a backward walk could not reach earlier history | Seeds 101 and 202, in every private realm that was probed at that cursor | Fixed in c5042da: all 177 probes of new cursors in seeds 404 and 505 passed. Seed 303 lacks the fix, and recovered too late to show the fault |
 | A put with a precondition committed after its successors, during a transfer | Seed 303, once | Not seen after 039b41f |
 | The same without a transfer: the node sent the batch again after a 2.3 s stall of the station | Seed 303, once | Not seen after 65d3638. It was too rare for three runs to prove the fix |
-| A recovering station calls an honest peer's response invalid (`duplicate_event`), and waits 10 to 22 s before it asks again | Seeds 303 and 404. The recoveries took 33 and 20 s, and the others 11 to 24 s | **Open** at 65d3638, and not seen in seeds 505 and 606. It cost time and no data |
+| A recovering station calls an honest peer's response invalid (`duplicate_event`), and waits 10 to 22 s before it asks again | Seeds 303 and 404. The recoveries took 33 and 20 s, and the others 11 to 24 s | Fixed after 2a5e3e5: a dry run found its own event in a mirror that another pull had advanced. It cost time and no data |
 | One corrupt node that starts while it is cut off from two intact siblings logs that the station needs a forced recovery | Seed 101. It joined by itself after the heal | Not tested again |
 | During a key rotation, submissions ended as `unknown` with `invalid_certificate` | 9 in seed 404. The 32 more in seeds 505 and 606 were not examined | Allowed, since the client repeats them |
 

@@ -188,9 +188,10 @@ impl Reader {
         let wait_result = state.wait_for_query(realm, query).await;
         let content = ContentVersion::read(state, &realm);
         self.authorize(state).await?;
-        let query = state.confirm_query(realm, query, wait_result)?;
         // After the barrier, which has connected this node to the siblings whose heads it needs.
         state.node.wait_for_catch_up(Some(realm)).await?;
+        // After the gate, which may have learned of a generation.
+        let query = state.confirm_query(realm, query, wait_result)?;
         Ok(ReadStart { realm, query, content })
     }
 

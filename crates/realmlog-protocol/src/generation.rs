@@ -29,6 +29,11 @@ impl Generation {
         self.offset == 0
     }
 
+    /// Returns whether [`Self::create_successor`] can have returned this value.
+    pub fn is_successor(&self) -> bool {
+        OFFSET_UNITS.contains(&(self.offset / OFFSET_UNIT)) && self.first_commit < self.offset
+    }
+
     /// Returns the generation after a recovery that kept `commit_count` commits. The offset derives
     /// from `seed`, because a backup does not know the generations that followed it.
     pub fn create_successor(&self, commit_count: u64, seed: Hash) -> Self {

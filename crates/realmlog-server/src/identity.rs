@@ -22,6 +22,7 @@ const CLIENT_AUTHORITY_KEY_FILE: &str = "client-ca.key";
 const CLIENT_AUTHORITY_CERTIFICATE_FILE: &str = "client-ca.pem";
 const DIRECTORY_FILE: &str = "directory.bin";
 const ROOTS_FILE: &str = "roots.bin";
+const HEAD_LOG_FILE: &str = "heads.log";
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The station key with the objects that certify it.
@@ -107,6 +108,10 @@ pub struct IdentityDirectory(PathBuf);
 impl IdentityDirectory {
     pub fn new(path: PathBuf) -> Self {
         Self(path)
+    }
+
+    pub(crate) fn get_head_log_path(&self) -> PathBuf {
+        self.0.join(HEAD_LOG_FILE)
     }
 
     pub fn load_secrets(&self) -> Result<NodeSecrets> {

@@ -280,6 +280,7 @@ fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
 fn build_station_config(config: &NodeConfig) -> StationConfig {
     let hosted_realm_limits = config.hosted_realm_limits.clone();
     let mut station = StationConfig { hosted_realm_limits, ..StationConfig::default() };
+    station.head_log_path = Some(config.identity().get_head_log_path());
     if let Some(thread_count) = config.worker_threads {
         station.core_count = thread_count.0 as usize;
     }

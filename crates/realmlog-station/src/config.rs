@@ -1,6 +1,7 @@
 //! The settings of one station node.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use realmlog_protocol::{OrganizationId, RULES_VERSION};
@@ -25,6 +26,8 @@ pub struct StationConfig {
     pub max_rules_version: u32,
     /// The highest version of the state machine that this node offers to enable.
     pub max_machine_version: u32,
+    /// A file outside the data directory, with which a recovery can prove that it has lost no commit.
+    pub head_log_path: Option<PathBuf>,
 }
 
 impl Default for StationConfig {
@@ -36,7 +39,8 @@ impl Default for StationConfig {
             max_hosted_realms_per_organization: 10_000,
             hosted_realm_limits: BTreeMap::new(),
             max_rules_version: RULES_VERSION,
-            max_machine_version: StationState::LINEAGE_VERSION,
+            max_machine_version: StationState::LATEST_VERSION,
+            head_log_path: None,
         }
     }
 }

@@ -14,6 +14,7 @@ use realmlog_transport::{Channel, Frame, Link, NodeIndex, Priority, Session, Tra
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ClientId;
+use crate::generations::GenerationEntry;
 use crate::machine::RecoveryProgress;
 use crate::node::Node;
 
@@ -32,6 +33,7 @@ pub(crate) enum LeaderRequest {
     Halt { max_key_epoch: Option<KeyEpoch> },
     SkipUnreachableOrganizations,
     AcceptTransfer(RealmId),
+    StoreGenerations(Vec<GenerationEntry>),
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -107,8 +109,11 @@ impl Node {
             ),
             LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
             LeaderRequest::SkipUnreachableOrganizations => encode(
-                &self.resume_signing(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
+                &self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
             ),
+            LeaderRequest::StoreGenerations(entries) => {
+                encode(&self.store_generations(&entries).await?)
+            }
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
         })
     }

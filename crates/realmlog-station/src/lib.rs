@@ -9,7 +9,8 @@
 //! 4. `machine` applies the proposal on every replica.
 //!
 //! `control` handles grants and revocations, and `maintenance` keys, transfers and recovery.
-//! `read_gate` decides which state of a realm this node may serve.
+//! `read_gate` decides which state of a realm this node may serve, and `generations` how
+//! clients name its positions after a recovery.
 
 mod config;
 mod control;
@@ -17,6 +18,7 @@ mod counters;
 mod errors;
 #[doc(hidden)]
 pub mod fuzzing;
+mod generations;
 mod keys;
 mod leader_requests;
 mod machine;

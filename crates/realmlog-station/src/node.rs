@@ -8,10 +8,11 @@ use realmlog_consensus::{Consensus, Proposer};
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{EvidenceId, OrganizationId, Rejection, reject, require};
-use realmlog_transport::Transport;
+use realmlog_transport::{NodeId, Transport};
 
 use crate::control::{ControlLimits, Notices};
 use crate::counters::Counters;
+use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub notices: Notices,
     pub maintenance: Maintenance,
     pub read_gate: ReadGate,
+    pub generations: Generations,
     pub counters: Arc<Counters>,
 }
 
@@ -103,6 +105,14 @@ impl Node {
         candidates.extend(self.evidence.list_missing(ids));
         candidates.retain(|id| !self.is_evidence_available(id));
         candidates
+    }
+
+    /// Lists the nodes of `organization`, in an order that spreads this station's calls over them.
+    pub fn list_nodes_to_call(&self, organization: &OrganizationId) -> Vec<NodeId> {
+        let mut nodes = self.transport.directory().list_nodes(organization);
+        let first_index = usize::from(self.transport.local_node().index) % nodes.len().max(1);
+        nodes.rotate_left(first_index);
+        nodes
     }
 
     /// Returns whether `ids` could be obtained from `peer`.

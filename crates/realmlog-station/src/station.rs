@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use crate::control::{check_annotation_limits, register_notice_handler, run_notice_sender};
 use crate::counters::Counters;
 use crate::errors::{convert_check_error, convert_ledger_error};
+use crate::generations::{Generations, HeadLog, start_generations};
 use crate::keys::KeyRing;
 use crate::leader_requests::{LeaderRequest, register_leader_handler};
 use crate::machine::{Machine, RecordKey, SharedState};
@@ -68,8 +69,12 @@ impl Station {
         let (shared_state, counters) =
             (Arc::new(SharedState::new(organization)), Arc::<Counters>::default());
         let workers = Workers::new("station-worker", config.get_worker_count());
+        let head_log = config.head_log_path.as_ref();
+        let head_log = head_log.map(|path| HeadLog::open(path, consensus.is_restored));
+        let head_log = Arc::new(head_log.unwrap_or_default());
         let machine = Machine::open(
             ledgers.governed.clone(),
+            head_log.clone(),
             shared_state.clone(),
             counters.clone(),
             (config.core_count > 2).then(|| workers.clone()),
@@ -101,6 +106,7 @@ impl Station {
             notices: Default::default(),
             maintenance: Default::default(),
             read_gate,
+            generations: Generations::new(head_log),
             counters,
             config,
         });
@@ -109,6 +115,7 @@ impl Station {
         tasks.spawn(run_dispatcher(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         start_maintenance(&node, &mut tasks);
+        start_generations(&node, &mut tasks);
         start_read_gate(&node, gate_files, &mut tasks);
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })
     }
@@ -282,6 +289,8 @@ impl Station {
 
     /// Signs this station's consent to become the next station of `realm`.
     pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
+        // The next station must know the realm's generation, which it passes on to later members.
+        self.node.wait_for_generation(&realm).await?;
         self.node.call_leader(LeaderRequest::AcceptTransfer(realm)).await
     }
 

@@ -56,7 +56,7 @@ impl Node {
             .map(|unreported_organizations| RecoveryStatus { unreported_organizations });
         let station_time = self.consensus.get_status().time_ms;
         let is_upgrade_complete =
-            self.has_machine_version(StationState::LINEAGE_VERSION) == Ok(true);
+            self.has_machine_version(StationState::LATEST_VERSION) == Ok(true);
         let state = self.read_state();
         StationStatus {
             is_leader: health.is_leader(),

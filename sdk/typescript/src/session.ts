@@ -175,9 +175,8 @@ export class RealmSession {
   /** A receipt names no generation. Only a recovery starts one, always under a new key. */
   async #observeCertificate(certificateId: string): Promise<void> {
     if (certificateId === this.#certificateId) return;
-    const { isFirstKey, organization } = await this.connection.getStation(certificateId);
-    const isOwn = organization === this.signer.getCredential().identity.organization;
-    if (isOwn && !isFirstKey) await this.#refreshGeneration();
+    const { isFirstKey } = await this.connection.getStation(certificateId);
+    if (!isFirstKey) await this.#refreshGeneration();
     this.#certificateId = certificateId;
   }
 

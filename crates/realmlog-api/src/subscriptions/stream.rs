@@ -104,9 +104,9 @@ impl Subscriber {
         let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
         let end_commit = api.hub.get_commit_count(&realm);
         let authority = Ok(Arc::new(reader.authorize(&api).await?));
-        let position = find_start(api.confirm_query(realm, query, wait_result)?.after)?;
         api.node.wait_for_catch_up(Some(realm)).await?;
         api.hub.check_stations(&[realm]).await;
+        let position = find_start(api.confirm_query(realm, query, wait_result)?.after)?;
         let heartbeat_count = handle.feed.get_heartbeat_count();
         let mut subscriber = Box::new(Self {
             generation: api.station.get_generation(&realm),

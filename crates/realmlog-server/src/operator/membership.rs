@@ -146,6 +146,7 @@ pub(super) async fn remove_node(
     let is_directory_only = status.members.is_empty()
         && status.recovery_reason.is_some()
         && node.transport.get_session(Link::Sibling(index)).is_none();
+    node.station.prepare_node_removal();
     if !is_directory_only {
         let result = consensus.remove_node(index).await;
         result

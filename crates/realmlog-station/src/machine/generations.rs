@@ -1,9 +1,10 @@
-//! Starts a new generation in each realm whose lost commits no peer could return.
+//! The generations in the replicated state, of governed and of mirrored realms.
 
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{Generation, RealmId, decode, encode};
 
 use super::Machine;
+use crate::generations::HeadLog;
 
 /// The realm metadata of the governed ledger. It outlives a transfer, as clients' tokens do.
 const METADATA_NAME: &str = "generation";
@@ -15,8 +16,31 @@ pub(crate) fn read_generation(governed: &Ledger, realm: &RealmId) -> Generation 
 }
 
 impl Machine {
+    pub(super) fn put_generations(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        generations: Vec<(RealmId, Generation)>,
+    ) -> Result<(), LedgerError> {
+        let realms = generations.iter().map(|(realm, _)| (*realm, HeadLog::LOST_HISTORY));
+        self.head_log.raise_counts(realms);
+        generations.iter().try_for_each(|(realm, generation)| {
+            batch.set_realm_metadata(realm, METADATA_NAME, Some(encode(generation).into()))
+        })
+    }
+
+    /// Brings the head log up to a checkpoint that has been loaded.
+    pub(super) fn log_all_heads(&self) {
+        let heads = self.ledger.list_heads().into_iter().map(|head| (head.realm, head.number + 1));
+        let generations = self.ledger.list_realm_metadata(METADATA_NAME).into_iter();
+        let lost_histories = generations.map(|(realm, _)| (realm, HeadLog::LOST_HISTORY));
+        self.head_log.raise_counts(heads.chain(lost_histories));
+    }
+
     /// Does nothing once the recovering station signs again, and is idempotent until then.
-    pub(super) fn begin_generations(&self, batch: &mut LedgerBatch<'_>) -> Result<(), LedgerError> {
+    pub(super) fn begin_legacy_generations(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+    ) -> Result<(), LedgerError> {
         let state = self.shared.state.read();
         if state.recovery.as_ref().is_none_or(|recovery| recovery.is_authority_restored) {
             return Ok(());
@@ -24,12 +48,11 @@ impl Machine {
         // Each recovery has a new station key.
         let seed = state.control.get_checkpoint().station_certificate.0;
         drop(state);
-        for realm in self.ledger.list_unshared_realms(&self.organization) {
+        let create_generation = |realm: RealmId| {
             let commit_count = self.ledger.get_head(&realm).map_or(0, |head| head.number + 1);
-            let generation =
-                read_generation(&self.ledger, &realm).create_successor(commit_count, seed);
-            batch.set_realm_metadata(&realm, METADATA_NAME, Some(encode(&generation).into()))?;
-        }
-        Ok(())
+            (realm, read_generation(&self.ledger, &realm).create_successor(commit_count, seed))
+        };
+        let realms = self.ledger.list_unshared_realms(&self.organization);
+        self.put_generations(batch, realms.into_iter().map(create_generation).collect())
     }
 }

@@ -38,6 +38,7 @@ pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
 
 use crate::counters::Counters;
+use crate::generations::HeadLog;
 use crate::workers::Workers;
 
 /// Larger proposals take over 1 ms to apply, and leave the async threads.
@@ -91,6 +92,7 @@ fn describe_missing_evidence(id: &EvidenceId) -> Failure {
 pub(crate) struct Machine {
     organization: OrganizationId,
     ledger: Arc<Ledger>,
+    head_log: Arc<HeadLog>,
     shared: Arc<SharedState>,
     counters: Arc<Counters>,
     worker: Workers,
@@ -104,6 +106,7 @@ impl Machine {
     /// Loads the state of the ledger's last checkpoint into `shared`.
     pub fn open(
         ledger: Arc<Ledger>,
+        head_log: Arc<HeadLog>,
         shared: Arc<SharedState>,
         counters: Arc<Counters>,
         helpers: Option<Workers>,
@@ -113,6 +116,7 @@ impl Machine {
         let mut machine = Self {
             organization,
             ledger,
+            head_log,
             shared,
             counters,
             worker: Workers::new("station-apply", 1),
@@ -140,6 +144,7 @@ impl Machine {
             .map_err(convert_storage_error)?;
         let history = records::StoredRevocations(Arc::downgrade(&self.ledger));
         state.control.set_revocation_history(Arc::new(history));
+        self.log_all_heads();
         *self.shared.state.write() = state;
         self.shared.publish_changes();
         Ok(())
@@ -221,6 +226,8 @@ impl Machine {
 
     fn finish_batch(&self, batch: LedgerBatch<'_>) -> Result<Arc<AppliedBatch>, StateMachineError> {
         let commits = batch.finish().map_err(convert_storage_error)?;
+        let heads = commits.runs.iter().map(|run| &run.head);
+        self.head_log.raise_counts(heads.map(|head| (head.realm, head.number + 1)));
         self.shared.publish_changes();
         Ok(commits)
     }
@@ -275,7 +282,8 @@ impl Machine {
                 self.import_run(batch, *run, bodies, is_last)?
             }
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
-            Command::BeginGenerations => self.begin_generations(batch)?,
+            Command::LegacyBeginGenerations => self.begin_legacy_generations(batch)?,
+            Command::PutGenerations(generations) => self.put_generations(batch, generations)?,
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
-    Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, GrantId, KeyEpoch, PublicKey,
-    RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp, encode,
+    Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId, KeyEpoch,
+    PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp, encode,
 };
 use tokio::sync::oneshot;
 
@@ -81,8 +81,10 @@ pub(crate) enum Command {
     /// Control events, each with the key under which its signatures hold and, for a `Revoke`, the
     /// agent that the leader found for its grant.
     Control(Vec<(SignedControlEvent, PublicKey, Option<AgentLineage>)>),
-    /// Marks the realms whose lost commits no peer could return, before a recovering station signs.
-    BeginGenerations,
+    /// Starts a generation in each realm without a member elsewhere, as 0.2.0 did in a recovery.
+    LegacyBeginGenerations,
+    /// Sets the generation of each realm, governed or mirrored.
+    PutGenerations(Vec<(RealmId, Generation)>),
 }
 
 impl From<Command> for Proposal {

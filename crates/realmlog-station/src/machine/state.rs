@@ -40,7 +40,7 @@ pub(crate) struct StationState {
 }
 
 /// The progress of a station that is fetching lost commits and revocations from its peers.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Recovery {
     /// This organization, and those whose copies have been imported.
     pub reported_organizations: BTreeSet<OrganizationId>,
@@ -48,17 +48,42 @@ pub(crate) struct Recovery {
     pub is_authority_restored: bool,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RecoveryProgress {
     OrganizationReported(OrganizationId),
     UnreachableOrganizationsSkipped,
     Completed,
+    /// The organization has reported, but has not stored the new generations of its realms.
+    OrganizationLost(OrganizationId),
+}
+
+impl Recovery {
+    /// Returns the state after `progress`, or `None` if that ends the recovery.
+    pub fn advance(mut self, progress: RecoveryProgress) -> Option<Self> {
+        match progress {
+            RecoveryProgress::OrganizationReported(id) => {
+                _ = self.reported_organizations.insert(id)
+            }
+            RecoveryProgress::OrganizationLost(id) => _ = self.reported_organizations.remove(&id),
+            RecoveryProgress::UnreachableOrganizationsSkipped => self.is_authority_restored = true,
+            RecoveryProgress::Completed => return None,
+        }
+        Some(self)
+    }
+
+    pub fn find_unreported_member(&self, state: &RealmState) -> Option<OrganizationId> {
+        let members = state.list_organizations();
+        members.filter(|member| !self.reported_organizations.contains(member)).min().copied()
+    }
 }
 
 impl StationState {
     /// The version of the state machine in which kept checkpoints respect lineages, and refused
     /// entries change nothing. Logs begin in version 1, so that older ones replay to the same commits.
     pub const LINEAGE_VERSION: u32 = 2;
+    /// The version that has `Command::PutGenerations` and `RecoveryProgress::OrganizationLost`.
+    pub const GENERATION_VERSION: u32 = 3;
+    pub const LATEST_VERSION: u32 = Self::GENERATION_VERSION;
 
     pub fn new(organization: OrganizationId) -> Self {
         Self {
@@ -99,13 +124,7 @@ impl StationState {
             "this station does not hold the whole log of realm {realm}"
         );
         let Some(recovery) = &self.recovery else { return Ok(()) };
-        let find_unreported = |state: &RealmState| {
-            state
-                .list_organizations()
-                .filter(|member| !recovery.reported_organizations.contains(member))
-                .min()
-                .copied()
-        };
+        let find_unreported = |state: &RealmState| recovery.find_unreported_member(state);
         match ledger.read_state(realm, find_unreported).flatten() {
             Some(member) => Err(reject!(
                 StationUnavailable,
@@ -201,16 +220,7 @@ impl StationState {
     }
 
     pub fn advance_recovery(&mut self, progress: RecoveryProgress) {
-        let Some(recovery) = &mut self.recovery else { return };
-        match progress {
-            RecoveryProgress::OrganizationReported(organization) => {
-                recovery.reported_organizations.insert(organization);
-            }
-            RecoveryProgress::UnreachableOrganizationsSkipped => {
-                recovery.is_authority_restored = true
-            }
-            RecoveryProgress::Completed => self.recovery = None,
-        }
+        self.recovery = self.recovery.take().and_then(|recovery| recovery.advance(progress));
     }
 }
 
@@ -233,6 +243,13 @@ pub(crate) struct Mode {
     pub is_halted: bool,
     pub is_recovering: bool,
     pub is_operational: bool,
+}
+
+impl Mode {
+    /// Returns whether the station signs and lacks no data.
+    pub fn is_whole(&self) -> bool {
+        self.is_operational && !self.is_recovering
+    }
 }
 
 impl SharedState {

@@ -7,16 +7,15 @@ use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    AuthorityCheckpoint, EvidenceId, EvidenceObject, Generation, KeyEpoch, KeyStanding,
-    OrganizationId, RealmId, Rejection, decode, encode, reject, require,
+    AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
+    RealmId, Rejection, decode, encode, reject, require,
 };
 use realmlog_transport::{Channel, Frame, Link, Session};
 
-use crate::Station;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
-    Command, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint, StationState, read_generation,
+    Command, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint, StationState,
 };
 use crate::node::Node;
 
@@ -47,7 +46,7 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
     {
         if organizations.is_empty() {
             tracing::info!("the station has recovered from all its peers");
-            return node.resume_signing(RecoveryProgress::Completed).await;
+            return node.advance_recovery(RecoveryProgress::Completed).await;
         }
         node.recover_latest_key_first(&organizations).await?;
         let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
@@ -55,13 +54,6 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
         results.into_iter().collect::<Result<(), _>>()?;
     }
     Ok(())
-}
-
-impl Station {
-    /// Returns how clients' tokens derive from the commit numbers of `realm`.
-    pub fn get_generation(&self, realm: &RealmId) -> Generation {
-        read_generation(&self.node.ledgers.governed, realm)
-    }
 }
 
 impl StationState {
@@ -90,22 +82,11 @@ impl Node {
     }
 
     pub async fn halt(&self, max_key_epoch: Option<KeyEpoch>) -> Result<(), Rejection> {
+        if self.shared_state.mode.borrow().is_whole() {
+            // This loss went unnoticed, so the logs of heads may have begun after it.
+            self.generations.head_log.set_complete(false);
+        }
         self.replicate_command(Command::Halt { max_key_epoch }, Priority::High).await.map(drop)
-    }
-
-    /// Lets the station sign again with `progress`, once no realm can reuse a position unnoticed.
-    pub async fn resume_signing(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
-        require!(
-            self.has_machine_version(StationState::LINEAGE_VERSION)?,
-            StationUnavailable,
-            "a recovery ends only once every node of the station runs this version"
-        );
-        self.replicate_command(Command::BeginGenerations, Priority::High).await?;
-        self.advance_recovery(progress).await
-    }
-
-    async fn advance_recovery(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
-        self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await.map(drop)
     }
 
     /// Returns the lowest key epoch that can have signed lost data. The station had retired the

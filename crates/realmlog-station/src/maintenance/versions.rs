@@ -59,19 +59,23 @@ async fn find_common_version(
 }
 
 pub(super) async fn enable_machine_version(node: Arc<Node>) -> Result<(), Rejection> {
-    let version = StationState::LINEAGE_VERSION;
+    let version = StationState::LATEST_VERSION;
     if !node.is_leader() || node.has_machine_version(version)? {
         return Ok(());
     }
     let own_version = node.config.max_machine_version;
     let common_version = find_common_version(&node, MACHINE_VERSION_CHANNEL, own_version).await?;
+    if common_version > 1 && !node.has_machine_version(common_version)? {
+        let build_record = |version| (RecordKey::MachineVersion(version), Bytes::new());
+        let command = Command::PutRecords((2..=common_version).map(build_record).collect());
+        node.replicate_command(command, realmlog_consensus::Priority::Normal).await?;
+    }
     require!(
         common_version >= version,
         UpgradeRequired,
         "a replica supports only machine version {common_version}, so {version} stays disabled"
     );
-    let command = Command::PutRecords(vec![(RecordKey::MachineVersion(version), Bytes::new())]);
-    node.replicate_command(command, realmlog_consensus::Priority::Normal).await.map(drop)
+    Ok(())
 }
 
 impl Node {

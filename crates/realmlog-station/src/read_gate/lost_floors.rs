@@ -88,7 +88,9 @@ pub(super) async fn supervise_floors(node: Arc<Node>, mut is_first_start: bool) 
         if node.read_gate.state.read().floors.get_header().raft_id != raft_id {
             node.reset_floors(Header { raft_id, is_complete });
         }
+        node.reset_confirmations();
         node.read_gate.open();
+        node.resume_confirmations();
         let has_other_id = || node.consensus.get_status().raft_id != status.raft_id;
         tokio::select! {
             () = recover_floors(&node) => {}

@@ -101,13 +101,34 @@ pub(crate) fn start_read_gate(node: &Arc<Node>, files: GateFiles, tasks: &mut Jo
 /// A state that has passed the gate.
 struct ReadableState<'a> {
     ledger: &'a Ledger,
-    /// `None` if Raft keeps the state from going back.
-    floor: Option<u64>,
+    head: RealmHead,
+    /// False if Raft keeps the state from going back.
+    needs_floor: bool,
 }
 
 impl Node {
     /// Returns `None` if this node has never served `realm` and does not hold it.
     fn check_readable(&self, realm: &RealmId) -> Result<Option<ReadableState<'_>>, Rejection> {
+        let state = self.check_floor(realm)?;
+        if let Some(state) = state.as_ref().filter(|state| state.needs_floor) {
+            self.check_generation(&state.head)?;
+        }
+        Ok(state)
+    }
+
+    fn check_generation(&self, head: &RealmHead) -> Result<(), Rejection> {
+        let floor = self.read_gate.state.read().floors.get_commit_count(&head.realm);
+        self.check_generation_known(head, floor.unwrap_or(0))
+    }
+
+    /// Waits up to 3 s until this organization knows the generation of `realm`, if this node holds it.
+    pub(crate) async fn wait_for_generation(&self, realm: &RealmId) -> Result<(), Rejection> {
+        let check_head = |head| self.check_generation(&head);
+        wait_until_ok(|| self.ledgers.get_head(realm).map_or(Ok(()), check_head)).await
+    }
+
+    /// Like [`Self::check_readable`], without regard to the realm's generation.
+    fn check_floor(&self, realm: &RealmId) -> Result<Option<ReadableState<'_>>, Rejection> {
         let ledger = self.ledgers.select_ledger(realm);
         let head = ledger.and_then(|ledger| ledger.get_head(realm));
         let commit_count = head.map_or(0, |head| head.number + 1);
@@ -119,7 +140,7 @@ impl Node {
         {
             let result = state.check_realm_complete(ledger, realm);
             result.map_err(|rejection| reject!(ReplicaBehind, "{}", rejection.message))?;
-            return Ok(Some(ReadableState { ledger, floor: None }));
+            return Ok(head.map(|head| ReadableState { ledger, head, needs_floor: false }));
         }
         require!(
             state.recovery.is_none() || (head.is_some() && !is_own),
@@ -134,13 +155,12 @@ impl Node {
             ReplicaBehind,
             "this node is fetching realm {realm} again, and may have served a later state of it"
         );
-        let ledger = ledger.filter(|_| head.is_some());
-        Ok(ledger.map(|ledger| ReadableState { ledger, floor: Some(commit_count) }))
+        Ok(ledger.zip(head).map(|(ledger, head)| ReadableState { ledger, head, needs_floor: true }))
     }
 
     /// Fails with `replica_behind` if this node may have had `realm` and lost it.
     pub(crate) fn check_absence(&self, realm: &RealmId) -> Result<(), Rejection> {
-        self.check_readable(realm).map(drop)
+        self.check_floor(realm).map(drop)
     }
 
     /// Returns a commit count that no state served by this node exceeds.
@@ -167,8 +187,27 @@ impl Node {
 
     /// Makes the current state of `realm` its floor. Returns the sync that makes it durable.
     fn raise_floor(&self, realm: &RealmId) -> Result<u64, Rejection> {
-        let floor = self.check_readable(realm)?.and_then(|state| state.floor);
-        Ok(floor.map_or(0, |floor| self.read_gate.state.write().floors.raise_floor(*realm, floor)))
+        let Some(ReadableState { head, needs_floor, .. }) = self.check_readable(realm)? else {
+            return Ok(0);
+        };
+        if !needs_floor {
+            // A read can see a commit before the batch that applies it has ended.
+            self.generations.head_log.raise_counts([(*realm, head.number + 1)]);
+            return Ok(0);
+        }
+        Ok(self.read_gate.state.write().floors.raise_floor(*realm, head.number + 1))
+    }
+
+    /// Raises the floors of those of `realms` that pass the gate, and does not wait for the sync.
+    pub(crate) fn save_floors(&self, realms: impl IntoIterator<Item = RealmId>) {
+        let sync_numbers = realms.into_iter().filter_map(|realm| self.raise_floor(&realm).ok());
+        if sync_numbers.max() > Some(0) {
+            self.read_gate.sync_requested.notify_one();
+        }
+    }
+
+    pub(crate) fn is_gate_open(&self) -> bool {
+        self.read_gate.state.read().is_open
     }
 
     /// Fails while a list of realms could lack one that is being fetched again.
@@ -249,7 +288,15 @@ impl Station {
         let mut realms =
             HashSet::from_iter(node.ledgers.list_heads().iter().map(|head| head.realm));
         realms.extend(node.read_gate.state.read().floors.list_floors().map(|(realm, _)| realm));
-        let find_reason = |realm| Some((realm, node.check_readable(&realm).err()?));
+        let find_reason = |realm| {
+            // Judging the generation of every realm would load all their states.
+            let check_generation = |state: Option<ReadableState<'_>>| {
+                let head = state.map(|state| state.head);
+                let head = head.filter(|head| node.is_awaiting_generation(head));
+                head.map_or(Ok(()), |head| node.check_generation(&head))
+            };
+            Some((realm, node.check_floor(&realm).and_then(check_generation).err()?))
+        };
         realms.into_iter().filter_map(find_reason).collect()
     }
 }

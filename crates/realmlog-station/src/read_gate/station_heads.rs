@@ -77,11 +77,8 @@ impl Node {
         station: OrganizationId,
         realms: Vec<RealmId>,
     ) -> Option<StationHeads> {
-        let mut nodes = self.transport.directory().list_nodes(&station);
-        let first_index = usize::from(self.transport.local_node().index) % nodes.len().max(1);
-        nodes.rotate_left(first_index);
         let mut is_older_build = false;
-        for node in nodes {
+        for node in self.list_nodes_to_call(&station) {
             match self.transport.call(Link::Bulk(node), HEADS_CHANNEL, &[], CALL_TIMEOUT).await {
                 Ok(response) => {
                     if let Ok(Some(heads)) = decode(&response) {

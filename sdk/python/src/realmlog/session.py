@@ -109,8 +109,7 @@ class RealmSession:
         """A receipt names no generation. Only a recovery starts one, always under a new key."""
         if certificate_id != self._certificate_id:
             station = await self.connection.get_station(certificate_id)
-            own_organization = self.signer.get_credential().identity["organization"]
-            if not station.is_first_key and station.organization == own_organization:
+            if not station.is_first_key:
                 await self._refresh_generation()
             self._certificate_id = certificate_id
 

@@ -1,0 +1,187 @@
+//! Makes sure that this organization knows a mirrored realm's generation before a node serves it.
+//!
+//! A recovery tells the realm's members, so only a tenure that is new to this node needs a question,
+//! and only if its station has had a second key, as each recovery installs one. A floor within a
+//! tenure is the durable proof that this has been settled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::{Mutex, RwLock};
+use realmlog_core::RealmState;
+use realmlog_ledger::{AppliedBatch, RealmHead};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, reject};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::exchange::Recipients;
+use crate::node::Node;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// For each realm, the station through whose tenure its generation is known.
+    known_tenures: RwLock<HashMap<RealmId, OrganizationId>>,
+    work: Mutex<Work>,
+    work_added: Notify,
+}
+
+#[derive(Default)]
+struct Work {
+    /// Realms that need a floor in their current tenure.
+    new_realms: HashSet<RealmId>,
+    /// The realms to ask each station about, and whether reads wait for the answer.
+    questions: HashMap<OrganizationId, HashMap<RealmId, bool>>,
+}
+
+impl Confirmations {
+    fn add_work(&self, add: impl FnOnce(&mut Work)) {
+        add(&mut self.work.lock());
+        self.work_added.notify_one();
+    }
+}
+
+pub(super) fn register_mirror_listener(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    node.ledgers.mirror.add_listener(Arc::new(move |batch: &Arc<AppliedBatch>| {
+        for run in batch.runs.iter().filter(|run| run.membership_changed) {
+            let has_handoff =
+                run.commits.iter().any(|applied| applied.commit.get_handoff().is_some());
+            if let Some(node) = weak_node.upgrade().filter(|_| run.first_number == 0 || has_handoff)
+            {
+                let confirmations = &node.generations.confirmations;
+                confirmations.add_work(|work| _ = work.new_realms.insert(run.head.realm));
+            }
+        }
+    }));
+}
+
+/// Gives new realms their floors, and keeps one call going to each station that has a question.
+pub(super) async fn run_confirmations(node: Arc<Node>) {
+    let confirmations = &node.generations.confirmations;
+    let (mut asked_stations, mut calls) = (HashSet::default(), JoinSet::new());
+    loop {
+        tokio::select! {
+                   () = confirmations.work_added.notified() => {}
+                   Some(Ok(station)) = calls.join_next() => {
+        asked_stations.remove(&station);
+        }
+               }
+        if node.is_gate_open() {
+            let new_realms = std::mem::take(&mut confirmations.work.lock().new_realms);
+            node.save_floors(new_realms);
+        }
+        for &station in confirmations.work.lock().questions.keys() {
+            if asked_stations.insert(station) {
+                calls.spawn(ask_station(node.clone(), station));
+            }
+        }
+    }
+}
+
+/// Returns `station` once it has no open question.
+async fn ask_station(node: Arc<Node>, station: OrganizationId) -> OrganizationId {
+    let (confirmations, mut retry_delay) = (&node.generations.confirmations, MIN_RETRY_DELAY);
+    let is_station =
+        |realm: &RealmId| node.ledgers.get_head(realm).is_some_and(|head| head.station == station);
+    loop {
+        let questions = confirmations.work.lock().questions.get(&station).cloned();
+        let questions = questions.unwrap_or_default();
+        let realms = Vec::from_iter(questions.keys().copied().filter(is_station));
+        if node.exchange_generations(station, &realms, Recipients::AnyNode).await.is_err() {
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            continue;
+        }
+        // The answer was ignored for a realm that has moved to another station meanwhile.
+        let answered = Vec::from_iter(realms.into_iter().filter(is_station));
+        confirmations.known_tenures.write().extend(answered.iter().map(|realm| (*realm, station)));
+        confirmations.add_work(|work| {
+            let remaining = work.questions.entry(station).or_default();
+            let removed = questions.keys().filter(|realm| remaining.remove(realm) == Some(true));
+            work.new_realms.extend(removed);
+            if remaining.is_empty() {
+                work.questions.remove(&station);
+            }
+        });
+        return station;
+    }
+}
+
+impl Node {
+    /// Fails with `replica_behind`, and asks the station, if the realm of `head` may have a generation
+    /// that this organization lacks. `floor` is the number of commits that this node has served.
+    pub fn check_generation_known(&self, head: &RealmHead, floor: u64) -> Result<(), Rejection> {
+        let (confirmations, RealmHead { realm, station, .. }) =
+            (&self.generations.confirmations, *head);
+        if floor > head.number
+            || confirmations.known_tenures.read().get(&realm) == Some(&station)
+            || station == self.organization
+        {
+            return Ok(());
+        }
+        let list_tenures = |state: &RealmState| state.list_tenures().to_vec();
+        let ledger = self.ledgers.select_ledger(&realm);
+        let tenures = ledger.and_then(|ledger| ledger.read_membership(&realm, list_tenures));
+        let tenures = tenures.unwrap_or_else(|| vec![(0, station)]);
+        let later_tenures = tenures
+            .iter()
+            .rev()
+            .take_while(|(start, holder)| *start >= floor && *holder != self.organization);
+        let mut with_commits = later_tenures.filter(|(start, _)| *start <= head.number);
+        // A station that is not in the directory has told this node of no key, and cannot be asked.
+        if self.transport.directory().get_organization(&station).is_some()
+            && with_commits.any(|(_, holder)| self.may_have_recovered(holder))
+        {
+            confirmations.add_work(|work| {
+                _ = work.questions.entry(station).or_default().insert(realm, true)
+            });
+            return Err(reject!(
+                ReplicaBehind,
+                "station {station} has not yet confirmed the generation of realm {realm} to this node"
+            ));
+        }
+        if tenures.last().is_some_and(|(start, _)| *start <= head.number) {
+            confirmations.known_tenures.write().insert(realm, station);
+        }
+        Ok(())
+    }
+
+    /// Returns whether reads of the realm of `head` wait for its station's answer.
+    pub fn is_awaiting_generation(&self, head: &RealmHead) -> bool {
+        let work = self.generations.confirmations.work.lock();
+        work.questions.get(&head.station).and_then(|realms| realms.get(&head.realm)) == Some(&true)
+    }
+
+    /// Forgets all answers, and asks again in the background. That covers a generation that began
+    /// while this organization ran an older build, or that its own backup lacks.
+    pub fn reset_confirmations(&self) {
+        let confirmations = &self.generations.confirmations;
+        confirmations.known_tenures.write().clear();
+        let is_restored = self.may_have_recovered(&self.organization);
+        let mut heads = self.ledgers.mirror.list_heads();
+        heads.retain(|RealmHead { station, .. }| {
+            *station != self.organization && (is_restored || self.may_have_recovered(station))
+        });
+        confirmations.add_work(|work| {
+            for head in heads {
+                work.questions.entry(head.station).or_default().entry(head.realm).or_insert(false);
+            }
+        });
+    }
+
+    /// Call it when the gate has opened.
+    pub fn resume_confirmations(&self) {
+        self.generations.confirmations.work_added.notify_one();
+    }
+
+    fn may_have_recovered(&self, station: &OrganizationId) -> bool {
+        let directory = self.transport.directory();
+        let record = directory.get_organization(station);
+        record.is_none_or(|record| directory.get_required_key_epoch(&record) != KeyEpoch::default())
+    }
+}
