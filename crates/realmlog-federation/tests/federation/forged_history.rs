@@ -91,7 +91,7 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn station_disowns_a_transfer_that_its_retired_root_forged() {
+async fn station_confirms_no_transfer_that_its_retired_root_forged() {
     let mut fixture = Fixture::start().await;
     fixture.commit_key();
     fixture.consortium.connect_all(&[STATION, MEMBER]).await;
@@ -103,7 +103,7 @@ async fn station_disowns_a_transfer_that_its_retired_root_forged() {
 }
 
 #[tokio::test]
-async fn head_under_a_later_key_refutes_a_forged_transfer_while_the_station_is_unreachable() {
+async fn member_renews_its_head_certificate_and_refuses_a_forged_transfer_without_the_station() {
     let mut fixture = Fixture::start().await;
     let (member, head) = (fixture.get_member(), fixture.realm.get_head().header);
     // The member's first request for a new certificate precedes the commit of the new key.
