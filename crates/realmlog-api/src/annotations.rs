@@ -3,7 +3,9 @@
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use realmlog_protocol::{Domain, Hash, OrganizationId, PersonId, PublicKey, RealmId, reject};
+use realmlog_protocol::{
+    Domain, Hash, Identity, OrganizationId, PersonId, PublicKey, RealmId, reject,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,8 +33,10 @@ pub(crate) enum AnnotationKey {
     EarlierRealmsRecorded,
     /// The person's change of a label with this index.
     LabelChange(PersonId, u32),
-    /// The change with this index of the display names of the organization's persons.
-    DisplayNameChange(OrganizationId, u32),
+    /// The change with this index among those of the display names of the organization's persons.
+    OrganizationNameChange(OrganizationId, u32),
+    /// The change with this index of the person's display name in the realm.
+    MemberNameChange(RealmId, Identity, u32),
 }
 
 impl AnnotationKey {
@@ -52,15 +56,32 @@ impl ApiState {
         Ok(value.map_err(|error| reject!(Internal, "annotation {key:?} is invalid: {error}"))?)
     }
 
-    /// Returns the values under the consecutive indexes from `first_index`.
+    /// Iterates over the values of a log, whose keys have consecutive indexes, from `first_index`.
     pub(crate) fn read_annotation_log<T: DeserializeOwned>(
         &self,
         first_index: u32,
         get_key: impl Fn(u32) -> AnnotationKey,
-    ) -> Result<Vec<T>> {
-        (first_index..)
-            .map_while(|index| self.read_annotation(get_key(index)).transpose())
-            .collect()
+    ) -> impl Iterator<Item = Result<T>> {
+        (first_index..).map_while(move |index| self.read_annotation(get_key(index)).transpose())
+    }
+
+    /// Returns the length of such a log and its last value, by an exponential search.
+    pub(crate) fn read_last_annotation<T: DeserializeOwned>(
+        &self,
+        get_key: impl Fn(u32) -> AnnotationKey,
+    ) -> Result<(u32, Option<T>)> {
+        let (mut min_length, mut max_length, mut last_value) = (0, u32::MAX, None);
+        while min_length < max_length {
+            let index = min_length
+                .midpoint(max_length)
+                .min(min_length.saturating_sub(1) * 2)
+                .max(min_length);
+            match self.read_annotation(get_key(index))? {
+                Some(value) => (min_length, last_value) = (index + 1, Some(value)),
+                None => max_length = index,
+            }
+        }
+        Ok((min_length, last_value))
     }
 
     /// Returns once this node has applied the writes. A key keeps its first value.

@@ -36,7 +36,6 @@ use realmlog_station::Station;
 pub use crate::connections::ClientConnection;
 use crate::connections::Connections;
 use crate::denials::DenialLog;
-use crate::display_names::DisplayNameCache;
 pub use crate::display_names::DisplayNameSender;
 use crate::subscriptions::Hub;
 use crate::views::ViewCache;
@@ -95,7 +94,6 @@ struct ApiState {
     hub: Arc<Hub>,
     connections: Arc<Connections>,
     denials: DenialLog,
-    display_names: DisplayNameCache,
     views: ViewCache,
     search_index: SearchIndex,
 }
@@ -111,7 +109,6 @@ impl Api {
             node,
             connections: Arc::default(),
             denials: DenialLog::default(),
-            display_names: DisplayNameCache::default(),
             views: ViewCache::default(),
             search_index: SearchIndex::default(),
         });

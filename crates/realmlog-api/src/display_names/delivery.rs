@@ -8,12 +8,15 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use futures::future::BoxFuture;
-use realmlog_protocol::{OrganizationId, RealmId, Rejection, decode, encode, reject, require};
+use realmlog_protocol::{
+    OrganizationId, PersonId, RealmId, Rejection, decode, encode, reject, require,
+};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::task::JoinSet;
 
-use super::{DisplayNames, NameChange};
+use super::NameChange;
+use crate::annotations::AnnotationKey;
 use crate::{Api, ApiState};
 
 /// Any node stores a name, and nothing tells the leader.
@@ -21,6 +24,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A peer that was upgraded or restored gets the names after at most this long.
 const RESEND_INTERVAL: Duration = Duration::from_secs(600);
+/// A new leader reads a long log over several polls, so that it does not delay commits.
+const MAX_CHANGES_PER_POLL: usize = 2_048;
 const MAX_CHANGES_PER_REQUEST: usize = 1_024;
 const MAX_REQUEST_BYTES: usize = 512 << 10;
 
@@ -37,17 +42,20 @@ pub trait DisplayNameSender {
 
 #[derive(Default)]
 struct Peer {
-    /// For each realm, the `change_count` at which its names were last queued.
+    /// For each realm, the [`Delivery::change_count`] at which its names were last queued.
     queued_counts: HashMap<RealmId, u32>,
     unsent_changes: Vec<NameChange>,
     has_task: bool,
 }
 
 struct Delivery {
-    started_at: Instant,
-    membership_changes: Receiver<RealmId>,
-    /// The `change_count` at which every realm was last considered.
-    seen_count: u32,
+    /// The changes of the organization's log that `names` reflects.
+    change_count: u32,
+    /// Each current change with its index.
+    names: HashMap<RealmId, HashMap<PersonId, (u32, NameChange)>>,
+    /// Subscribes once there is a name.
+    membership_changes: Option<Receiver<RealmId>>,
+    resend_time: Instant,
     peers: HashMap<OrganizationId, Peer>,
     /// Each returns its peer and the changes that the peer has not confirmed.
     tasks: JoinSet<(OrganizationId, Vec<NameChange>)>,
@@ -59,55 +67,68 @@ pub(crate) async fn deliver_display_names(api: Weak<ApiState>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let Some(api) = api.upgrade() else { return };
-        let names = api.station.is_leader().then(|| api.load_display_names(api.organization));
-        match names {
-            Some(Ok(names)) if names.change_count > 0 => {
-                delivery
-                    .take_if(|state: &mut Delivery| state.started_at.elapsed() > RESEND_INTERVAL);
-                let delivery = delivery.get_or_insert_with(|| Delivery::new(&api));
-                delivery.queue_changes(&api, &names).await;
-                delivery.start_tasks(&api);
-            }
-            _ => delivery = None,
+        if api.station.is_leader() {
+            let delivery = delivery.get_or_insert_with(Delivery::new);
+            delivery.queue_changes(&api).await;
+            delivery.start_tasks(&api);
+        } else {
+            delivery = None;
         }
     }
 }
 
 impl Delivery {
-    fn new(api: &ApiState) -> Self {
+    fn new() -> Self {
         Self {
-            started_at: Instant::now(),
-            membership_changes: api.hub.watch_memberships(),
-            seen_count: 0,
+            change_count: 0,
+            names: HashMap::default(),
+            membership_changes: None,
+            resend_time: Instant::now() + RESEND_INTERVAL,
             peers: HashMap::default(),
             tasks: JoinSet::new(),
         }
     }
 
-    /// Returns the realms whose names or members have changed since the last call.
-    fn take_changed_realms(&mut self, names: &DisplayNames) -> HashSet<RealmId> {
+    /// Returns the realms whose names have changed since the last call. It repeats a failed read then.
+    fn read_changes(&mut self, api: &ApiState) -> HashSet<RealmId> {
+        let get_key = |index| AnnotationKey::OrganizationNameChange(api.organization, index);
+        let changes = api.read_annotation_log::<NameChange>(self.change_count, get_key);
         let mut realms = HashSet::default();
-        loop {
-            match self.membership_changes.try_recv() {
-                Ok(realm) => _ = realms.insert(realm),
-                Err(TryRecvError::Lagged(_)) => self.seen_count = 0,
-                Err(_) => break,
+        for change in changes.map_while(Result::ok).take(MAX_CHANGES_PER_POLL) {
+            realms.insert(change.realm);
+            let persons = self.names.entry(change.realm).or_default();
+            if persons.get(&change.person).is_none_or(|(_, old)| change.is_newer_than(old)) {
+                persons.insert(change.person, (self.change_count, change));
             }
-        }
-        let seen_count = std::mem::replace(&mut self.seen_count, names.change_count);
-        if seen_count < names.change_count {
-            for (realm, persons) in &names.realms {
-                if persons.values().any(|(index, _)| *index >= seen_count) {
-                    realms.insert(*realm);
-                }
-            }
+            self.change_count += 1;
         }
         realms
     }
 
-    async fn queue_changes(&mut self, api: &ApiState, names: &DisplayNames) {
-        for realm in self.take_changed_realms(names) {
-            let Some(persons) = names.realms.get(&realm) else { continue };
+    /// Returns the realms of which some organization may lack a name.
+    fn take_due_realms(&mut self, api: &ApiState) -> HashSet<RealmId> {
+        let mut realms = self.read_changes(api);
+        if self.names.is_empty() {
+            return realms;
+        }
+        if Instant::now() >= self.resend_time {
+            self.resend_time = Instant::now() + RESEND_INTERVAL;
+            (self.peers, self.tasks) = Default::default();
+            realms.extend(self.names.keys());
+        }
+        let receiver = self.membership_changes.get_or_insert_with(|| api.hub.watch_memberships());
+        loop {
+            match receiver.try_recv() {
+                Ok(realm) => _ = realms.insert(realm),
+                Err(TryRecvError::Lagged(_)) => realms.extend(self.names.keys()),
+                Err(_) => return realms,
+            }
+        }
+    }
+
+    async fn queue_changes(&mut self, api: &ApiState) {
+        for realm in self.take_due_realms(api) {
+            let Some(persons) = self.names.get(&realm) else { continue };
             tokio::task::coop::consume_budget().await;
             let members = api.ledgers.select_ledger(&realm).and_then(|ledger| {
                 ledger.read_membership(&realm, |state| {
@@ -116,8 +137,8 @@ impl Delivery {
             });
             for organization in members.into_iter().flatten().filter(|id| *id != api.organization) {
                 let peer = self.peers.entry(organization).or_default();
-                let start = peer.queued_counts.insert(realm, names.change_count).unwrap_or(0);
-                if start < names.change_count {
+                let start = peer.queued_counts.insert(realm, self.change_count).unwrap_or(0);
+                if start < self.change_count {
                     let changes = persons.values().filter(|(index, _)| *index >= start);
                     peer.unsent_changes.extend(changes.map(|(_, change)| change.clone()));
                 }

@@ -1,19 +1,21 @@
 //! The names that persons share with a realm.
 //!
 //! A reader can commit nothing, so names are not in the realm's log. A person's organization stores
-//! their name and sends it to the realm's other organizations. Each keeps one log of changes per
-//! organization, and accepts a name only from the person's own.
+//! their name and sends it to the realm's other organizations, which accept it only from there.
+//!
+//! Each change is in two logs of annotations. That of the person in the realm serves reads, whose cost
+//! therefore does not depend on what else an organization has sent. That of the organization counts
+//! toward its quota, and the own one drives the delivery.
 
 mod delivery;
 
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use realmlog_client::{Author, MAX_NAME_BYTES, is_valid_person_name};
-use realmlog_ledger::SizedCache;
-use realmlog_protocol::{OrganizationId, PersonId, RealmId, Timestamp, require};
+use realmlog_protocol::{Identity, OrganizationId, PersonId, RealmId, Timestamp, require};
 use serde::{Deserialize, Serialize};
 
 pub use self::delivery::DisplayNameSender;
@@ -22,12 +24,11 @@ use crate::ApiState;
 use crate::annotations::AnnotationKey;
 use crate::error::Result;
 
-const MAX_CHANGES_PER_PERSON: u32 = 1_000;
-const MAX_CHANGES_PER_ORGANIZATION: u32 = 100_000;
-const MAX_CACHE_BYTES: usize = 64 << 20;
+const MAX_CHANGES_PER_MEMBER: u32 = 100;
+const MAX_CHANGES_PER_ORGANIZATION: usize = 100_000;
 
 /// A stored record, and an item of a peer's request.
-#[derive(Clone, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 struct NameChange {
     realm: RealmId,
     person: PersonId,
@@ -37,42 +38,10 @@ struct NameChange {
     text: String,
 }
 
-/// The names of one organization's persons after its first `change_count` changes.
-#[derive(Clone, Default)]
-struct DisplayNames {
-    change_count: u32,
-    /// Each current change with its index.
-    realms: HashMap<RealmId, HashMap<PersonId, (u32, NameChange)>>,
-    person_change_counts: HashMap<PersonId, u32>,
-    heap_bytes: usize,
-}
-
-impl DisplayNames {
-    fn get_change(&self, realm: &RealmId, person: &PersonId) -> Option<&NameChange> {
-        Some(&self.realms.get(realm)?.get(person)?.1)
-    }
-
-    fn is_newer(&self, change: &NameChange) -> bool {
-        let current = self.get_change(&change.realm, &change.person);
-        current.is_none_or(|current| current.version < change.version)
-    }
-
-    fn apply_change(&mut self, change: NameChange) {
-        *self.person_change_counts.entry(change.person).or_default() += 1;
-        if self.is_newer(&change) {
-            self.heap_bytes += change.text.len() + 4 * size_of::<NameChange>();
-            let persons = self.realms.entry(change.realm).or_default();
-            persons.insert(change.person, (self.change_count, change));
-        }
-        self.change_count += 1;
-    }
-}
-
-pub(crate) struct DisplayNameCache(SizedCache<OrganizationId, DisplayNames>);
-
-impl Default for DisplayNameCache {
-    fn default() -> Self {
-        Self(SizedCache::new(MAX_CACHE_BYTES))
+impl NameChange {
+    /// The text decides between concurrent changes, so that all organizations keep the same one.
+    fn is_newer_than(&self, other: &Self) -> bool {
+        (self.version, &self.text) > (other.version, &other.text)
     }
 }
 
@@ -83,43 +52,51 @@ impl ApiState {
         realm: RealmId,
         authors: impl IntoIterator<Item = &'a mut Author>,
     ) -> Result<()> {
-        let mut organizations = HashMap::default();
+        let mut names = HashMap::default();
         for author in authors {
-            let names = match organizations.entry(author.organization) {
+            let identity = author.get_identity();
+            let name = match names.entry(identity) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(self.load_display_names(author.organization)?),
+                Entry::Vacant(entry) => entry.insert(self.read_display_name(realm, identity)?),
             };
-            let text = names.get_change(&realm, &author.person).map(|change| &change.text);
-            author.display_name = text.filter(|text| !text.is_empty()).cloned();
+            author.display_name.clone_from(name);
         }
         Ok(())
     }
 
-    /// Stores the name of `person`, of this organization, in `realm`. An empty `text` removes it.
+    pub(crate) fn read_display_name(
+        &self,
+        realm: RealmId,
+        member: Identity,
+    ) -> Result<Option<String>> {
+        let (_, change) = self.read_last_change(realm, member)?;
+        Ok(change.map(|change| change.text).filter(|text| !text.is_empty()))
+    }
+
+    /// Stores the name of `member`, of this organization, in `realm`. An empty `text` removes it.
     /// Call it after a read barrier whose time is `time`.
     pub(crate) async fn store_display_name(
         &self,
         realm: RealmId,
-        person: PersonId,
+        member: Identity,
         text: String,
         time: Timestamp,
     ) -> Result<()> {
-        let names = self.load_display_names(self.organization)?;
-        let current = names.get_change(&realm, &person);
-        if current.map_or("", |change| &change.text) == text {
+        let (change_count, current) = self.read_last_change(realm, member)?;
+        if current.as_ref().is_some_and(|change| change.text == text) {
             return Ok(());
         }
         require!(
-            names.person_change_counts.get(&person) < Some(&MAX_CHANGES_PER_PERSON),
+            change_count < MAX_CHANGES_PER_MEMBER || text.is_empty(),
             LimitExceeded,
-            "a person can change display names {MAX_CHANGES_PER_PERSON} times"
+            "a person can change their display name in a realm {MAX_CHANGES_PER_MEMBER} times"
         );
         let version = current.map_or(time, |change| time.max(change.version + 1));
-        let change = NameChange { realm, person, version, text };
-        self.store_name_changes(self.organization, vec![change]).await
+        let change = NameChange { realm, person: member.person, version, text };
+        self.store_name_changes(member.organization, vec![change]).await
     }
 
-    /// Returns once the log of `organization` has each of `changes` or a later version.
+    /// Returns once this node has each of `changes`, which are of the persons of `organization`, or a later version.
     async fn store_name_changes(
         &self,
         organization: OrganizationId,
@@ -132,35 +109,71 @@ impl ApiState {
             InvalidRequest,
             "a display name must have at most {MAX_NAME_BYTES} bytes and no control character"
         );
-        // A concurrent change can take an index, in which case this one takes a later one.
-        loop {
-            let names = self.load_display_names(organization)?;
-            changes.retain(|change| names.is_newer(change));
-            if changes.is_empty() {
-                return Ok(());
+        changes
+            .sort_unstable_by_key(|change| (change.realm, change.person, Reverse(change.version)));
+        changes.dedup_by_key(|change| (change.realm, change.person));
+        let mut newer_changes = self.select_newer_changes(organization, &changes)?;
+        let unlogged_changes = newer_changes.iter().map(|(_, change)| *change).collect();
+        self.append_to_organization_log(organization, unlogged_changes).await?;
+        // A concurrent change can take an index, in which case this one may take the next.
+        while !newer_changes.is_empty() {
+            let annotations = newer_changes.iter().map(|(key, change)| key.with_value(change));
+            self.write_annotations(Vec::from_iter(annotations)).await?;
+            newer_changes = self.select_newer_changes(organization, &changes)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the changes that are newer than the stored ones, each with its next key.
+    fn select_newer_changes<'a>(
+        &self,
+        organization: OrganizationId,
+        changes: &'a [NameChange],
+    ) -> Result<Vec<(AnnotationKey, &'a NameChange)>> {
+        let mut selected = Vec::new();
+        for change in changes {
+            let member = Identity { organization, person: change.person };
+            let (change_count, current) = self.read_last_change(change.realm, member)?;
+            if current.is_none_or(|current| change.is_newer_than(&current)) {
+                selected.push((
+                    AnnotationKey::MemberNameChange(change.realm, member, change_count),
+                    change,
+                ));
             }
+        }
+        Ok(selected)
+    }
+
+    async fn append_to_organization_log(
+        &self,
+        organization: OrganizationId,
+        mut changes: Vec<&NameChange>,
+    ) -> Result<()> {
+        let get_key = |index| AnnotationKey::OrganizationNameChange(organization, index);
+        while !changes.is_empty() {
+            let (change_count, _) = self.read_last_annotation::<NameChange>(get_key)?;
             require!(
-                names.change_count as usize + changes.len()
-                    <= MAX_CHANGES_PER_ORGANIZATION as usize,
+                change_count as usize + changes.len() <= MAX_CHANGES_PER_ORGANIZATION,
                 LimitExceeded,
                 "organization {organization} can change display names {MAX_CHANGES_PER_ORGANIZATION} times"
             );
-            let keys = (names.change_count..)
-                .map(|index| AnnotationKey::DisplayNameChange(organization, index));
-            let annotations = keys.zip(&changes).map(|(key, change)| key.with_value(change));
+            let items = Vec::from_iter((change_count..).map(get_key).zip(changes.drain(..)));
+            let annotations = items.iter().map(|(key, change)| key.with_value(change));
             self.write_annotations(Vec::from_iter(annotations)).await?;
+            for (key, change) in items {
+                if self.read_annotation::<NameChange>(key)?.as_ref() != Some(change) {
+                    changes.push(change);
+                }
+            }
         }
+        Ok(())
     }
 
-    fn load_display_names(&self, organization: OrganizationId) -> Result<Arc<DisplayNames>> {
-        let mut names = self.display_names.0.get(&organization).unwrap_or_default();
-        let changes = self.read_annotation_log(names.change_count, |index| {
-            AnnotationKey::DisplayNameChange(organization, index)
-        })?;
-        if !changes.is_empty() {
-            changes.into_iter().for_each(|change| Arc::make_mut(&mut names).apply_change(change));
-            self.display_names.0.insert(organization, names.clone(), names.heap_bytes);
-        }
-        Ok(names)
+    fn read_last_change(
+        &self,
+        realm: RealmId,
+        member: Identity,
+    ) -> Result<(u32, Option<NameChange>)> {
+        self.read_last_annotation(|index| AnnotationKey::MemberNameChange(realm, member, index))
     }
 }

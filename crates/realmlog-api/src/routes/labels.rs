@@ -66,7 +66,7 @@ async fn set_display_name(
 ) -> Result<Json<Author>> {
     let (realm, identity) = (name.realm, reader.bundle.get_identity());
     // A former member can still remove their name.
-    if !name.text.is_empty() {
+    if !name.text.is_empty() || state.read_display_name(realm, identity)?.is_none() {
         let check_member = |source: &RealmSource<'_>| {
             source.read_state(|state| Ok(access::check_realm(state, &reader.bundle)?))
         };
@@ -79,7 +79,7 @@ async fn set_display_name(
         InvalidSignature,
         "the display name is not signed by the token's key"
     );
-    state.store_display_name(realm, identity.person, name.text, time).await?;
+    state.store_display_name(realm, identity, name.text, time).await?;
     let mut view = state.build_person_view(identity)?;
     state.add_display_names(realm, [&mut view])?;
     Ok(Json(view))

@@ -52,7 +52,8 @@ impl Reader {
         let mut labels = api.views.labels.0.get(&person).unwrap_or_default();
         let cached_count = labels.change_count;
         let get_key = |index| AnnotationKey::LabelChange(person, index);
-        for (identity, text) in api.read_annotation_log::<Change>(cached_count, get_key)? {
+        for change in api.read_annotation_log::<Change>(cached_count, get_key) {
+            let (identity, text) = change?;
             let labels = Arc::make_mut(&mut labels);
             labels.change_count += 1;
             match text.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use realmlog_client::{Author, Client, DisplayName, RecordWrite};
 use realmlog_protocol::{ErrorCode, ExpectedVersion, Identity, Permission, RealmId, Role};
 use realmlog_testkit::partition_nodes;
@@ -123,6 +124,18 @@ async fn only_a_member_sets_a_valid_name_with_their_own_key() {
     let result = bob.post_query::<Author>("/v1/display-names", &request).await;
     assert_eq!(get_error_code(result), ErrorCode::InvalidSignature);
     assert_eq!(read_member_name(bob, *realm, bob.credential().identity()).await, None);
+
+    // Reads find the last change by a search, and concurrent changes compete for its index.
+    for number in 0..20 {
+        let name = Some(number.to_string());
+        assert_eq!(
+            bob.share_name(*realm, name.as_ref().unwrap()).await.unwrap().display_name,
+            name
+        );
+    }
+    try_join_all(["a", "b", "c", "d"].map(|name| bob.share_name(*realm, name))).await.unwrap();
+    let name = read_member_name(bob, *realm, bob.credential().identity()).await;
+    wait_for_name(alice, *realm, bob, name.as_deref()).await;
 
     let longest_name = "\"".repeat(256);
     bob.share_name(*realm, &longest_name).await.unwrap();
