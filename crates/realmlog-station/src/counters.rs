@@ -73,6 +73,8 @@ define_counters! {
     read_gate_syncs,
     /// Cycles run: each has at most one read barrier and one proposal of events.
     cycles,
+    /// Cycles that proposed before their admissions, because the barrier is slow.
+    overlapped_cycles,
     /// Signatures made with the station key.
     signatures_made,
     /// Revocation and key notices sent to other organizations.

@@ -1,7 +1,9 @@
 //! One cycle on the leader, from queued requests to their outcomes.
 
 mod admission;
+mod barrier;
 mod batch_order;
+mod carry_over;
 mod foreign_receipts;
 mod forwarding;
 mod intake;
@@ -11,10 +13,12 @@ mod sequencing;
 mod verification;
 pub(crate) mod wire;
 
+use std::mem::take;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub(crate) use batch_order::UndecidedEvents;
+pub(crate) use carry_over::CarryOver;
 pub(crate) use intake::register_intake;
 use realmlog_consensus::Priority;
 use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};
@@ -23,7 +27,9 @@ use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
 pub(crate) use responses::ResponsePool;
 use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, yield_now};
 
+use self::carry_over::ReadyJobs;
 use self::sequencing::Sequence;
 use crate::node::Node;
 use crate::scheduling::{Batch, CyclePermit, Job, Work, reject_jobs};
@@ -63,71 +69,166 @@ impl Cycle {
             Work::Lookup(item) => self.lookups.push(Job { item: *item, body, slot }),
         }
     }
+
+    fn take_ready_jobs(&mut self) -> ReadyJobs {
+        let (entries, lookups) = (take(&mut self.verified_entries), take(&mut self.lookups));
+        ReadyJobs { entries, lookups }
+    }
 }
 
 /// The result of a cycle's read barrier, or `None` if no event needs an admission.
 type AdmissionTime = Option<Result<Timestamp, Rejection>>;
 
-/// Gives every event of `batch` an outcome, or sends it on to another organization. With `_hold`,
+/// What remains of a cycle after its admissions.
+#[expect(clippy::large_enum_variant, reason = "it is only returned, once per cycle")]
+enum Prepared {
+    Unproposed(Option<Sequence>),
+    /// The task that orders the peers' entries. The own ones are in the [`CarryOver`].
+    Overlapped(JoinHandle<()>),
+}
+
+/// What a proposal does besides ordering its entries.
+enum Purpose {
+    /// It ends its cycle.
+    Cycle { permit: CyclePermit, batch_bytes: usize },
+    /// Its cycle's admissions wait for its station time.
+    Barrier(oneshot::Sender<Timestamp>),
+    /// Nothing: its cycle has ended.
+    CarryOver,
+}
+
+/// Gives every event of `batch` an outcome, or sends it on to another organization. With `hold`,
 /// the forwarded events, the outcomes and the commits share one socket write per peer.
 pub(crate) async fn run_cycle(
     node: Arc<Node>,
+    carry_over: Arc<CarryOver>,
     mut batch: Batch,
-    mut permit: CyclePermit,
-    _hold: TickHold,
+    permit: CyclePermit,
+    hold: TickHold,
 ) {
     node.counters.cycles.add(1);
     node.queue.shed_stale_jobs(&mut batch);
+    let ticker = node.transport.ticker();
     let (batch_bytes, is_long) = (batch.byte_count, batch.byte_count > MAX_INLINE_BYTES);
-    let Some(sequence) = prepare_cycle(&node, batch, permit.is_isolated).await else {
+    match prepare_cycle(&node, &carry_over, batch, permit.is_isolated).await {
+        Prepared::Unproposed(sequence) => {
+            if is_long {
+                ticker.flush_sessions();
+            }
+            order_sequence(node.clone(), sequence, Purpose::Cycle { permit, batch_bytes }).await
+        }
+        Prepared::Overlapped(ordering) => {
+            node.counters.overlapped_cycles.add(1);
+            let release = async move {
+                drop(hold);
+                drop((ordering.await, permit));
+            };
+            tokio::join!(release, order_unclaimed_jobs(&node, &carry_over));
+        }
+    }
+}
+
+/// Orders the carried jobs on the next tick, unless that starts a cycle.
+async fn order_unclaimed_jobs(node: &Arc<Node>, carry_over: &CarryOver) {
+    let _hold = node.transport.ticker().join_next_tick().await;
+    yield_now().await;
+    let jobs = carry_over.take_jobs();
+    if !jobs.is_empty() {
+        order_sequence(node.clone(), build_sequence(node, jobs), Purpose::CarryOver).await;
+    }
+}
+
+/// Proposes `sequence` and answers its events.
+async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose: Purpose) {
+    let Some(Sequence { proposal, byte_count, mut waiting }) = sequence else {
         return node.submit_deferred_proposals();
     };
-    if is_long {
-        node.transport.ticker().flush_sessions();
+    let mut work_bytes = byte_count;
+    if let Purpose::Cycle { permit, batch_bytes } = &mut purpose {
+        permit.shrink_to(byte_count);
+        work_bytes = byte_count.max(*batch_bytes);
     }
-    let Sequence { proposal, byte_count, mut waiting } = sequence;
-    permit.shrink_to(byte_count);
     let result = node.replicate_encoded(proposal, Priority::Normal).await;
     match &result {
-        Ok(applied) => node.queue.record_apply(batch_bytes, applied.duration),
-        Err(_) => std::mem::take(&mut waiting.undecided).release_once_decided(&node),
+        Ok(applied) => node.queue.record_apply(work_bytes, applied.duration),
+        Err(_) => take(&mut waiting.undecided).release_once_decided(&node),
     }
-    drop(permit);
+    match (purpose, &result) {
+        (Purpose::Barrier(sender), Ok(applied)) => _ = sender.send(applied.time),
+        (purpose, _) => drop(purpose),
+    }
     let job_node = node.clone();
     let answer = move || receipts::answer_events(&job_node, result, waiting);
-    node.workers.run_job(is_long, answer).await;
+    node.workers.run_job(work_bytes > MAX_INLINE_BYTES, answer).await;
 }
 
 /// Verifies `batch` during its read barrier, and then calls [`route_cycle`].
-async fn prepare_cycle(node: &Arc<Node>, batch: Batch, is_isolated: bool) -> Option<Sequence> {
+async fn prepare_cycle(
+    node: &Arc<Node>,
+    carry_over: &CarryOver,
+    batch: Batch,
+    is_isolated: bool,
+) -> Prepared {
     if is_isolated {
         let event_count = batch.requests.iter().map(|request| request.jobs.len()).sum();
         node.counters.events_isolated.add(event_count);
     }
     let workers = if is_isolated { &node.auxiliary_workers } else { &node.workers };
     let is_long = is_isolated || batch.byte_count > MAX_INLINE_BYTES;
+    let ticker = node.transport.ticker();
+    let may_overlap = !is_isolated && ticker.is_paced() && carry_over.is_barrier_slow();
+    let mut ready = if is_isolated { ReadyJobs::default() } else { carry_over.take_jobs() };
     let (needs_admission, (sender, mut receiver)) = (batch.needs_admission(), oneshot::channel());
+    let (applied_sender, applied_receiver) = oneshot::channel();
+    let applied_receiver = (may_overlap && !carry_over.claim_sample()).then_some(applied_receiver);
     // Promise P5 rests on this barrier: it begins after every event of the batch has arrived.
     let barrier = async {
-        let time = if needs_admission { Some(node.wait_for_control_realm().await) } else { None };
+        let mut time = None;
+        if needs_admission {
+            time = Some(barrier::wait_for_admission(node, carry_over, applied_receiver).await);
+        }
         let _ = sender.send(time.clone());
         time
     };
     let job_node = node.clone();
     let verification = workers.run_job(is_long, move || {
-        let cycle = verify_batch(&job_node, batch);
-        match receiver.try_recv() {
-            Ok(time) => ControlFlow::Break(route_cycle(&job_node, cycle, time)),
-            Err(_) => ControlFlow::Continue(cycle),
+        let mut cycle = verify_batch(&job_node, batch);
+        ready.append(cycle.take_ready_jobs());
+        if let Ok(time) = receiver.try_recv() {
+            ready.append(route_cycle(&job_node, cycle, time));
+            return ControlFlow::Break(build_sequence(&job_node, ready));
         }
+        let early = may_overlap.then(|| build_sequence(&job_node, take(&mut ready))).flatten();
+        let purpose = Purpose::Barrier(applied_sender);
+        let ordering = early.map(|early| {
+            let hold = job_node.transport.ticker().hold_tick();
+            tokio::spawn(async move {
+                order_sequence(job_node, Some(early), purpose).await;
+                drop(hold);
+            })
+        });
+        ControlFlow::Continue((cycle, ready, ordering))
     });
+    let job_node = node.clone();
     match tokio::join!(biased; barrier, verification) {
-        (_, ControlFlow::Break(sequence)) => sequence,
-        (time, ControlFlow::Continue(cycle)) => {
-            let node = node.clone();
-            workers.run_job(is_long, move || route_cycle(&node, cycle, time)).await
+        (_, ControlFlow::Break(sequence)) => Prepared::Unproposed(sequence),
+        (time, ControlFlow::Continue((cycle, _, Some(ordering)))) => {
+            let route = move || route_cycle(&job_node, cycle, time);
+            carry_over.add_jobs(workers.run_job(is_long, route).await);
+            Prepared::Overlapped(ordering)
+        }
+        (time, ControlFlow::Continue((cycle, mut ready, None))) => {
+            let route = move || {
+                ready.append(route_cycle(&job_node, cycle, time));
+                build_sequence(&job_node, ready)
+            };
+            Prepared::Unproposed(workers.run_job(is_long, route).await)
         }
     }
+}
+
+fn build_sequence(node: &Node, jobs: ReadyJobs) -> Option<Sequence> {
+    sequencing::build_sequence(node, jobs.entries, jobs.lookups)
 }
 
 fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
@@ -146,7 +247,7 @@ fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
 }
 
 /// Admits the verified events, forwards those of other stations, and returns those to order here.
-fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> Option<Sequence> {
+fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> ReadyJobs {
     let mut messages = Vec::new();
     let load_evidence = |time| verification::load_event_evidence(node, &cycle).map(|_| time);
     match time.map(|result| result.and_then(load_evidence)) {
@@ -161,5 +262,5 @@ fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> Optio
         None => {}
     }
     messages.into_iter().for_each(|message| forwarding::send_message(node, message));
-    sequencing::build_sequence(node, cycle.verified_entries, cycle.lookups)
+    cycle.take_ready_jobs()
 }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Batch;
 use super::work_queue::{MIN_CYCLE_BYTES, QueueState};
 use crate::node::Node;
-use crate::pipeline::run_cycle;
+use crate::pipeline::{CarryOver, run_cycle};
 
 /// Cycles that hold only urgent requests may exceed the limit on content by this many.
 const URGENT_CYCLE_COUNT: usize = 2;
@@ -136,7 +136,7 @@ pub(crate) async fn run_dispatcher(node: Arc<Node>) {
     let max_content_cycles = get_max_content_cycles(&node);
     let mut dispatcher = Dispatcher { max_content_cycles, last_start_time: Instant::now() };
     let ticker = node.transport.ticker();
-    let mut joined_tick = None;
+    let (mut joined_tick, carry_over) = (None, Arc::new(CarryOver::default()));
     loop {
         let decision = dispatcher.decide_next_step(&mut node.queue.state.lock(), ticker);
         let hold = joined_tick.take().filter(|_| matches!(decision, Decision::Start { .. }));
@@ -146,7 +146,7 @@ pub(crate) async fn run_dispatcher(node: Arc<Node>) {
                 node.queue.state.lock().running_bytes += byte_count;
                 let permit = CyclePermit { node: node.clone(), byte_count, is_isolated };
                 let hold = hold.unwrap_or_else(|| ticker.hold_tick());
-                tokio::spawn(run_cycle(node.clone(), batch, permit, hold));
+                tokio::spawn(run_cycle(node.clone(), carry_over.clone(), batch, permit, hold));
             }
             Decision::WaitUntil(start_time) => {
                 drop(timeout_at(start_time, node.queue.changed.notified()).await)

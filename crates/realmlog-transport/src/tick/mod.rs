@@ -110,6 +110,15 @@ impl Ticker {
         self.hold_tick()
     }
 
+    /// Like [`Self::join_tick`], but never joins the tick that is open now.
+    pub async fn join_next_tick(&self) -> TickHold {
+        let opened = self.0.opened.notified();
+        if self.is_paced() {
+            opened.await;
+        }
+        self.hold_tick()
+    }
+
     /// Holds the open tick without waiting for one. Between ticks, output leaves when the hold ends.
     pub fn hold_tick(&self) -> TickHold {
         self.0.hold_count.fetch_add(1, Ordering::SeqCst);

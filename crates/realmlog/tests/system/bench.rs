@@ -70,6 +70,20 @@ async fn workload_with_churn_invalid_events_and_faults_passes() {
 }
 
 #[tokio::test]
+async fn distant_siblings_overlap_their_rounds_through_churn_and_a_failover() {
+    let crash = "faults = [{ at_seconds = 1.5, duration_seconds = 0.5, kind = \"leader_crash\", target = \"organization_rank:1\", count = 1, event_count = 0 }]";
+    let workload = WORKLOAD
+        .replace("local_round_trip_ms = 0", "local_round_trip_ms = 6")
+        .replace("events_per_second = 200", "events_per_second = 900")
+        .replace("faults = []", crash);
+    let cli = Cli::new();
+    fs::write(cli.directory().join("workload.toml"), workload).unwrap();
+    let report = cli.run_json("bench run workload.toml --size small").await;
+    assert_passed(&report, &["agent_revocation", "invalid.revoked_grant.grant_revoked"]);
+    assert!(report["counters"]["station_overlapped_cycles"].as_u64() > Some(0));
+}
+
+#[tokio::test]
 async fn parts_on_a_host_list_merge_into_one_report() {
     let cli = Cli::new();
     // These ports are below the range from which other tests get theirs.
