@@ -220,20 +220,23 @@ impl Session {
             return Err(TransportError::QueueFull { queued_bytes, limit: MAX_QUEUED_BYTES });
         }
         state.encoder.push_frame(channel, kind, payload);
-        state.liveness.record_send();
         if let (FrameKind::Request(request_id), Some(sender)) = (kind, response_sender) {
             state.pending_requests.insert(request_id, sender);
         }
         let is_lazy = !delay.is_zero()
             && queued_bytes + byte_count < MAX_LAZY_BYTES
             && self.0.ticker.is_paced();
+        let deadline = is_lazy.then(|| Instant::now() + delay);
+        if !is_lazy {
+            // A lazy frame may wait for longer than the peer waits for a sign of life.
+            state.liveness.record_send();
+        }
         match state.flush_state {
             FlushState::WaitingForTick | FlushState::Flushing => return Ok(()),
-            FlushState::Lazy(_) if is_lazy => return Ok(()),
+            FlushState::Lazy(earlier) if Some(earlier) <= deadline => return Ok(()),
             FlushState::Lazy(_) | FlushState::Empty => {}
         }
-        if is_lazy {
-            let deadline = Instant::now() + delay;
+        if let Some(deadline) = deadline {
             state.flush_state = FlushState::Lazy(deadline);
             drop(state);
             self.0.ticker.schedule_lazy_session(self.clone(), deadline);

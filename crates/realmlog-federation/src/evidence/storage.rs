@@ -29,6 +29,25 @@ impl Context {
             .unwrap_or_default()
     }
 
+    /// Stores what a sibling has verified. Bundle parts, which are nearly all of it, go only to the
+    /// mirror: a follower checks no event, and loads them if it becomes the gateway.
+    pub fn store_copied_evidence(&self, objects: Vec<SharedObject>) {
+        let is_part = |object: &SharedObject| matches!(**object, EvidenceObject::Grant(_));
+        let (parts, others): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_part);
+        self.store_pushed_evidence(&others, SignaturePolicy::Trusted);
+        let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
+        let (mut parts, mut new_ids) = (HashedEvidence::hash_objects(&parts), HashSet::default());
+        // A run that names a part which is left out here is pulled with its evidence.
+        parts.retain(|part| {
+            let is_stored = |id| new_ids.contains(&id) || self.is_in_mirror(&id, mirror_epoch);
+            part.list_dependencies().all(is_stored) && new_ids.insert(part.get_id())
+        });
+        match self.write_evidence(parts.iter().map(|part| (part.get_id(), &**part))) {
+            Ok(()) => self.handle_new_evidence(&Vec::from_iter(&parts), SignaturePolicy::Trusted),
+            Err(error) => tracing::warn!(%error, "cannot store copied evidence"),
+        }
+    }
+
     /// Checks `objects`, dependencies first, and stores the valid ones. Those that are invalid or
     /// lack a dependency are staged in memory and returned. `payer` is charged only for new objects,
     /// so that a relay cannot spend a station's allowance by repeating its runs.
@@ -125,8 +144,19 @@ impl Context {
             .check_once((id, mirror_epoch), || self.load_local_evidence(id).unwrap_or(false))
     }
 
+    /// Like [`Self::ensure_mirror_evidence`], but loads nothing into the cache.
+    pub fn is_in_mirror(&self, id: &EvidenceId, mirror_epoch: u64) -> bool {
+        let copy = || self.copy_into_mirror(id).unwrap_or(false);
+        self.evidence_fetcher.stored_ids.check_once((id, mirror_epoch), copy)
+    }
+
     /// Brings `id` from either ledger into the cache and the mirror. Returns false if neither has it.
     pub fn load_local_evidence(&self, id: &EvidenceId) -> Result<bool> {
+        Ok(self.copy_into_mirror(id)?
+            && (self.evidence_cache.contains(id) || self.ledgers.mirror.load_evidence(id)?))
+    }
+
+    fn copy_into_mirror(&self, id: &EvidenceId) -> Result<bool> {
         let (mirror, governed) = (&self.ledgers.mirror, &self.ledgers.governed);
         if !mirror.has_evidence(id)? {
             if !governed.has_evidence(id)? {
@@ -137,6 +167,6 @@ impl Context {
                 self.write_evidence(objects?.iter().map(|(id, object)| (*id, object)))?;
             }
         }
-        Ok(self.evidence_cache.contains(id) || mirror.load_evidence(id)?)
+        Ok(true)
     }
 }

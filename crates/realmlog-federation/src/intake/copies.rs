@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_core::SignaturePolicy;
 use realmlog_ledger::{CopiedRun, CopyDecoder, CopyFrame};
 use realmlog_protocol::CommitHeader;
 use realmlog_transport::Link;
@@ -48,7 +47,7 @@ impl Context {
                 PushedData::Runs(_) | PushedData::CompactRuns(_) | PushedData::Heads(..) => {}
             }
         }
-        self.store_pushed_evidence(&evidence, SignaturePolicy::Trusted);
+        self.store_copied_evidence(evidence);
         for (session, payload) in payloads {
             let link = session.link();
             match CopyFrame::parse(&payload) {
@@ -78,7 +77,7 @@ impl Context {
         };
         let mirror = &self.ledgers.mirror;
         let has_evidence = |id: &_| {
-            let is_stored = self.ensure_mirror_evidence(id, mirror.get_change_cursor().epoch);
+            let is_stored = self.is_in_mirror(id, mirror.get_change_cursor().epoch);
             if let Some(station) = self.evidence_cache.find_station(id) {
                 self.observe_key_epoch(&station);
             }

@@ -3,7 +3,9 @@
 //! Every pair of members compares in turn. A fixed choice of partners would fail, because a realm's
 //! owner could surround each honest member with silent ones.
 
-use realmlog_protocol::OrganizationId;
+use std::time::Duration;
+
+use realmlog_protocol::{OrganizationId, encode};
 use realmlog_transport::Link;
 
 use crate::context::Context;
@@ -12,6 +14,8 @@ use crate::wire::{AnnouncedHead, ChangeCursor, HeadsKind, Message};
 /// Every connected peer gets its turn within this many rounds.
 const ROUNDS_PER_CYCLE: usize = 5;
 const MIN_PEERS_PER_ROUND: usize = 4;
+/// How long a paced node lets the heads wait for another frame to the same peer.
+const MAX_DELAY: Duration = Duration::from_secs(2);
 
 impl Context {
     /// Sends the peers that have waited longest the shared heads that changed since their last turn.
@@ -49,7 +53,8 @@ impl Context {
             && let Some(stream) =
                 self.outbound.state.lock().streams.get_mut(&Link::Organization(peer))
         {
-            stream.send_message(&Message::Heads { kind: HeadsKind::Comparison, heads });
+            let message = Message::Heads { kind: HeadsKind::Comparison, heads };
+            stream.send_payload_lazily(&encode(&message), MAX_DELAY);
         }
     }
 

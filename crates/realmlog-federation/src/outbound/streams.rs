@@ -23,6 +23,8 @@ const MAX_UNSENT_BYTES: usize = 24 << 20;
 /// Runs are sent in messages of about this size.
 pub(super) const MESSAGE_TARGET_BYTES: usize = 1 << 20;
 const MAX_HEADS_PER_MESSAGE: usize = 1 << 17;
+/// How long a paced node lets a cursor wait for another frame. An older cursor only lengthens a listing.
+const MAX_CURSOR_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct OutboundStream {
     session: Session,
@@ -75,8 +77,8 @@ impl OutboundStream {
         byte_count
     }
 
-    fn send_cursor(&mut self, cursor: ChangeCursor) {
-        self.send_message(&Message::Cursor(cursor));
+    fn send_cursor(&mut self, cursor: ChangeCursor, delay: Duration) {
+        self.send_payload_lazily(&encode(&Message::Cursor(cursor)), delay);
         (self.cursor, self.has_sent_since_cursor) = (Some(cursor), false);
     }
 }
@@ -150,7 +152,7 @@ impl Context {
                     self.select_unpublished_heads(&peer, &heads, state.published_cursor);
             }
             self.counters.heads_sent.add(heads.len());
-            stream.send_cursor(new_cursor);
+            stream.send_cursor(new_cursor, Duration::ZERO);
         } else {
             // To a sibling, it only marks the end of the listing.
             stream.send_message(&Message::Cursor(new_cursor));
@@ -170,7 +172,7 @@ impl Context {
                 && !stream.is_overflowed
                 && stream.cursor.is_some_and(is_behind)
             {
-                stream.send_cursor(published);
+                stream.send_cursor(published, MAX_CURSOR_DELAY);
             }
         }
     }

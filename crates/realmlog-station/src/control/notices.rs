@@ -17,7 +17,7 @@ use realmlog_protocol::{
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::errors::convert_check_error;
 use crate::machine::{Proposal, SignedCheckpoint, StationState, compute_rank};
@@ -63,6 +63,7 @@ pub(crate) struct Notices {
     proposal_lock: tokio::sync::Mutex<()>,
     budget: Arc<Budget<OrganizationId>>,
     session_opened: Notify,
+    next_review_at: Mutex<Instant>,
 }
 
 impl Default for Notices {
@@ -72,7 +73,20 @@ impl Default for Notices {
             proposal_lock: tokio::sync::Mutex::default(),
             budget: Budget::new(MAX_NOTICES_IN_PROGRESS),
             session_opened: Notify::new(),
+            next_review_at: Mutex::new(Instant::now()),
         }
+    }
+}
+
+impl Notices {
+    /// Returns when to look whether a cycle has proposed a notice that arrives `now`. The notices
+    /// of about 50 ms share one wake-up.
+    fn schedule_review(&self, now: Instant) -> Instant {
+        let mut review_time = self.next_review_at.lock();
+        if *review_time < now + MAX_PENDING_DURATION / 2 {
+            *review_time = now + MAX_PENDING_DURATION;
+        }
+        *review_time
     }
 }
 
@@ -262,7 +276,7 @@ impl Node {
         if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_idle_notice") {
             return Ok(());
         }
-        sleep(MAX_PENDING_DURATION).await;
+        sleep_until(self.notices.schedule_review(Instant::now())).await;
         let _proposal_guard = self.notices.proposal_lock.lock().await;
         loop {
             // Every other pending checkpoint has a call of its own.

@@ -3,6 +3,8 @@
 //! A value is either a zero byte followed by the literal, or a nonzero varint that the dictionary
 //! resolves to an earlier literal.
 
+use realmlog_crypto::{Hash, prefetch_value};
+
 use super::primitives::{CodecError, read_array, read_varint, write_varint};
 use crate::files::decode_integer;
 
@@ -30,6 +32,9 @@ pub trait EncodeDictionary {
     fn encode_basis_digest(&mut self, digest: &[u8; 32], output: &mut Vec<u8>) {
         self.encode_value(ValueClass::Transient, digest, output);
     }
+
+    /// Loads what encoding `values` will read into the CPU's cache, so that the misses overlap.
+    fn prefetch_values<'a>(&self, _class: ValueClass, _values: impl Iterator<Item = &'a Hash>) {}
 }
 
 /// The decoding side of a dictionary.
@@ -114,6 +119,16 @@ impl EncodeDictionary for StreamEncoder {
         }
         write_literal(value, output);
         *slot = ring.insert(*value, self.capacity.0[class as usize]) as u16;
+    }
+
+    #[inline]
+    fn prefetch_values<'a>(&self, class: ValueClass, values: impl Iterator<Item = &'a Hash>) {
+        let (ring, table) = (&self.rings[class as usize], &self.slots_by_hash[class as usize]);
+        let Some(mask) = table.len().checked_sub(1) else { return };
+        let slots = values.map(|value| usize::from(table[hash_value(&value.0) as usize & mask]));
+        for slot in slots.chain([ring.next_slot, ring.next_slot + 2, ring.next_slot + 4]) {
+            ring.values.get(slot).into_iter().for_each(prefetch_value);
+        }
     }
 }
 

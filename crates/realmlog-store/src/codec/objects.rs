@@ -127,8 +127,18 @@ pub fn encode_entry(
     dictionary: &mut impl EncodeDictionary,
     output: &mut Vec<u8>,
 ) {
-    encode_signed_event(&entry.event, context, dictionary, output);
     let Admission { checkpoint, time, batch } = &entry.admission;
+    let ids = [
+        &entry.event.circle.0,
+        &entry.event.evidence_id.0,
+        &checkpoint.organization.0,
+        &checkpoint.station_certificate.0,
+        &checkpoint.revocation_hash.0,
+    ];
+    dictionary.prefetch_values(Identifier, ids.into_iter());
+    let digests = batch.path.siblings.iter().chain([&entry.event.basis.state_digest]);
+    dictionary.prefetch_values(Transient, digests);
+    encode_signed_event(&entry.event, context, dictionary, output);
     encode_id(&checkpoint.organization.0, dictionary, output);
     dictionary.encode_evidence_id(&checkpoint.station_certificate, output);
     write_varint(checkpoint.revocation_count, output);
@@ -204,6 +214,7 @@ pub fn encode_certificate(
     dictionary: &mut impl EncodeDictionary,
     output: &mut Vec<u8>,
 ) {
+    dictionary.prefetch_values(Transient, certificate.batch.path.siblings.iter());
     dictionary.encode_evidence_id(&certificate.station_certificate, output);
     encode_batch_signature(&certificate.batch, dictionary, output);
 }

@@ -146,14 +146,13 @@ impl Ticker {
     }
 
     fn flush_lazy_sessions(&self, tick_time: Instant) {
-        self.0.lazy_sessions.lock().retain(|(session, deadline)| {
-            let is_queued = session.has_lazy_frames(*deadline);
-            let is_due = *deadline <= tick_time || !self.is_paced();
-            if is_queued && is_due {
+        let is_paced = self.is_paced();
+        let is_due = |(_, deadline): &mut (Session, Instant)| *deadline <= tick_time || !is_paced;
+        for (session, deadline) in self.0.lazy_sessions.lock().extract_if(.., is_due) {
+            if session.has_lazy_frames(deadline) {
                 session.start_flush();
             }
-            is_queued && !is_due
-        });
+        }
     }
 
     /// Counts one socket read or write on an organization link towards the node's load.
