@@ -37,6 +37,7 @@ pub use crate::connections::ClientConnection;
 use crate::connections::Connections;
 use crate::denials::DenialLog;
 pub use crate::display_names::DisplayNameSender;
+use crate::read_pool::ReadPool;
 use crate::subscriptions::Hub;
 use crate::views::ViewCache;
 
@@ -96,6 +97,7 @@ struct ApiState {
     denials: DenialLog,
     views: ViewCache,
     search_index: SearchIndex,
+    read_pool: ReadPool,
 }
 
 impl Api {
@@ -111,6 +113,7 @@ impl Api {
             denials: DenialLog::default(),
             views: ViewCache::default(),
             search_index: SearchIndex::default(),
+            read_pool: ReadPool::new(),
         });
         tokio::spawn(acceptance::record_earlier_realms_at_start(Arc::downgrade(&state)));
         tokio::spawn(display_names::deliver_display_names(Arc::downgrade(&state)));

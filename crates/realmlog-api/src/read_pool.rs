@@ -1,6 +1,6 @@
 //! Runs clients' reads on threads of a lower priority, which serve neither connections nor Raft.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Json;
@@ -24,19 +24,46 @@ const MAX_UNANSWERED_READS: usize = 32;
 /// A read that is still indexing returns what it has found after this long, and frees its thread.
 pub(crate) const INDEXING_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// Runs the handler of a request. Dropping the result cancels it.
-pub(crate) async fn run_read<T: Send + 'static>(
-    read: impl Future<Output = T> + Send + 'static,
-) -> T {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(REQUEST_THREADS).thread_name("reads").enable_all();
-        builder.on_thread_start(|| lower_thread_priority(ThreadPriority::Delivery));
-        builder.build().expect("cannot start the threads for reads")
-    });
-    let mut task = JoinSet::new();
-    task.spawn_on(read, RUNTIME.handle());
-    task.join_all().await.swap_remove(0)
+pub(crate) struct ReadPool {
+    /// Started by the first read.
+    runtime: OnceLock<Runtime>,
+    thread_permits: Arc<Semaphore>,
+    unanswered_permits: Semaphore,
+}
+
+impl ReadPool {
+    pub fn new() -> Self {
+        Self {
+            runtime: OnceLock::new(),
+            thread_permits: Arc::new(Semaphore::new(MAX_READER_THREADS)),
+            unanswered_permits: Semaphore::new(MAX_UNANSWERED_READS),
+        }
+    }
+
+    /// Runs the handler of a request. Dropping the result cancels it.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let runtime = self.runtime.get_or_init(|| {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(REQUEST_THREADS).thread_name("reads").enable_all();
+            builder.on_thread_start(|| lower_thread_priority(ThreadPriority::Delivery));
+            builder.build().expect("cannot start the threads for reads")
+        });
+        let mut task = JoinSet::new();
+        task.spawn_on(read, runtime.handle());
+        task.join_all().await.swap_remove(0)
+    }
+}
+
+impl Drop for ReadPool {
+    fn drop(&mut self) {
+        // A plain drop blocks, which panics in an async context.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl Reader {
@@ -50,14 +77,18 @@ impl Reader {
         query: EventQuery,
         read: impl Fn(&RealmSource<'_>, EventQuery) -> Result<Option<T>> + Clone + Send + 'static,
     ) -> Result<Json<T>> {
-        static PERMITS: Semaphore = Semaphore::const_new(MAX_READER_THREADS);
-        static UNANSWERED: Semaphore = Semaphore::const_new(MAX_UNANSWERED_READS);
         let wait = BodyWait::start();
         loop {
             self.check_mirroring(state, &realm).await?;
             let start = self.start_read(state, realm, query).await?;
-            let unanswered = UNANSWERED.acquire().await;
-            let permit = PERMITS.acquire().await.expect("the semaphore is never closed");
+            let unanswered = state.read_pool.unanswered_permits.acquire().await;
+            let permit = state
+                .read_pool
+                .thread_permits
+                .clone()
+                .acquire_owned()
+                .await
+                .expect("the semaphore is never closed");
             let (api, read, query) = (state.clone(), read.clone(), start.query);
             let task = tokio::task::spawn_blocking(move || {
                 let _permit = permit;

@@ -20,7 +20,7 @@ use tower_service::Service;
 
 use crate::connections::{ClientConnection, OpenRequest};
 use crate::error::ApiError;
-use crate::{Api, ApiState, pipeline, read_pool, routes};
+use crate::{Api, ApiState, pipeline, routes};
 
 const MAX_CONCURRENT_STREAMS: u32 = 65_536;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -83,7 +83,7 @@ impl Api {
             request.extensions_mut().insert(connection.clone());
             match is_client_read(&request) {
                 true => {
-                    let response = read_pool::run_read(self.router.call(request)).await?;
+                    let response = self.state.read_pool.run_read(self.router.call(request)).await?;
                     charge_response(response, connection, open_request).await
                 }
                 false => Box::pin(self.router.call(request)).await?,

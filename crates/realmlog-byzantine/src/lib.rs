@@ -11,6 +11,7 @@ mod exchange;
 mod fixture;
 mod harness;
 mod honest_traffic;
+mod lying_member;
 mod observer;
 mod outbox;
 mod peer;
@@ -23,6 +24,7 @@ pub mod workload;
 use std::time::Duration;
 
 pub use command::{Arguments, run_command};
+pub use lying_member::LyingMember;
 pub use peer::MockPeer;
 
 /// The limit of every wait. It is twice the catch-up time of promise P4, for loaded machines.

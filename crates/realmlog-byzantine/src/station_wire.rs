@@ -10,6 +10,8 @@ use crate::runs::build_body;
 pub const EVENT_CHANNEL: Channel = Channel::new(16, Priority::Normal);
 /// Carries a [`Notice`]. A call is answered once the notice is durable.
 pub const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
+/// Carries a restored station's call for the checkpoints that it signed, answered with a list.
+pub const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum EventItem {

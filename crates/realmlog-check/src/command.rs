@@ -3,28 +3,62 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
+use serde::Serialize;
 use serde_json::json;
 
 use crate::checker::{Report, check_history};
-use crate::deployment::{HostArguments, StorageSettings, list_files, start_local_federation};
+use crate::deployment::{
+    HostArguments, RunSize, StorageSettings, list_files, start_local_federation,
+};
 use crate::faults::ScheduleArguments;
 use crate::history::{Record, load_history, save_history};
 use crate::run::{LoadArguments, record_history};
+use crate::simulation::{SimulationSummary, choose_run_size};
 
 const HISTORY_FILE_NAME: &str = "history.jsonl";
+
+#[derive(Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    load: LoadArguments,
+    #[command(flatten)]
+    schedule: ScheduleArguments,
+    /// Keep history.jsonl and the nodes' logs and data in this empty directory
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
+}
+
+impl RunArguments {
+    async fn record_history(&self, size: RunSize) -> Result<Vec<Record>> {
+        let Self { load, schedule, output_directory } = self;
+        output_directory.as_deref().map(create_empty_directory).transpose()?;
+        let federation = start_local_federation(load.seed, size, output_directory.clone()).await?;
+        let settings = StorageSettings::from_seed(load.seed);
+        record_history(&federation, &settings, size, load, Some(schedule)).await
+    }
+}
+
+#[derive(Serialize)]
+struct Output<'a> {
+    #[serde(flatten)]
+    simulation: Option<SimulationSummary>,
+    #[serde(flatten)]
+    report: &'a Report,
+}
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Check the promises on a temporary federation, under load and a seeded fault schedule
-    Faults {
+    Faults(RunArguments),
+    /// Run that check in one process with virtual time and more organizations. A seed has one trace
+    #[command(mut_arg("duration", |argument| argument.default_value("10")))]
+    Simulate {
         #[command(flatten)]
-        load: LoadArguments,
-        #[command(flatten)]
-        schedule: ScheduleArguments,
-        /// Keep history.jsonl and the nodes' logs and data in this empty directory
-        #[arg(long, value_name = "DIRECTORY")]
-        output_directory: Option<PathBuf>,
+        run: RunArguments,
+        /// Three organizations have 3 or 5 nodes, and the others 1 [default: 3 to 9, by seed]
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(3..=100))]
+        organizations: Option<u16>,
     },
     /// Check a saved history again
     History {
@@ -55,17 +89,30 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// Returns the seed of a command that must run in a simulation.
+    pub fn find_simulation_seed(&self) -> Option<u64> {
+        match self {
+            Self::Simulate { run, .. } => Some(run.load.seed),
+            _ => None,
+        }
+    }
+}
+
 /// Prints the command's report, and fails if it has a violation.
 pub async fn run_command(command: Command, json: bool) -> Result<()> {
+    let mut simulation = None;
     let (records, output_directory) = match command {
-        Command::Faults { load, schedule, output_directory } => {
-            output_directory.as_deref().map(create_empty_directory).transpose()?;
-            let federation = start_local_federation(load.seed, output_directory.clone()).await?;
-            let settings = StorageSettings::from_seed(load.seed);
-            (
-                record_history(&federation, &settings, &load, Some(&schedule)).await?,
-                output_directory,
-            )
+        Command::Faults(run) => {
+            run.schedule.refuse_simulated_kinds()?;
+            (run.record_history(RunSize::REAL_PROCESSES).await?, run.output_directory)
+        }
+        Command::Simulate { run, organizations } => {
+            ensure!(realmlog_simulator::is_active(), "no simulation is active");
+            let size = choose_run_size(run.load.seed, organizations.map(usize::from));
+            let records = run.record_history(size).await?;
+            simulation = Some(SimulationSummary::collect(size, &records)?);
+            (records, run.output_directory)
         }
         Command::Clients { hosts, load, output_directory } => {
             output_directory.as_deref().map(create_empty_directory).transpose()?;
@@ -73,6 +120,7 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
                 record_history(
                     &hosts.provision_federation(None)?,
                     &StorageSettings::SEPARATE_HOSTS,
+                    RunSize::REAL_PROCESSES,
                     &load,
                     None,
                 )
@@ -98,7 +146,8 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         save_history(&directory.join(HISTORY_FILE_NAME), &records)?;
     }
     let report = check_history(&records)?;
-    println!("{}", if json { serde_json::to_string(&report)? } else { format_report(&report) });
+    let output = Output { simulation, report: &report };
+    println!("{}", if json { serde_json::to_string(&output)? } else { format_output(&output) });
     ensure!(report.violation_count == 0, "the history has {} violations", report.violation_count);
     Ok(())
 }
@@ -122,7 +171,7 @@ fn add_heals(mut records: Vec<Record>, heal_times_ms: &[u64]) -> Result<Vec<Reco
     Ok(records)
 }
 
-fn format_report(report: &Report) -> String {
+fn format_output(Output { simulation, report }: &Output) -> String {
     let faults: Vec<_> =
         report.faults.iter().map(|(kind, count)| format!("{kind} {count}")).collect();
     let mut lines = vec![
@@ -131,6 +180,11 @@ fn format_report(report: &Report) -> String {
         format!("longest catch-up  {} s", report.max_catch_up_seconds),
         format!("violations        {}", report.violation_count),
     ];
+    if let Some(simulation) = simulation {
+        lines.push(format!("organizations     {}", simulation.organization_count));
+        lines.push(format!("simulated time    {} s", simulation.simulated_seconds));
+        lines.push(format!("trace hash        {}", simulation.trace_hash));
+    }
     for (rule, violations) in &report.violations {
         lines.push(format!("{rule}: {}", violations.count));
         lines.extend(

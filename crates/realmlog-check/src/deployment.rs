@@ -1,4 +1,4 @@
-//! The three organizations of a run, on this machine or on a list of hosts.
+//! The organizations of a run, on this machine or on a list of hosts.
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -9,25 +9,50 @@ use clap::Args;
 use realmlog_testkit::{FederationOptions, ListenAddresses, LocalFederation, OrganizationSpec};
 
 use crate::history::{SECOND, Time};
+use crate::simulation::configure_network;
 
-pub const ORGANIZATION_COUNT: usize = 3;
+/// These have three or five nodes and take every kind of fault. Any further one has one node.
+pub const CORE_ORGANIZATION_COUNT: usize = 3;
 /// The limit of every wait for something that must happen: twice the promised catch-up time.
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Makes checkpoints, log truncation and snapshot transfers happen within a short run.
 const FREQUENT_CHECKPOINTS: &str =
     "checkpoint_log_bytes = 262144\ncheckpoint_interval_seconds = 2\n";
 const RETENTION: Time = 3 * SECOND;
+/// Makes a realm of a few organizations use relays.
+const EARLY_RELAYS: &str =
+    "[federation.relay]\nmin_organization_count = 5\nmin_deliveries_per_second = 20\n";
+
+/// How much a run contains.
+#[derive(Clone, Copy)]
+pub struct RunSize {
+    pub organization_count: usize,
+    /// Scales the rate of every kind of operation.
+    pub load_factor: f64,
+    /// Whether each realm starts with more bytes than one page of history holds.
+    pub has_large_history: bool,
+    pub has_lying_member: bool,
+}
+
+impl RunSize {
+    pub const REAL_PROCESSES: Self = Self {
+        organization_count: CORE_ORGANIZATION_COUNT,
+        load_factor: 1.0,
+        has_large_history: true,
+        has_lying_member: false,
+    };
+}
 
 /// The `[storage]` settings of a run.
 pub struct StorageSettings {
     pub has_frequent_checkpoints: bool,
-    /// Per organization, its `message_retention`.
-    pub retentions: [Option<Time>; ORGANIZATION_COUNT],
+    /// Per core organization, its `message_retention`.
+    pub retentions: [Option<Time>; CORE_ORGANIZATION_COUNT],
 }
 
 impl StorageSettings {
     pub const SEPARATE_HOSTS: Self =
-        Self { has_frequent_checkpoints: true, retentions: [None; ORGANIZATION_COUNT] };
+        Self { has_frequent_checkpoints: true, retentions: [None; CORE_ORGANIZATION_COUNT] };
 
     /// One pair of seeds in four keeps the default checkpoint settings. Of the others, each
     /// multiple of 5 sets a retention at one organization or at all.
@@ -35,15 +60,20 @@ impl StorageSettings {
         let has_frequent_checkpoints = seed / 2 % 4 != 3;
         let selection = (seed / 5 % 7) as usize;
         let retentions = std::array::from_fn(|index| {
-            let is_selected = selection == index || selection >= ORGANIZATION_COUNT;
+            let is_selected = selection == index || selection >= CORE_ORGANIZATION_COUNT;
             (has_frequent_checkpoints && seed.is_multiple_of(5) && is_selected).then_some(RETENTION)
         });
         Self { has_frequent_checkpoints, retentions }
     }
 
+    pub fn get_retention(&self, organization: usize) -> Option<Time> {
+        self.retentions.get(organization).copied().flatten()
+    }
+
     fn format_table(&self, organization: usize) -> String {
         let checkpoints = if self.has_frequent_checkpoints { FREQUENT_CHECKPOINTS } else { "" };
-        let retention = self.retentions[organization]
+        let retention = self
+            .get_retention(organization)
             .map(|duration| format!("message_retention = \"{}s\"\n", duration / SECOND));
         format!("[storage]\n{checkpoints}{}", retention.unwrap_or_default())
     }
@@ -64,15 +94,19 @@ pub struct HostArguments {
 }
 
 fn list_specs(
+    organization_count: usize,
     five_node_organization: Option<usize>,
     settings: &StorageSettings,
 ) -> Vec<OrganizationSpec> {
-    let mut specs = OrganizationSpec::list_uniform(ORGANIZATION_COUNT, 3);
+    let mut specs = OrganizationSpec::list_uniform(organization_count, 3);
+    specs[CORE_ORGANIZATION_COUNT..].iter_mut().for_each(|spec| spec.nodes.truncate(1));
     if let Some(index) = five_node_organization {
         specs[index].nodes.resize(5, Default::default());
     }
     for (index, spec) in specs.iter_mut().enumerate() {
-        spec.nodes.iter_mut().for_each(|node| node.extra_config = settings.format_table(index));
+        spec.nodes
+            .iter_mut()
+            .for_each(|node| node.extra_config = settings.format_table(index) + EARLY_RELAYS);
     }
     specs
 }
@@ -85,13 +119,21 @@ fn create_options(directory: Option<PathBuf>, key_seed: Option<u64>) -> Result<F
 /// Starts all nodes here. An odd `seed` gives one station five nodes.
 pub async fn start_local_federation(
     seed: u64,
+    size: RunSize,
     directory: Option<PathBuf>,
 ) -> Result<LocalFederation> {
     let five_node_organization =
-        (seed % 2 == 1).then_some((seed % ORGANIZATION_COUNT as u64) as usize);
-    let specs = list_specs(five_node_organization, &StorageSettings::from_seed(seed));
+        (seed % 2 == 1).then_some((seed % CORE_ORGANIZATION_COUNT as u64) as usize);
+    let specs = list_specs(
+        size.organization_count,
+        five_node_organization,
+        &StorageSettings::from_seed(seed),
+    );
     let federation = LocalFederation::provision(create_options(directory, None)?, specs)?;
-    federation.start_organizations(0..ORGANIZATION_COUNT).await?;
+    if realmlog_simulator::is_active() {
+        configure_network(&federation);
+    }
+    federation.start_organizations(0..size.organization_count).await?;
     Ok(federation)
 }
 
@@ -104,8 +146,11 @@ impl HostArguments {
         let (host_count, (local_index, directory)) = (self.hosts.len(), local_node.unzip());
         ensure!([9, 11].contains(&host_count), "--hosts has {host_count} items, expected 9 or 11");
         ensure!(local_index < Some(host_count), "--node-index must be below {host_count}");
-        let mut specs =
-            list_specs((host_count == 11).then_some(0), &StorageSettings::SEPARATE_HOSTS);
+        let mut specs = list_specs(
+            CORE_ORGANIZATION_COUNT,
+            (host_count == 11).then_some(0),
+            &StorageSettings::SEPARATE_HOSTS,
+        );
         for (index, node) in specs.iter_mut().flat_map(|spec| &mut spec.nodes).enumerate() {
             let (host, port) = (self.hosts[index].as_str(), self.base_port + 2 * index as u16);
             let peer =

@@ -1,6 +1,6 @@
 //! The fault check: recorded clients, a seeded fault schedule and a history checker.
 //!
-//! `clients` and `faults` drive real node processes and write a [`history`]. [`checker`] judges
+//! `clients` and `faults` drive real or simulated node processes and write a [`history`]. [`checker`] judges
 //! that history alone, by the rules in `docs/guarantees.md`.
 
 pub mod checker;
@@ -10,5 +10,6 @@ mod deployment;
 mod faults;
 pub mod history;
 mod run;
+mod simulation;
 
 pub use command::{Command, run_command};

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use realmlog_testkit::LocalFederation;
 
 use crate::clients::{RecordedApi, Workload};
-use crate::deployment::StorageSettings;
+use crate::deployment::{RunSize, StorageSettings};
 use crate::faults::{Schedule, ScheduleArguments};
 use crate::history::Record;
 
@@ -21,7 +21,7 @@ pub struct LoadArguments {
     /// How long new faults start. Recovery and the final reads follow
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     duration: u32,
-    /// New write requests per second, with 4 events on average
+    /// New write requests per second, with 4 events on average. A simulation scales it down
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     write_rate: u32,
 }
@@ -31,6 +31,7 @@ pub struct LoadArguments {
 pub async fn record_history(
     federation: &LocalFederation,
     settings: &StorageSettings,
+    size: RunSize,
     load: &LoadArguments,
     arguments: Option<&ScheduleArguments>,
 ) -> Result<Vec<Record>> {
@@ -41,7 +42,7 @@ pub async fn record_history(
                 .add_record(Record::Retention { organization: organization.id(), duration });
         }
     }
-    let workload = Arc::new(Workload::create(api.clone()).await?);
+    let workload = Arc::new(Workload::create(api.clone(), federation, size).await?);
     workload.wait_for_members().await?;
     api.recorder.print_progress(&format!("the load starts on {} nodes", api.nodes.len()));
     let schedule = Schedule::new(federation, &workload);

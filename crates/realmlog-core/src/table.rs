@@ -3,8 +3,9 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
-pub(crate) use hashbrown::HashMap as Table;
 use realmlog_crypto::{prefetch_bytes, prefetch_value};
+
+pub(crate) type Table<K, V> = hashbrown::HashMap<K, V, foldhash::fast::RandomState>;
 
 /// Loads the item that probably has `key` into the CPU's cache, without waiting for it.
 #[inline]

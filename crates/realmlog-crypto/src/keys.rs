@@ -5,6 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::constants::EIGHT_TORSION;
+use rand::TryRng;
+use rand::rngs::SysRng;
 
 use crate::byte_array::define_byte_array;
 use crate::verify::{KeyPoint, decompress_keys, is_less_than};
@@ -59,7 +61,7 @@ impl SigningKey {
     /// Generates a key from the system's secure random number generator.
     pub fn generate() -> Self {
         let mut seed = [0; 32];
-        aws_lc_rs::rand::fill(&mut seed).expect("the system random number generator works");
+        SysRng.try_fill_bytes(&mut seed).expect("the system random number generator works");
         Self::from_seed(seed)
     }
 

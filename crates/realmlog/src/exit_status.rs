@@ -1,7 +1,6 @@
 //! Reports a failed command, with the stable exit statuses that `docs/cli.md` lists.
 
 use std::io;
-use std::process::ExitCode;
 
 use realmlog_client::{ClientError, Problem};
 use realmlog_protocol::Rejection;
@@ -21,11 +20,11 @@ enum ExitStatus {
 }
 
 /// Prints `error` on standard error and returns its exit status.
-pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
+pub fn report_error(error: &anyhow::Error, json: bool) -> u8 {
     // A reader such as `head` has closed standard output.
     let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if error.chain().count() == 1 && error.downcast_ref().is_some_and(is_broken_pipe) {
-        return ExitCode::from(ExitStatus::Failure as u8);
+        return ExitStatus::Failure as u8;
     }
     if json {
         eprintln!("{}", escape_json(&describe_error(error).to_string()));
@@ -37,7 +36,7 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> ExitCode {
         Some(ClientError::InvalidResponse(_)) => ExitStatus::Failure,
         _ => find_rejection(error).map_or(ExitStatus::Failure, classify_rejection),
     };
-    ExitCode::from(status as u8)
+    status as u8
 }
 
 /// Returns `{"error": {"code", "message"}}`. The code is null for a local failure that has none.

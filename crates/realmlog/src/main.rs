@@ -15,6 +15,7 @@ mod setup;
 mod station;
 mod user;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -76,11 +77,25 @@ enum Command {
     Audit(Box<audit::Command>),
 }
 
+impl Command {
+    fn find_simulation_seed(&self) -> Option<u64> {
+        match self {
+            Self::Check(check::Command::Faults(command)) => command.find_simulation_seed(),
+            _ => None,
+        }
+    }
+}
+
 fn main() -> ExitCode {
     user::completions::answer_shell_request(Cli::command);
-    let cli = match Cli::try_parse() {
+    ExitCode::from(run_program(std::env::args_os().collect()))
+}
+
+/// Runs a real or a simulated process, and returns its exit status.
+fn run_program(arguments: Vec<OsString>) -> u8 {
+    let cli = match Cli::try_parse_from(&arguments) {
         Ok(cli) => cli,
-        Err(error) if error.use_stderr() && std::env::args_os().any(|text| text == "--json") => {
+        Err(error) if error.use_stderr() && arguments.iter().any(|text| text == "--json") => {
             let rejection = realmlog_protocol::reject!(
                 InvalidRequest,
                 "{}",
@@ -91,10 +106,14 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let json = cli.json;
-    match run_command(cli) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => exit_status::report_error(&error, json),
-    }
+    let result = match cli.command.find_simulation_seed() {
+        Some(seed) if !realmlog_simulator::is_active() => {
+            realmlog_server::process::raise_open_file_limit();
+            realmlog_simulator::run_simulation(seed, run_program, arguments)
+        }
+        _ => run_command(cli).map(|()| 0),
+    };
+    result.unwrap_or_else(|error| exit_status::report_error(&error, json))
 }
 
 fn format_long_version() -> &'static str {

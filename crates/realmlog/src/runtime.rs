@@ -1,8 +1,11 @@
 //! Runs a command's future, and ends it cleanly on SIGINT or SIGTERM.
 
 use anyhow::{Result, bail};
+use futures::FutureExt;
+use futures::future::Either;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 /// Runs `command` on a single-threaded runtime. See [`run_on_runtime`].
 pub fn run_until_interrupted(command: impl Future<Output = Result<()>>) -> Result<()> {
@@ -26,12 +29,20 @@ pub fn run_on_runtime(
 
 /// Installs the handlers now and returns a future of the first SIGINT or SIGTERM.
 pub fn listen_for_termination() -> Result<impl Future<Output = ()>> {
+    if realmlog_simulator::is_active() {
+        let (sender, receiver) = oneshot::channel();
+        std::thread::Builder::new().spawn(move || {
+            realmlog_simulator::wait_for_sigterm();
+            sender.send(())
+        })?;
+        return Ok(Either::Left(receiver.map(drop)));
+    }
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
+    Ok(Either::Right(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
-    })
+    }))
 }

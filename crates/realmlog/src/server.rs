@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::pin::pin;
 use std::process::Command;
+use std::sync::Once;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -51,8 +52,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "the parent process has ended"
     );
     let config = arguments.config.load()?;
-    install_logger(config.log);
-    abort_on_panic();
+    // The nodes of a simulation share these hooks.
+    static HOOKS: Once = Once::new();
+    HOOKS.call_once(|| {
+        install_logger(config.log);
+        abort_on_panic();
+    });
     realmlog_server::process::raise_open_file_limit();
     let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
     let runtime = build_runtime(&config)?;

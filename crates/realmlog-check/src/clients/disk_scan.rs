@@ -29,7 +29,7 @@ impl Workload {
         let started_at = self.api.recorder.get_time();
         let max_due_time = started_at.saturating_sub(MIN_AWAITED_AGE);
         for (organization, node) in self.api.list_nodes() {
-            let retention = settings.retentions[organization];
+            let retention = settings.get_retention(organization);
             let deadline = started_at + retention.unwrap_or_default() + MAX_ERASURE_TIME;
             while self.api.nodes[node].spec().is_local {
                 let time = self.api.recorder.get_time();

@@ -12,7 +12,7 @@ use realmlog_protocol::{CircleScope, GrantKind, Permission, Scope, Selection};
 
 use super::Workload;
 use super::population::Signer;
-use crate::deployment::ORGANIZATION_COUNT;
+use crate::deployment::CORE_ORGANIZATION_COUNT;
 use crate::history::NodeIndex;
 
 /// Beyond this many, the oldest revoked signer stops sending requests.
@@ -157,7 +157,7 @@ impl Workload {
             let station_count =
                 self.api.deliver_revocation(node, administrator, grant, revocation_count).await?;
             ensure!(
-                station_count >= ORGANIZATION_COUNT - 1,
+                station_count >= CORE_ORGANIZATION_COUNT - 1,
                 "only {station_count} other stations stored the revocation of grant {grant}"
             );
             Ok(())

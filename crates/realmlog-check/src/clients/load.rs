@@ -44,7 +44,7 @@ impl Workload {
             (Operation::ListRecords, 6.0),
             (Operation::Subscribe, 1.5),
         ];
-        let total_rate: f64 = rates.iter().map(|(_, rate)| rate).sum();
+        let total_rate = rates.iter().map(|(_, rate)| rate).sum::<f64>() * self.size.load_factor;
         let (mut rng, mut tasks) = (StdRng::seed_from_u64(!seed), JoinSet::new());
         let (started_at, mut offset) = (Instant::now(), Duration::ZERO);
         loop {

@@ -11,65 +11,86 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use realmlog_byzantine::LyingMember;
 use realmlog_client::Credential;
 use realmlog_protocol::{
     Action, Basis, CircleDescriptor, CircleId, CircleSecret, Genesis, RealmId, RecordKey, Role,
     Scope, encode,
 };
-use realmlog_testkit::retry_until_ok;
+use realmlog_testkit::{LocalFederation, retry_until_ok};
 use tokio::sync::RwLock;
 
 use super::messages::MessageTable;
 use super::{EventDraft, RecordedApi};
-use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
+use crate::deployment::{CORE_ORGANIZATION_COUNT, LIVENESS_TIMEOUT, RunSize};
 use crate::history::{NodeIndex, Record};
 
 pub(super) const CIRCLE_SECRET: CircleSecret = CircleSecret([7; 32]);
 const INITIAL_TEMPORARY_PERSON_COUNT: usize = 6;
-/// Each realm starts with more commits and more bytes than one page of history holds.
+/// With large posts, more commits and more bytes than one page of history holds.
 const INITIAL_POST_COUNT: usize = 36;
 const INITIAL_POST_BYTES: usize = 32 << 10;
 
 /// A realm's shape. Organizations are given by index.
+#[derive(Clone)]
 pub struct RealmPlan {
     pub station: usize,
     /// The share of the traffic.
     weight: u32,
     /// The organizations whose permanent person is a member. The first has the owner, and the first
     /// two are in every circle, so each body survives the loss of one whole organization.
-    pub members: &'static [usize],
+    pub members: Vec<usize>,
     /// Per circle, the organizations whose temporary persons are added and removed.
     pub(super) temporary_members: [&'static [usize]; 3],
 }
 
+/// Every organization is a member of this many realms, which come first.
+const SHARED_REALM_COUNT: usize = 2;
+
 /// A hot realm, one with an owner outside its station, one that organization 1 never joins, one
 /// that organization 2 joins and leaves, and a nearly idle one.
-static REALM_PLANS: [RealmPlan; 5] = [
-    RealmPlan {
-        station: 0,
-        weight: 240,
-        members: &[0, 1, 2],
-        temporary_members: [&[0, 1, 2], &[0, 1, 2], &[0, 1]],
-    },
-    RealmPlan {
-        station: 1,
-        weight: 80,
-        members: &[2, 1, 0],
-        temporary_members: [&[0, 1, 2], &[1, 2], &[2]],
-    },
-    RealmPlan {
-        station: 2,
-        weight: 50,
-        members: &[2, 0],
-        temporary_members: [&[0, 2], &[0, 2], &[2]],
-    },
-    RealmPlan { station: 0, weight: 30, members: &[1, 0], temporary_members: [&[2], &[2], &[]] },
-    RealmPlan { station: 1, weight: 1, members: &[1, 0, 2], temporary_members: [&[], &[], &[]] },
-];
+fn list_realm_plans(organization_count: usize) -> [RealmPlan; 5] {
+    let mut plans = [
+        RealmPlan {
+            station: 0,
+            weight: 240,
+            members: vec![0, 1, 2],
+            temporary_members: [&[0, 1, 2], &[0, 1, 2], &[0, 1]],
+        },
+        RealmPlan {
+            station: 1,
+            weight: 80,
+            members: vec![2, 1, 0],
+            temporary_members: [&[0, 1, 2], &[1, 2], &[2]],
+        },
+        RealmPlan {
+            station: 2,
+            weight: 50,
+            members: vec![2, 0],
+            temporary_members: [&[0, 2], &[0, 2], &[2]],
+        },
+        RealmPlan {
+            station: 0,
+            weight: 30,
+            members: vec![1, 0],
+            temporary_members: [&[2], &[2], &[]],
+        },
+        RealmPlan {
+            station: 1,
+            weight: 1,
+            members: vec![1, 0, 2],
+            temporary_members: [&[], &[], &[]],
+        },
+    ];
+    for plan in &mut plans[..SHARED_REALM_COUNT] {
+        plan.members.extend(CORE_ORGANIZATION_COUNT..organization_count);
+    }
+    plans
+}
 
 pub struct Realm {
     pub id: RealmId,
-    pub plan: &'static RealmPlan,
+    pub plan: RealmPlan,
     /// The root circle, its child and its grandchild.
     pub circles: Vec<CircleId>,
     pub owner: Credential,
@@ -85,7 +106,9 @@ pub(super) struct Signer {
 /// What the clients of a run share.
 pub struct Workload {
     pub api: Arc<RecordedApi>,
-    /// Every organization has a permanent member in the first realm.
+    pub size: RunSize,
+    /// A mock organization in the realms that all organizations share.
+    pub lying_member: Option<Arc<LyingMember>>,
     pub realms: Vec<Realm>,
     /// Per organization, a person who is never revoked or removed.
     pub permanent_persons: Vec<Credential>,
@@ -105,9 +128,15 @@ pub struct Workload {
 
 impl Workload {
     /// Enrols the persons and creates the realms.
-    pub async fn create(api: Arc<RecordedApi>) -> Result<Self> {
+    pub async fn create(
+        api: Arc<RecordedApi>,
+        federation: &LocalFederation,
+        size: RunSize,
+    ) -> Result<Self> {
         let mut workload = Self {
             api: api.clone(),
+            size,
+            lying_member: None,
             realms: Vec::new(),
             permanent_persons: Vec::new(),
             load_gate: RwLock::default(),
@@ -125,17 +154,33 @@ impl Workload {
             workload.permanent_persons.push(person);
             workload.administrators.push(administrator);
         }
-        let issuers = workload.administrators.iter().cycle().take(INITIAL_TEMPORARY_PERSON_COUNT);
+        let issuers = workload.administrators[..CORE_ORGANIZATION_COUNT]
+            .iter()
+            .cycle()
+            .take(INITIAL_TEMPORARY_PERSON_COUNT);
         let persons = try_join_all(issuers.map(|issuer| workload.require_grant(issuer))).await?;
-        let realms = REALM_PLANS.iter().map(|plan| workload.create_realm(plan, &persons));
+        let realms = list_realm_plans(size.organization_count)
+            .map(|plan| workload.create_realm(plan, &persons));
         workload.realms = try_join_all(realms).await?;
         persons.into_iter().for_each(|person| workload.add_signer(person));
+        if size.has_lying_member {
+            workload.lying_member = Some(Arc::new(workload.add_lying_member(federation).await?));
+        }
         Ok(workload)
+    }
+
+    async fn add_lying_member(&self, federation: &LocalFederation) -> Result<LyingMember> {
+        let member = LyingMember::start(federation).await?;
+        for realm in &self.realms[..SHARED_REALM_COUNT] {
+            let action = Action::MemberAdd { member: member.get_identity(), role: Role::Reader };
+            self.require_commit(&realm.owner, self.draft_event(realm, 0, action)).await?;
+        }
+        Ok(member)
     }
 
     async fn create_realm(
         &self,
-        plan: &'static RealmPlan,
+        plan: RealmPlan,
         temporary_persons: &[Credential],
     ) -> Result<Realm> {
         let owner = self.permanent_persons[plan.members[0]].clone();
@@ -145,8 +190,12 @@ impl Workload {
         let action = Action::RealmCreate(Box::new(genesis));
         let draft = EventDraft::new(RealmId::ZERO, CircleId::ZERO, Basis::ZERO, action);
         let root_circle = self.create_circle(&owner, draft).await?;
-        let mut realm =
-            Realm { id: RealmId(root_circle.0), plan, circles: vec![root_circle], owner };
+        let mut realm = Realm {
+            id: RealmId(root_circle.0),
+            plan: plan.clone(),
+            circles: vec![root_circle],
+            owner,
+        };
         for (depth, organizations) in plan.temporary_members.iter().enumerate() {
             if depth > 0 {
                 let draft = self.draft_event(&realm, depth - 1, Action::CircleCreate);
@@ -165,8 +214,9 @@ impl Workload {
                 });
             try_join_all(additions).await?;
         }
+        let padding_length = if self.size.has_large_history { INITIAL_POST_BYTES } else { 0 };
         for depth in (0..realm.circles.len()).cycle().take(INITIAL_POST_COUNT) {
-            let draft = self.draft_post(&realm, depth, INITIAL_POST_BYTES);
+            let draft = self.draft_post(&realm, depth, padding_length);
             self.require_commit(&realm.owner, draft).await?;
         }
         let organizations =
@@ -212,7 +262,8 @@ impl Workload {
     /// Chooses any signer, whether or not it has the authority for what it will try.
     pub(super) fn choose_signer(&self, rng: &mut StdRng) -> Credential {
         if rng.random_bool(0.4) {
-            return self.permanent_persons[rng.random_range(0..ORGANIZATION_COUNT)].clone();
+            return self.permanent_persons[rng.random_range(0..self.permanent_persons.len())]
+                .clone();
         }
         let signers = self.signers.lock();
         signers[rng.random_range(0..signers.len())].credential.clone()

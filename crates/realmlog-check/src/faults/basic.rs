@@ -8,7 +8,6 @@ use rand::rngs::StdRng;
 use realmlog_testkit::{LinkRule, Node, partition_nodes, partition_nodes_one_way};
 
 use super::{FaultInjector, FaultKind, Target, format_nodes, select_within_minority};
-use crate::deployment::ORGANIZATION_COUNT;
 use crate::history::Record;
 
 const CLOCK_OFFSETS_MS: [i64; 6] = [-1_800_000, -20_000, -700, 3_000, 60_000, 1_800_000];
@@ -53,10 +52,11 @@ impl FaultInjector<'_> {
     ) -> Result<String> {
         use FaultKind::*;
         let (minority, majority) =
-            target.nodes.split_at(rng.random_range(1..=target.get_minority_size()));
+            target.nodes.split_at(rng.random_range(1..=target.get_minority_size().max(1)));
         let foreign_nodes = self.list_foreign_nodes(target);
-        let peer_index = (target.organization_index + rng.random_range(1..ORGANIZATION_COUNT))
-            % ORGANIZATION_COUNT;
+        let organization_count = self.api.organizations.len();
+        let peer_index = (target.organization_index + rng.random_range(1..organization_count))
+            % organization_count;
         let mut sides = match (kind, rng.random()) {
             (PartialPartition, _) => [minority.to_vec(), majority[1..].to_vec()],
             (NodePartition | OneWayNodePartition, true) => [minority.to_vec(), majority.to_vec()],

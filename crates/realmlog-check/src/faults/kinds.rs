@@ -25,6 +25,10 @@ pub enum FaultKind {
     TruncatedDisk,
     CorruptDisk,
     InterruptedRecovery,
+    PacketLoss,
+    ConnectionReset,
+    SlowProcess,
+    LyingPeer,
     StationKeyRotation,
     RootKeyRotation,
     RealmTransfer,
@@ -53,6 +57,22 @@ impl FaultKind {
     /// Returns whether the fault has steps that must succeed, so that it can only open an episode.
     pub fn needs_healthy_federation(self) -> bool {
         self as u8 >= Self::StationRestore as u8
+    }
+
+    pub fn needs_simulation(self) -> bool {
+        (Self::PacketLoss as u8..=Self::LyingPeer as u8).contains(&(self as u8))
+    }
+
+    /// Returns whether the promises tolerate it in a station of one node.
+    pub fn applies_to_single_node(self) -> bool {
+        use FaultKind::*;
+        self.needs_simulation()
+            || matches!(
+                self,
+                Kill | Pause | Restart | PowerLoss | LinkDelay | SlowDisk | FullDisk | FailedSync
+            )
+            || matches!(self, OrganizationPartition | OneWayOrganizationPartition)
+            || matches!(self, StationKeyRotation | RootKeyRotation | PartitionedRevocation)
     }
 
     /// Returns whether an operator performs it, while later faults are applied.

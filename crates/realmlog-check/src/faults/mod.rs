@@ -7,8 +7,10 @@ mod node_logs;
 mod procedures;
 mod scenarios;
 mod schedule;
+mod simulated;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -18,11 +20,13 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use realmlog_testkit::{Faults, LocalFederation, Node, Organization};
+use tokio::task::JoinSet;
 
 use self::disks::Damage;
 use self::kinds::FaultKind;
 pub use self::schedule::{Schedule, ScheduleArguments};
 use crate::clients::{RecordedApi, Workload};
+use crate::deployment::CORE_ORGANIZATION_COUNT;
 
 /// The station that a fault applies to.
 struct Target {
@@ -61,6 +65,7 @@ pub struct FaultInjector<'a> {
     /// The stations that shrink or recover in this episode, and so tolerate no damaged disk and no
     /// wrong clock.
     fragile_organizations: BTreeSet<usize>,
+    lie_tasks: JoinSet<Infallible>,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -77,6 +82,7 @@ impl<'a> FaultInjector<'a> {
             reserved_nodes: BTreeSet::new(),
             protected_nodes: BTreeSet::new(),
             fragile_organizations: BTreeSet::new(),
+            lie_tasks: JoinSet::new(),
         }
     }
 
@@ -112,6 +118,8 @@ impl<'a> FaultInjector<'a> {
             LinkDelay => basic::delay_links(target, rng).await,
             SlowDisk | FullDisk | FailedSync => self.degrade_disks(kind, target, rng).await,
             InterruptedRecovery => self.remove_faults().await.map(|()| "all faults removed".into()),
+            PacketLoss | ConnectionReset | SlowProcess => Ok(self.degrade_hosts(kind, target, rng)),
+            LyingPeer => self.start_lies(rng),
             StationPowerLoss => self.cut_station_power(target).await,
             IsolatedRestart => self.restart_in_isolation(target, rng).await,
             MajorityRestart => self.restart_bare_majority(target).await,
@@ -130,7 +138,13 @@ impl<'a> FaultInjector<'a> {
     }
 
     async fn choose_target(&self, kind: FaultKind, rng: &mut StdRng) -> Target {
-        let organization_index = [0, 0, 1, 2][rng.random_range(0..4)];
+        let single_nodes = CORE_ORGANIZATION_COUNT..self.api.organizations.len();
+        let organization_index =
+            if !single_nodes.is_empty() && kind.applies_to_single_node() && rng.random_bool(0.25) {
+                rng.random_range(single_nodes)
+            } else {
+                [0, 0, 1, 2][rng.random_range(0..4)]
+            };
         let organization = self.federation.organization(organization_index);
         let mut nodes = organization.nodes().to_vec();
         nodes.shuffle(rng);
@@ -145,6 +159,7 @@ impl<'a> FaultInjector<'a> {
 
     /// Clears every injected fault, and resumes or starts every node.
     async fn remove_faults(&mut self) -> Result<()> {
+        self.remove_simulated_faults().await;
         let clear_faults = async |node: &Arc<Node>| {
             node.update_faults(|faults| *faults = Faults::default()).await?;
             if node.is_running() && node.is_paused() { node.resume().await } else { Ok(()) }

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::{FaultInjector, FaultKind, Target, format_nodes, select_within_minority};
 use crate::clients::Realm;
-use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
+use crate::deployment::{CORE_ORGANIZATION_COUNT, LIVENESS_TIMEOUT};
 use crate::history::{Record, Time};
 
 /// Several election timeouts.
@@ -245,6 +245,6 @@ impl FaultInjector<'_> {
         let index =
             self.api.organizations.iter().position(|organization| organization.id() == station);
         let index = index.with_context(|| format!("station {station} is not in the federation"))?;
-        Ok((index, (index + 1) % ORGANIZATION_COUNT))
+        Ok((index, (index + 1) % CORE_ORGANIZATION_COUNT))
     }
 }

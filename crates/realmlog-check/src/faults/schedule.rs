@@ -3,18 +3,19 @@
 //! A run is a series of episodes. Each applies a few overlapping faults and operator procedures,
 //! removes the faults, and waits until the procedures have ended and the federation has recovered.
 //! The seed fixes each episode's kinds, targets and delays; which node leads, and how many episodes
-//! fit, depend on timing.
+//! fit, depend on timing, which only a simulation fixes too.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use futures::channel::mpsc;
 use futures::{StreamExt, TryStreamExt};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use realmlog_simulator::is_active;
 use realmlog_testkit::LocalFederation;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -37,6 +38,15 @@ pub struct ScheduleArguments {
     /// Keep each episode's faults for this long [default: up to 3 s]
     #[arg(long, value_name = "SECONDS")]
     hold: Option<u32>,
+}
+
+impl ScheduleArguments {
+    pub fn refuse_simulated_kinds(&self) -> Result<()> {
+        match self.kinds.iter().find(|kind| kind.needs_simulation()) {
+            Some(kind) => bail!("--kinds {} needs `realmlog check simulate`", kind.get_name()),
+            None => Ok(()),
+        }
+    }
 }
 
 pub struct Schedule<'a> {
@@ -153,8 +163,11 @@ impl<'a> Schedule<'a> {
 }
 
 fn choose_kinds(arguments: &ScheduleArguments, rng: &mut StdRng) -> Vec<FaultKind> {
-    let enabled =
-        if arguments.kinds.is_empty() { FaultKind::value_variants() } else { &arguments.kinds };
+    let mut enabled = arguments.kinds.clone();
+    if enabled.is_empty() {
+        let is_available = |kind: &&FaultKind| !kind.needs_simulation() || is_active();
+        enabled.extend(FaultKind::value_variants().iter().filter(is_available));
+    }
     let (opening, overlapping): (Vec<FaultKind>, Vec<_>) =
         enabled.iter().partition(|kind| kind.needs_healthy_federation());
     // A uniform draw rarely gives two procedures on one realm, so some episodes favour procedures.

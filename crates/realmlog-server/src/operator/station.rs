@@ -8,7 +8,7 @@ use anyhow::Context;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use realmlog_protocol::{
@@ -32,7 +32,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/status", get(async |State(node): NodeState| Json(node.station.get_status())))
         .route("/identity", get(get_identity))
-        .route("/key", post(install_key))
+        .route("/key", post(install_key).layer(Extension(Arc::new(Mutex::new(())))))
         .route("/key-check", post(check_key))
         .route("/resume", post(submit_resume))
         .route("/proofs/{realm}", get(get_proof))
@@ -56,11 +56,14 @@ async fn check_key(State(node): NodeState, Json(secret): Json<StationSecret>) ->
     Ok(Json(node.station.check_new_keys(&secret.to_station_keys())?))
 }
 
-async fn install_key(State(node): NodeState, Json(secret): Json<StationSecret>) -> RouteResult<()> {
-    // Keeps the key file equal to the key in memory when two installations overlap.
-    static INSTALLATION: Mutex<()> = Mutex::new(());
+/// `lock` keeps the key file equal to the key in memory when two installations overlap.
+async fn install_key(
+    State(node): NodeState,
+    Extension(lock): Extension<Arc<Mutex<()>>>,
+    Json(secret): Json<StationSecret>,
+) -> RouteResult<()> {
     let install = move || {
-        let (_guard, keys) = (INSTALLATION.lock(), secret.to_station_keys());
+        let (_guard, keys) = (lock.lock(), secret.to_station_keys());
         if let Err(rejection) = node.station.check_new_keys(&keys) {
             return Ok(Err(rejection));
         }

@@ -21,6 +21,7 @@ mod read_gate;
 mod restore;
 mod revocation;
 mod setup;
+mod simulation;
 mod stalled_clients;
 mod support;
 mod transfer;

@@ -70,8 +70,10 @@ impl<'a> Schedule<'a> {
         Ok(match kind {
             FaultKind::RealmTransfer => {
                 let realm = &self.workload.realms[rng.random_range(0..self.workload.realms.len())];
-                let offsets =
-                    (0..rng.random_range(1..=3)).map(|_| rng.random_range(0..2)).collect();
+                let candidate_count = realm.plan.members.len().max(3) - 1;
+                let offsets = (0..rng.random_range(1..=3))
+                    .map(|_| rng.random_range(0..candidate_count))
+                    .collect();
                 Some(Procedure::Transfer { realm, offsets })
             }
             FaultKind::StationRestore => {

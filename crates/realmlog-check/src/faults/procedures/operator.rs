@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::transfer::Tenure;
 use crate::clients::Workload;
-use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
+use crate::deployment::LIVENESS_TIMEOUT;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -25,7 +25,7 @@ pub struct Operator<'a> {
     pub(super) directory: PathBuf,
     /// Per organization, the number of root rotations. A procedure that changes keys or nodes holds
     /// the lock throughout, because the documentation asks for one such change at a time.
-    pub(super) root_generations: [Arc<Mutex<usize>>; ORGANIZATION_COUNT],
+    pub(super) root_generations: Vec<Arc<Mutex<usize>>>,
     /// A transfer holds its realm's lock throughout.
     pub(super) tenures: HashMap<RealmId, Mutex<Tenure>>,
     /// When the last fault was removed, unless faults are applied now.
@@ -41,7 +41,7 @@ impl<'a> Operator<'a> {
         Self {
             workload,
             directory,
-            root_generations: Default::default(),
+            root_generations: workload.api.organizations.iter().map(|_| Arc::default()).collect(),
             tenures: tenures.collect(),
             heal_time: parking_lot::Mutex::new(Some(Instant::now())),
         }

@@ -14,7 +14,7 @@ use serde_json::Value;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep};
 
-use crate::deployment::{LIVENESS_TIMEOUT, ORGANIZATION_COUNT};
+use crate::deployment::{CORE_ORGANIZATION_COUNT, LIVENESS_TIMEOUT};
 use crate::faults::{Schedule, Target};
 
 /// How long the load continues between a backup and the loss of the station.
@@ -56,7 +56,7 @@ impl Schedule<'_> {
         workload.wait_for_members().await?;
         self.revoke_while_idle(&target, &revoked_agents[1]).await?;
         let mut peer_leaders = Vec::new();
-        for peer_index in (0..ORGANIZATION_COUNT).filter(|peer_index| *peer_index != index) {
+        for peer_index in (0..CORE_ORGANIZATION_COUNT).filter(|peer_index| *peer_index != index) {
             peer_leaders.push(self.protect_follower(peer_index).await?);
         }
         operator.set_heal_time(None);

@@ -1,0 +1,56 @@
+//! `realmlog check simulate`: one trace per seed, and no violation.
+
+use futures::{StreamExt, stream};
+use serde_json::Value;
+
+use crate::support::Cli;
+
+const CONCURRENT_RUN_COUNT: usize = 2;
+
+/// Runs the simulation, which fails on any violation, and returns its report.
+async fn run_simulation(cli: &Cli, arguments: &str) -> Value {
+    let report = cli.run_json(&format!("check simulate {arguments}")).await;
+    assert_eq!(report["violation_count"], 0);
+    assert!(report["committed_event_count"].as_u64() > Some(200), "{report}");
+    assert!(report["simulated_seconds"].as_f64() > Some(1.0), "{report}");
+    report
+}
+
+/// The runs differ in their address space, their file system and the length of their paths.
+#[tokio::test]
+async fn equal_seeds_give_equal_traces_in_separate_processes() {
+    let (cli, mut trace_hashes) = (Cli::new(), Vec::new());
+    for seed in [1, 2] {
+        let arguments = format!("--seed {seed} --max-overlap 16");
+        let with_directory = format!("{arguments} --output-directory run-of-seed-{seed}");
+        let (first, second) =
+            tokio::join!(run_simulation(&cli, &arguments), run_simulation(&cli, &with_directory));
+        assert_eq!(first, second);
+        trace_hashes.push(first["trace_hash"].as_str().unwrap().to_owned());
+    }
+    assert_ne!(trace_hashes[0], trace_hashes[1]);
+}
+
+#[tokio::test]
+async fn random_schedules_keep_every_promise() {
+    let run_seed = async |seed| run_simulation(&Cli::new(), &format!("--seed {seed}")).await;
+    stream::iter(1..=8).map(run_seed).buffer_unordered(CONCURRENT_RUN_COUNT).count().await;
+}
+
+#[tokio::test]
+async fn many_organizations_catch_up_after_lies_losses_and_slow_processes() {
+    let kinds = ["lying_peer", "packet_loss", "connection_reset", "slow_process"];
+    let arguments =
+        format!("--organizations 20 --duration 5 --max-overlap 50 --kinds {}", kinds.join(","));
+    let report = run_simulation(&Cli::new(), &arguments).await;
+    assert_eq!(report["organization_count"], 20);
+    for kind in kinds {
+        assert!(report["faults"][kind].as_u64() > Some(0), "no {kind} in {report}");
+    }
+}
+
+#[tokio::test]
+async fn real_processes_refuse_a_simulated_kind_of_fault() {
+    let expected_text = "--kinds packet_loss needs `realmlog check simulate`";
+    Cli::new().assert_failure("check faults --kinds kill,packet_loss", expected_text).await;
+}
