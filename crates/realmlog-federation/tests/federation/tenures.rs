@@ -1,10 +1,13 @@
 //! Transfers between stations, and stations restored from an old copy.
 
+use std::time::Duration;
+
 use realmlog_core::testing::TestRealm;
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_federation::wire::{PageRequest, Request, Response, decode_page};
 use realmlog_ledger::BodyStatus;
-use realmlog_protocol::{Action, CertifiedRun, CircleId, Signable, Transfer};
+use realmlog_protocol::{Action, CertifiedRun, CircleId, Event, Signable, Transfer};
+use realmlog_transport::{LinkFaults, LinkRule};
 
 use crate::support::{Consortium, Organization, build_large_body, wait_until};
 
@@ -183,6 +186,51 @@ async fn a_restored_station_is_warned_and_recovers_from_a_member() {
 
     assert_eq!(node.get_head_hash(&realm), Some(realm.get_head().hash));
     assert!(node.has_body(&realm, 11) && node.ledgers.has_evidence(&revocation_hash).unwrap());
+}
+
+#[tokio::test]
+async fn recovery_from_a_slow_member_succeeds_when_another_member_overtakes_it() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let Organization { keys, person, .. } = &consortium.organizations[0];
+    let mut realm = TestRealm::create(keys, person, keys);
+    let root = realm.get_root_circle();
+    [1, 2].into_iter().for_each(|member| consortium.add_member(&mut realm, 0, root, member));
+    let first_run = consortium.commit_at_station(&mut realm, 0);
+    // Only an event whose basis is not the previous commit is looked up in the mirror.
+    let events = [1, 2].map(|nonce: u64| Event {
+        nonce: (u64::MAX - nonce).to_le_bytes(),
+        ..realm.build_event(person, root, Action::MessagePost)
+    });
+    for event in events {
+        realm.commit_entry(keys.admit_event(event.sign(&person.key))).unwrap();
+    }
+    consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.restart_node(0, 0, false).await;
+    rotate_key(&mut consortium, 0, 1).await;
+    consortium.connect_all(&[0, 1, 2]).await;
+    let (node, slow_member) = (consortium.get_gateway(0), consortium.get_gateway(2));
+    node.store_evidence(&consortium.get_keys(0).evidence);
+    let verifier = Verifier::new(&node.cache, SignaturePolicy::Trusted);
+    let run = verifier.verify_runs(vec![first_run]).remove(0).unwrap();
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.apply_commits(&realm.id, run.commits, Vec::new(), Some(run.certificate)).unwrap();
+    batch.finish().unwrap();
+    let rules = vec![LinkRule { delay_ms: 400.0, ..LinkRule::default() }];
+    slow_member.transport.set_faults(LinkFaults { rules, ..LinkFaults::default() });
+    let recover_from = |index| {
+        node.federation.recover_from_peer(consortium.get_keys(index).id, Default::default())
+    };
+
+    // A first page under the retired key starts the dry run, which then waits for its own page.
+    let overtake = async {
+        wait_until("the first page", || node.get_counters().history_pages_fetched > 0).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        recover_from(1).await
+    };
+    tokio::try_join!(recover_from(2), overtake).unwrap();
+
+    assert_eq!(node.get_head_hash(&realm), Some(realm.get_head().hash));
 }
 
 #[tokio::test]
