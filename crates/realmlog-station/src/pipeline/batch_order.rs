@@ -5,21 +5,16 @@
 //! an event before another of the same realm costs any lookup.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use realmlog_consensus::Priority;
 use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{Action, Event, EventId, RealmId, Rejection, require};
 
 use super::Lookup;
 use crate::errors::{build_overtaken_rejection, convert_ledger_error};
-use crate::machine::Proposal;
 use crate::node::Node;
 use crate::scheduling::Job;
-
-const DECISION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The events that can be overtaken and are in a proposal that this leader has not yet applied.
 pub(crate) type UndecidedEvents = Arc<Mutex<HashSet<EventId>>>;
@@ -27,30 +22,6 @@ pub(crate) type UndecidedEvents = Arc<Mutex<HashSet<EventId>>>;
 /// Keeps the events of one proposal in [`UndecidedEvents`].
 #[derive(Default)]
 pub(super) struct UndecidedGuard(Option<(UndecidedEvents, Vec<EventId>)>);
-
-impl UndecidedGuard {
-    /// Keeps the events of a failed proposal undecided until a later proposal is applied or another
-    /// node leads. A leader that regains its quorum in the same term still commits the failed one.
-    pub fn release_once_decided(self, node: &Arc<Node>) {
-        if self.0.is_none() {
-            return;
-        }
-        let weak_node = Arc::downgrade(node);
-        tokio::spawn(async move {
-            while let Some(node) = weak_node.upgrade() {
-                let health = node.consensus.get_health();
-                if (health.leader.is_some() && !health.is_leader())
-                    || node.replicate(Proposal::default(), Vec::new(), Priority::High).await.is_ok()
-                {
-                    break;
-                }
-                drop(node);
-                tokio::time::sleep(DECISION_RETRY_DELAY).await;
-            }
-            drop(self);
-        });
-    }
-}
 
 impl Drop for UndecidedGuard {
     fn drop(&mut self) {
@@ -146,8 +117,6 @@ fn mark_undecided(
     overtakable: &[usize],
     marked_ids: &mut Vec<EventId>,
 ) -> Result<(), Rejection> {
-    // Only a leader has applied the proposals of earlier terms.
-    node.require_leadership()?;
     let ids = overtakable.iter().map(|index| batch[*index].item.get_event_id());
     let mut undecided = node.undecided_events.lock();
     require!(
@@ -155,6 +124,8 @@ fn mark_undecided(
         StationUnavailable,
         "an earlier copy of this batch is still being ordered"
     );
+    // A proposal that has failed is decided before its node counts as the leader again.
+    node.require_leadership()?;
     marked_ids.extend(ids.filter(|id| undecided.insert(*id)));
     Ok(())
 }

@@ -140,7 +140,7 @@ async fn order_unclaimed_jobs(node: &Arc<Node>, carry_over: &CarryOver) {
 
 /// Proposes `sequence` and answers its events.
 async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose: Purpose) {
-    let Some(Sequence { proposal, byte_count, mut waiting }) = sequence else {
+    let Some(Sequence { proposal, byte_count, waiting }) = sequence else {
         return node.submit_deferred_proposals();
     };
     let mut work_bytes = byte_count;
@@ -149,9 +149,8 @@ async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose
         work_bytes = byte_count.max(*batch_bytes);
     }
     let result = node.replicate_encoded(proposal, Priority::Normal).await;
-    match &result {
-        Ok(applied) => node.queue.record_apply(work_bytes, applied.duration),
-        Err(_) => take(&mut waiting.undecided).release_once_decided(&node),
+    if let Ok(applied) = &result {
+        node.queue.record_apply(work_bytes, applied.duration);
     }
     match (purpose, &result) {
         (Purpose::Barrier(sender), Ok(applied)) => _ = sender.send(applied.time),
