@@ -218,17 +218,18 @@ async fn recovery_from_a_slow_member_succeeds_when_another_member_overtakes_it()
     batch.finish().unwrap();
     let rules = vec![LinkRule { delay_ms: 400.0, ..LinkRule::default() }];
     slow_member.transport.set_faults(LinkFaults { rules, ..LinkFaults::default() });
-    let recover_from = |index| {
-        node.federation.recover_from_peer(consortium.get_keys(index).id, Default::default())
+    let recover_from = |index, min_key_epoch| {
+        node.federation.recover_from_peer(consortium.get_keys(index).id, min_key_epoch)
     };
 
-    // A first page under the retired key starts the dry run, which then waits for its own page.
+    // A first page below `min_key_epoch` starts a dry run, which then waits for its own page.
     let overtake = async {
         wait_until("the first page", || node.get_counters().history_pages_fetched > 0).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
-        recover_from(1).await
+        recover_from(1, Default::default()).await
     };
-    tokio::try_join!(recover_from(2), overtake).unwrap();
+    let new_epoch = consortium.get_keys(0).identity.certificate.key_epoch;
+    tokio::try_join!(recover_from(2, new_epoch), overtake).unwrap();
 
     assert_eq!(node.get_head_hash(&realm), Some(realm.get_head().hash));
 }
