@@ -69,6 +69,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Less than 10% of the data disk is available.
+      - alert: RealmlogDiskBudgetLow
+        expr: realmlog_disk_used_bytes / realmlog_disk_budget_bytes > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node uses over 80% of its disk budget; raise it, or set up or repair the archive.
+      - alert: RealmlogArchiveFailing
+        expr: realmlog_archive_is_failing == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The node cannot use its archive, so old history is unreadable and no space is freed.
       - alert: RealmlogDiskFull
         expr: realmlog_disk_is_full == 1
         for: 1m

@@ -92,6 +92,23 @@ tests:
         exp_samples: [{ labels: '{alertname="RealmlogDiskAlmostFull"}', value: 1 }]
   - interval: 1m
     input_series:
+      - { series: 'realmlog_disk_used_bytes{job="realmlog"}', values: 60x10 85x30 }
+      - { series: 'realmlog_disk_budget_bytes{job="realmlog"}', values: 100x41 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="RealmlogDiskBudgetLow"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'realmlog_archive_is_failing{job="realmlog"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="RealmlogArchiveFailing"}', value: 1 }]
+  - interval: 1m
+    input_series:
       - { series: 'realmlog_disk_is_full{job="realmlog"}', values: 0x10 1x30 }
     promql_expr_test:
       - { eval_time: 10m, expr: ALERTS, exp_samples: [] }

@@ -40,6 +40,9 @@ impl From<LedgerError> for ApiError {
         if let LedgerError::UnknownRealm(realm) = &error {
             return Self::from_unknown_realm(realm);
         }
+        if error.is_remote_failure() {
+            return Self(reject!(StorageUnavailable, "{error}"));
+        }
         tracing::warn!(%error, "a read for a client failed");
         Self(reject!(
             StorageUnavailable,

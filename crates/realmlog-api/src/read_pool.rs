@@ -1,11 +1,13 @@
 //! Runs clients' reads on threads of a lower priority, which serve neither connections nor Raft.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use realmlog_client::EventQuery;
-use realmlog_ledger::{ThreadPriority, lower_thread_priority};
+use realmlog_ledger::{
+    ThreadPriority, allow_remote_wait, detect_pending_fetch, lower_thread_priority,
+};
 use realmlog_protocol::{RealmId, reject};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
@@ -23,6 +25,25 @@ const MAX_READER_THREADS: usize = 4;
 const MAX_UNANSWERED_READS: usize = 32;
 /// A read that is still indexing returns what it has found after this long, and frees its thread.
 pub(crate) const INDEXING_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const FETCH_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Then the client gets the retryable error.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// Repeats `read` while it fails only because released history is being fetched.
+pub(crate) async fn repeat_while_fetching<T>(mut read: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut first_failure_time = None;
+    loop {
+        let (result, is_pending) = detect_pending_fetch(&mut read);
+        if result.is_ok()
+            || !is_pending
+            || first_failure_time.get_or_insert_with(Instant::now).elapsed() > FETCH_TIMEOUT
+        {
+            return result;
+        }
+        drop(result);
+        tokio::time::sleep(FETCH_POLL_INTERVAL).await;
+    }
+}
 
 pub(crate) struct ReadPool {
     /// Started by the first read.
@@ -91,8 +112,7 @@ impl Reader {
                 .expect("the semaphore is never closed");
             let (api, read, query) = (state.clone(), read.clone(), start.query);
             let task = tokio::task::spawn_blocking(move || {
-                let _permit = permit;
-                read(&RealmSource::open(&api, realm)?, query)
+                allow_remote_wait(permit, || read(&RealmSource::open(&api, realm)?, query))
             });
             let result = task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?;
             if let Some(page) = self.finish_read(state, &start, result).await? {

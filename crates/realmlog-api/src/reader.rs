@@ -17,6 +17,7 @@ use realmlog_station::AuthorityView;
 
 use crate::denials::TokenSigner;
 use crate::error::{ApiError, Result};
+use crate::read_pool::repeat_while_fetching;
 use crate::{ApiState, NodeView};
 
 /// The signer of a request's token. Its grants and the token's expiry are not checked yet.
@@ -151,7 +152,7 @@ impl Reader {
         state: &ApiState,
         realm: RealmId,
         min_commit: Option<u64>,
-        read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
+        read: impl Fn(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
         self.check_mirroring(state, &realm).await?;
         self.read_stored_realm(state, realm, min_commit, read).await
@@ -170,11 +171,11 @@ impl Reader {
         state: &ApiState,
         realm: RealmId,
         min_commit: Option<u64>,
-        read: impl FnOnce(&RealmSource<'_>) -> Result<T>,
+        read: impl Fn(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
         let query = EventQuery { min_commit, ..EventQuery::default() };
         let start = self.start_read(state, realm, query).await?;
-        let result = RealmSource::open(state, realm).and_then(|source| read(&source));
+        let result = repeat_while_fetching(|| read(&RealmSource::open(state, realm)?)).await;
         self.finish_read(state, &start, result).await
     }
 

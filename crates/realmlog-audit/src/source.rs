@@ -199,6 +199,7 @@ fn reject_uncertified(number: u64) -> Rejection {
 /// Hides file paths from the caller. The ledger logs corruption itself.
 fn reject_storage(error: LedgerError) -> Rejection {
     match error {
+        _ if error.is_remote_failure() => reject!(StorageUnavailable, "{error}"),
         LedgerError::Store(_) => reject!(StorageUnavailable, "this node cannot read its storage"),
         other => reject!(ReplicaBehind, "{other}"),
     }

@@ -24,8 +24,8 @@ pub async fn run_part(
     options: DeploymentOptions,
     traffic: TrafficOptions,
 ) -> Result<PartResult> {
-    let (mut exchange, has_generator) = match &options.role {
-        None => (Exchange::create_local(), true),
+    let exchange = match &options.role {
+        None => Exchange::create_local(),
         Some(role) => {
             report_progress(format!("waiting for {} parts", role.hosts.hosts.len()));
             let fingerprint = format!(
@@ -33,22 +33,29 @@ pub async fn run_part(
                 model.workload.compute_fingerprint(),
                 (role.hosts.hosts.len(), role.hosts.list_generators(), role.has_external_faults)
             );
-            (
-                Exchange::join(&role.hosts, role.host_index, &fingerprint).await?,
-                role.hosts.hosts[role.host_index].runs_generator,
-            )
+            Exchange::join(&role.hosts, role.host_index, &fingerprint).await?
         }
     };
-    let host_index = options.role.as_ref().map_or(0, |role| role.host_index);
     report_progress(format!(
         "starting the nodes of {} organizations",
         model.schedule.final_organization_count
     ));
-    let external_role = options.role.clone().filter(|role| role.has_external_faults);
-    let deployment = Deployment::start(model.clone(), options).await?;
+    run_deployment(&Deployment::start(model, options).await?, exchange, traffic).await
+}
+
+/// Runs the schedule of the model of `deployment`, whose nodes are ready.
+pub async fn run_deployment(
+    deployment: &Deployment,
+    mut exchange: Exchange,
+    traffic: TrafficOptions,
+) -> Result<PartResult> {
+    let (model, role) = (&deployment.model, deployment.role.as_ref());
+    let host_index = role.map_or(0, |role| role.host_index);
+    let has_generator = role.is_none_or(|role| role.hosts.hosts[host_index].runs_generator);
+    let external_role = role.filter(|role| role.has_external_faults);
     let session = match has_generator {
         true => tokio::select! {
-            session = LoadSession::prepare(&deployment, &mut exchange) => Some(session?),
+            session = LoadSession::prepare(deployment, &mut exchange) => Some(session?),
             error = deployment.wait_for_exit() => return Err(error),
         },
         false => None,
@@ -77,13 +84,13 @@ pub async fn run_part(
     let ((), (), measurement, busiest_threads) = tokio::try_join!(
         load,
         deployment.run_faults(start_time),
-        measure_window(&deployment, window),
+        measure_window(deployment, window),
         async { Ok(deployment.monitor.find_busiest_threads(peaks).await) }
     )?;
 
     let load = match (&session, &external_role) {
         (Some(session), Some(role)) => {
-            let faults = observe_faults(&model, role, &mut exchange, probe.as_ref()).await?;
+            let faults = observe_faults(model, role, &mut exchange, probe.as_ref()).await?;
             Some(finish_with_faults(session, &mut exchange, faults, start_time).await?)
         }
         (Some(session), None) => {

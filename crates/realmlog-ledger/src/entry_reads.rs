@@ -291,7 +291,9 @@ impl RealmReader<'_> {
     ) -> Result<Cursor, StoreError> {
         let head_number = self.view.head.number;
         let (mut next, mut scanned_count) = (start, 0);
-        while next.commit_number <= head_number {
+        while next.commit_number <= head_number
+            && (next == start || !self.is_fetch_overdue(next.commit_number))
+        {
             let mut current = Some(self.seek_chunk(next, head_number)?);
             while let Some(chunk) = current {
                 let entries = self.decode_chunk(&chunk)?.into_located_entries();

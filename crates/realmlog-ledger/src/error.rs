@@ -39,6 +39,11 @@ impl LedgerError {
         matches!(self, Self::Store(error) if error.is_corruption())
     }
 
+    /// Returns whether released history could not be read. The message is then fit for a client.
+    pub fn is_remote_failure(&self) -> bool {
+        matches!(self, Self::Store(StoreError::NotLocal | StoreError::RemoteUnavailable(_)))
+    }
+
     /// Returns whether the operation can succeed once disk space is free.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Store(error) if error.is_disk_full())

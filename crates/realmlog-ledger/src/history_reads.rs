@@ -195,6 +195,9 @@ impl RealmReader<'_> {
         let mut run = CommitRun { realm, first_number, previous_hash: Hash::ZERO, commits: vec![] };
         let (mut bodies, mut byte_count, mut end) = (Vec::new(), 0, None);
         for number in first_number..=last_number {
+            if end.is_some() && self.is_fetch_overdue(number) {
+                break;
+            }
             let DecodedCommit { commit, previous_hash, mut certificate, byte_count: commit_bytes } =
                 self.read_commit(number, last_number, request.include_bodies, &mut bodies)?;
             byte_count += commit_bytes;

@@ -69,7 +69,8 @@ pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
 pub use remote::{
-    DroppedBlock, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey, allow_remote_wait,
+    DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
+    allow_remote_wait, detect_pending_fetch,
 };
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;

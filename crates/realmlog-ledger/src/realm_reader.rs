@@ -16,6 +16,9 @@ use crate::keys::Key;
 use crate::realm::{Realm, RealmView, RecentCommit};
 use crate::remote::{RemoteBlock, RemoteKey};
 
+/// The location of every remote chunk. No record has it.
+pub(crate) const REMOTE_LOCATION: u64 = u64::MAX;
+
 /// A verified chunk that is not decoded yet.
 pub(crate) struct ChunkRecord {
     pub header: ChunkHeader,
@@ -71,6 +74,7 @@ pub(crate) struct RealmReader<'a> {
     /// Whether released commits are fetched. Otherwise lookups miss them, and reads fail.
     pub may_fetch: bool,
     pub remote_block: Option<Arc<RemoteBlock>>,
+    pub first_fetch_time: Option<std::time::Instant>,
     /// The commits for which `candidates` is complete.
     located_numbers: Range<u64>,
     /// Commit numbers with possible locations, in ascending order.
@@ -87,6 +91,7 @@ impl<'a> RealmReader<'a> {
             reader,
             may_fetch: false,
             remote_block,
+            first_fetch_time: None,
             located_numbers: 0..0,
             candidates,
         }
@@ -293,6 +298,9 @@ impl<'a> RealmReader<'a> {
 
     /// Returns `None` unless the record at `location` is a local chunk of this realm up to the head.
     pub fn read_chunk_record(&mut self, location: u64) -> Result<Option<ChunkRecord>> {
+        if location == REMOTE_LOCATION {
+            return Ok(None);
+        }
         let Some(record) = self.reader.read_local_record(location)? else { return Ok(None) };
         let header = ChunkHeader::parse(&record.payload).filter(|header| {
             header.realm_start == self.view.start_location

@@ -49,14 +49,18 @@ impl Ledger {
     ) -> crate::Result<Result<(), Rejection>> {
         let (id, mut target) = (message.post, None);
         let is_misdirected = self.read_log(realm, u64::MAX, |reader| {
-            // A redaction must not wait for remote history.
-            reader.may_fetch = false;
             target = reader.find_post(circle, message)?;
-            Ok(Some(
-                target.is_none()
-                    && reader.find_event(&id, 0)?.is_some()
-                    && reader.list_edits(circle, message)?.is_empty(),
-            ))
+            if target.is_some() {
+                return Ok(Some(false));
+            }
+            // A released event counts too: erasing a record's current value would lose it.
+            let Some(found) = reader.find_event(&id, 0)? else { return Ok(Some(false)) };
+            let event = &found.stored.entry.event;
+            let is_target = (event.action == Action::MessagePost || is_record_write(&event.action))
+                && event.circle == circle
+                && reader.content.identify_message(event)? == Some(*message);
+            target = is_target.then_some(found);
+            Ok(Some(!is_target && reader.list_edits(circle, message)?.is_empty()))
         })?;
         let is_current = target.filter(is_record_put).and_then(|put| {
             self.read_state(realm, |state| !state.is_closed() && is_current_value(state, &put))

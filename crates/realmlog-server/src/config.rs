@@ -14,6 +14,7 @@ use realmlog_transport::{DEFAULT_MAX_TICK_INTERVAL, NodeIndex};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
+pub use crate::archive_config::ArchiveConfig;
 use crate::identity::IdentityDirectory;
 
 /// The name of the configuration file in a node's directory.
@@ -49,6 +50,7 @@ pub struct NodeConfig {
     pub log: LogConfig,
     #[serde(default)]
     pub storage: StorageConfig,
+    pub archive: Option<ArchiveConfig>,
     #[serde(default)]
     pub federation: FederationConfig,
 }
@@ -95,6 +97,8 @@ pub struct StorageConfig {
     pub checkpoint_log_bytes: Option<Bounded<4096, { 1 << 40 }>>,
     pub checkpoint_interval_seconds: Option<Bounded<1, 86_400>>,
     pub reserved_disk_bytes: Option<u64>,
+    pub disk_budget: Option<ByteSize<{ 16 << 20 }>>,
+    pub min_local_history: Option<Period>,
     pub message_retention: Option<Period>,
     pub scrub_interval: Option<Period>,
 }
@@ -111,6 +115,23 @@ impl<'de> Deserialize<'de> for Period {
             Ok(duration) if duration.is_positive() => Ok(Self(duration.unsigned_abs())),
             _ => Err(D::Error::custom(format!(
                 "{text:?} is not a positive duration such as \"90d\""
+            ))),
+        }
+    }
+}
+
+/// A size of at least `MIN` bytes with a unit, such as `"500 GB"` or `"2TiB"`.
+#[derive(Clone, Copy, Debug)]
+pub struct ByteSize<const MIN: u64>(pub u64);
+
+impl<'de, const MIN: u64> Deserialize<'de> for ByteSize<MIN> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        match text.parse() {
+            Ok(bytesize::ByteSize(byte_count)) if byte_count >= MIN => Ok(Self(byte_count)),
+            _ => Err(D::Error::custom(format!(
+                "{text:?} is not a size of at least {}, such as \"500 GB\"",
+                bytesize::ByteSize(MIN)
             ))),
         }
     }
@@ -161,6 +182,7 @@ impl NodeConfig {
         if let Some(tls) = &mut config.tls {
             paths.extend([&mut tls.certificate_file, &mut tls.private_key_file]);
         }
+        paths.extend(config.archive.iter_mut().flat_map(ArchiveConfig::list_paths));
         for path in paths {
             *path = base_directory.join(&path);
         }
@@ -198,6 +220,7 @@ mod tests {
             ("[tls]\ncertificate_file = \"a.pem\"", "private_key_file", 4),
             ("node_index = 1", "node_index", 4),
             ("[storage]\nmessage_retention = \"90\"", "message_retention", 5),
+            ("[storage]\ndisk_budget = \"500\"", "disk_budget", 5),
         ] {
             let text = format!("{REQUIRED_KEYS}{extra_lines}");
             let message = NodeConfig::parse(&text, Path::new("")).unwrap_err().to_string();

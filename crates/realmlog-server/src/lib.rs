@@ -3,10 +3,12 @@
 //! `docs/operations.md` is the operator's manual.
 
 mod adapters;
+mod archive_config;
 pub mod backup;
 mod client_tls;
 pub mod config;
 pub mod data_lock;
+mod disk_budget;
 mod display_names;
 mod expiry;
 pub mod identity;

@@ -44,8 +44,17 @@ impl Metrics {
         let disk_gauges = json!({
             "available_bytes": status.disk_available_bytes,
             "size_bytes": status.disk_size_bytes,
+            "used_bytes": node.disk.get_budget().get_used_bytes(),
+            "budget_bytes": node.disk.get_budget().get_limit_bytes(),
+            "appended_bytes": node.ledgers.governed.count_appended_bytes() + node.ledgers.mirror.count_appended_bytes(),
             "is_full": node.is_disk_full(&status),
             "scrub_errors": node.scrubber.get_status().errors.len(),
+        });
+        let catalog = realmlog_archive::Catalog::read(&node.ledgers.governed);
+        let archive_gauges = json!({
+            "volumes": catalog.volume_count,
+            "bytes": catalog.byte_count,
+            "is_failing": node.archive.as_ref().is_some_and(|archive| archive.get_error().is_some()),
         });
         let tls_gauges = json!({
             "certificate_remaining_seconds": node.read_certificate_remaining_seconds().unwrap_or(0),
@@ -90,6 +99,7 @@ impl Metrics {
             Self { samples: Vec::new(), process: ResourceUsage::read(status.process_id).ok() };
         metrics.add_fields("node", Kind::Gauge, node_gauges);
         metrics.add_fields("disk", Kind::Gauge, disk_gauges);
+        metrics.add_fields("archive", Kind::Gauge, archive_gauges);
         metrics.add_fields("tls", Kind::Gauge, tls_gauges);
         metrics.add_fields("grants", Kind::Gauge, node.count_expiring_grants());
         metrics.add_fields("raft", Kind::Gauge, raft_gauges);

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use realmlog_api::{Api, ApiConfig};
+use realmlog_archive::Archive;
 use realmlog_consensus::{Clock, ConsensusConfig};
 use realmlog_core::EvidenceCache;
 use realmlog_federation::{Federation, FederationConfig};
@@ -62,6 +63,7 @@ pub(crate) struct Node {
     pub clock: Clock,
     pub transport: Transport,
     pub ledgers: Ledgers,
+    pub archive: Option<Arc<Archive>>,
     pub station: Station,
     pub federation: Federation,
     pub peer_contact: Arc<PeerContact>,
@@ -125,6 +127,10 @@ impl Node {
         let (governed, governed_corruption) = open(GOVERNED_DIRECTORY_NAME, LedgerKind::Governed)?;
         let ledgers = Ledgers { governed, mirror: open("mirror", LedgerKind::Mirror)?.0 };
         let mirror_failed = watch_mirror(&ledgers.mirror);
+        let archive = config.archive.as_ref().map(|archive| {
+            archive.open_archive(&config, secret.compute_organization_id(), &ledgers.governed)
+        });
+        let archive = archive.transpose()?;
         let federation = Federation::new(
             build_federation_config(&config),
             ledgers.clone(),
@@ -153,6 +159,7 @@ impl Node {
             peer_contact: PeerContact::start(transport.clone(), federation.clone()),
             transport,
             ledgers,
+            archive,
             station,
             federation,
             scrubber: Arc::default(),
@@ -254,6 +261,7 @@ fn open_ledger(
     let directory = config.data_directory.join(name);
     let message_retention = config.storage.message_retention.map(|period| period.0);
     let mut options = LedgerOptions { message_retention, ..LedgerOptions::default() };
+    config.storage.fit_ledger_options(&mut options);
     if let Some(seconds) = config.storage.checkpoint_interval_seconds {
         options.mirror_checkpoint_interval =
             options.mirror_checkpoint_interval.min(Duration::from_secs(seconds.0));
@@ -300,6 +308,7 @@ fn build_consensus_config(
     consensus.disk = disk.clone();
     consensus.clock = clock.clone();
     consensus.is_restored = options.is_restored;
+    config.storage.fit_consensus_config(&mut consensus);
     if let Some(byte_count) = config.storage.checkpoint_log_bytes {
         consensus.checkpoint_log_bytes = byte_count.0;
     }

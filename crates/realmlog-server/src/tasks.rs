@@ -6,6 +6,7 @@ use std::time::Duration;
 use realmlog_transport::NodeIndex;
 use tokio::time::sleep;
 
+use crate::disk_budget::watch_disk_usage;
 use crate::node::Node;
 use crate::stalls::watch_stalls;
 
@@ -16,6 +17,15 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(save_directory_changes(node.clone()));
     tokio::spawn(unpublish_removed_nodes(node.clone()));
     tokio::spawn(watch_stalls(node.clone()));
+    if let Some(archive) = &node.archive {
+        tokio::spawn(node.station.clone().run_archiving(archive.clone()));
+    }
+    let budget_bytes = node.config.storage.disk_budget.map(|budget| budget.0);
+    tokio::spawn(watch_disk_usage(
+        node.config.data_directory.clone(),
+        budget_bytes,
+        node.disk.clone(),
+    ));
     let scrub_interval = node.config.storage.scrub_interval.map(|period| period.0);
     tokio::spawn(node.scrubber.clone().run_schedule(node.ledgers.clone(), scrub_interval));
 }

@@ -12,6 +12,7 @@
 //! `read_gate` decides which state of a realm this node may serve, and `generations` how
 //! clients name its positions after a recovery.
 
+mod archiving;
 mod config;
 mod control;
 mod counters;

@@ -34,6 +34,9 @@ pub struct DiskFaults {
     /// Every write that extends a file fails with [`io::ErrorKind::StorageFull`]. Overwriting
     /// preallocated space still succeeds.
     pub is_full: bool,
+    /// The budget's level is at least [`BudgetLevel::Short`], and history is released in spans of any size.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_short: bool,
     /// Unsynced writes are no longer tracked, which saves a benchmark about 1% of its CPU time, and
     /// [`Disk::simulate_power_loss`] fails.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -110,6 +113,7 @@ impl Disk {
     /// Replaces the injected faults. Has no effect without fault injection.
     pub fn set_faults(&self, faults: DiskFaults) {
         if let Some(state) = &self.fault_state {
+            self.budget.inject_shortage(faults.is_short);
             state.lock().faults = faults;
         }
     }

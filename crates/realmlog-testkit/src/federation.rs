@@ -171,7 +171,8 @@ async fn update_all_faults(nodes: &[Arc<Node>], update: impl Fn(&mut Faults)) ->
     try_join_all(updates).await.map(drop)
 }
 
-fn create_temporary_directory() -> Result<TempDir> {
+/// Creates a directory that is removed when dropped, unless `REALMLOG_KEEP_DATA` is set.
+pub fn create_temporary_directory() -> Result<TempDir> {
     let is_kept = std::env::var_os(KEEP_DATA_VARIABLE).is_some();
     let directory = tempfile::Builder::new().prefix("realmlog-").disable_cleanup(is_kept).tempdir();
     let directory = directory.context("cannot create a temporary directory")?;

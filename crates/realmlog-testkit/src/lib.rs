@@ -19,20 +19,24 @@ mod node;
 mod options;
 mod organization;
 mod process;
+mod s3_server;
 mod wait;
 
-pub use federation::{LocalFederation, partition_nodes, partition_nodes_one_way};
+pub use federation::{
+    LocalFederation, create_temporary_directory, partition_nodes, partition_nodes_one_way,
+};
 pub use node::Node;
 pub use options::{FederationOptions, NodeSpec, OrganizationSpec};
 pub use organization::Organization;
 pub use process::{ReservedPort, build_server_command};
 pub use realmlog_server::identity::StationSecret;
 pub use realmlog_server::operator::{
-    Counters, Faults, Feed, FeedRecord, HeadView, MemberView, NodeStatus, OperatorClient,
-    StationStatus,
+    Counters, DiskUsage, Faults, Feed, FeedRecord, HeadView, MemberView, NodeStatus,
+    OperatorClient, StationStatus,
 };
 pub use realmlog_server::process::ResourceUsage;
 pub use realmlog_server::provisioning::ListenAddresses;
 pub use realmlog_store::disk::DiskFaults;
 pub use realmlog_transport::{LinkFaults, LinkRule, NodeId, PeerSelector};
+pub use s3_server::S3Server;
 pub use wait::retry_until_ok;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use realmlog_server::config::CONFIG_FILE_NAME;
 use realmlog_server::identity::NodeSecrets;
 use realmlog_server::operator::{Faults, NodeStatus, OperatorClient};
 use realmlog_server::process::ResourceUsage;
@@ -118,6 +119,12 @@ impl Node {
 
     pub fn data_directory(&self) -> PathBuf {
         self.directory.join("data")
+    }
+
+    /// Appends `text` to `node.toml`, for the node's next start.
+    pub fn append_config(&self, text: &str) -> Result<()> {
+        let path = self.directory.join(CONFIG_FILE_NAME);
+        Ok(fs::write(&path, fs::read_to_string(&path)? + text)?)
     }
 
     pub fn log_path(&self) -> PathBuf {

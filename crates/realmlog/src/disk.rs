@@ -25,6 +25,8 @@ pub async fn run(arguments: Arguments, json: bool) -> Result<()> {
         ("governed realms", format_bytes(usage.governed_bytes)),
         ("mirrored realms", format_bytes(usage.mirror_bytes)),
         ("other files", format_bytes(usage.other_bytes)),
+        ("budget", format_bytes(usage.budget_bytes)),
+        ("archive", format_bytes(usage.archived_bytes)),
         ("realm count", usage.realms.len().to_string()),
     ]);
     usage.realms.truncate(arguments.limit);

@@ -1,5 +1,6 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
+mod archive;
 mod audit;
 mod audit_events;
 mod check;
@@ -72,6 +73,9 @@ enum Command {
     Doctor(setup::doctor::Arguments),
     /// Show a node's disk use by realm
     Disk(disk::Arguments),
+    /// Check the station's archive of old history
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Export a realm or prove an event, and verify either offline
     #[command(subcommand)]
     Audit(Box<audit::Command>),
@@ -145,6 +149,7 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
         }
         Command::Node(command) => run_until_interrupted(setup::node::run(command, json)),
         Command::Station(command) => run_until_interrupted(station::run(command, json)),
+        Command::Archive(command) => run_until_interrupted(archive::run(command, json)),
         Command::Disk(arguments) => run_until_interrupted(disk::run(arguments, json)),
         Command::Audit(command) => audit::run(*command, json),
         Command::Doctor(arguments) => run_until_interrupted(setup::doctor::run(arguments, json)),

@@ -9,6 +9,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use foldhash::HashSet;
 use realmlog_client::{EventQuery, Problem, Progress, StaleReason, StreamPosition};
+use realmlog_ledger::detect_pending_fetch;
 use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
 use tokio::sync::watch;
 
@@ -16,6 +17,7 @@ use super::hub::{FeedHandle, Release};
 use super::messages::{Chunk, render_chunk, render_message};
 use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
+use crate::read_pool::FETCH_POLL_INTERVAL;
 use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::scan::{find_cursor_before, find_start};
 use crate::views::Labels;
@@ -183,16 +185,21 @@ impl Subscriber {
 
     /// Returns the next events, after other streams have had their turn if this one is behind.
     pub async fn read_messages(&mut self) -> Result<Vec<Bytes>> {
-        let messages = if self.is_woken {
-            self.advance_position()?
+        let (result, is_fetch_pending) = if self.is_woken {
+            detect_pending_fetch(|| self.advance_position())
         } else if self.last_current_time.is_some_and(|time| time.elapsed() < MAX_LIVE_LAG) {
             tokio::task::yield_now().await;
-            self.advance_position()?
+            detect_pending_fetch(|| self.advance_position())
         } else {
             let hub = self.api.hub.clone();
             let _permit = hub.wait_for_catch_up_turn().await;
-            self.advance_position()?
+            detect_pending_fetch(|| self.advance_position())
         };
+        if result.is_err() && is_fetch_pending {
+            tokio::time::sleep(FETCH_POLL_INTERVAL).await;
+            return Ok(Vec::new());
+        }
+        let messages = result?;
         if std::mem::take(&mut self.has_read_redacted_body) {
             self.record_served().await?;
         }

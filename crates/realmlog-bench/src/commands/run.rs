@@ -238,7 +238,11 @@ impl WorkloadArguments {
 
 impl GeneratorArguments {
     async fn run_part(&self, model: Arc<Model>, role: Option<HostRole>) -> Result<PartResult> {
-        let options = DeploymentOptions { binary: self.server_binary.clone(), role, cpus: None };
+        let options = DeploymentOptions {
+            binary: self.server_binary.clone(),
+            role,
+            ..DeploymentOptions::default()
+        };
         run_part(
             model,
             options,

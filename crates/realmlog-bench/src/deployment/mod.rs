@@ -48,6 +48,8 @@ pub struct DeploymentOptions {
     pub role: Option<HostRole>,
     /// Replaces the assignment that the workload's core limits give.
     pub cpus: Option<CpuAssignment>,
+    /// TOML appended to every node's configuration.
+    pub node_config: String,
 }
 
 /// The running nodes. Dropping it ends them and removes their data.
@@ -56,13 +58,13 @@ pub struct Deployment {
     pub federation: LocalFederation,
     pub monitor: Arc<ResourceMonitor>,
     pub cpus: CpuAssignment,
-    role: Option<HostRole>,
+    pub role: Option<HostRole>,
 }
 
 impl Deployment {
     /// Provisions the model's organizations, starts this host's nodes and waits until they are ready.
     pub async fn start(model: Arc<Model>, options: DeploymentOptions) -> Result<Self> {
-        let DeploymentOptions { binary, role, cpus } = options;
+        let DeploymentOptions { binary, role, cpus, node_config } = options;
         let mut specs = place_organizations(&model, role.as_ref())?;
         let scale = &model.workload.scale;
         let cpus = cpus.unwrap_or_else(|| {
@@ -85,6 +87,7 @@ impl Deployment {
             .enumerate()
         {
             node.cpus = cpus.node_cpus.get(index).unwrap_or(&AVAILABLE_CPUS).clone();
+            node.extra_config.push_str(&node_config);
         }
         let binary = binary
             .map_or_else(std::env::current_exe, Ok)

@@ -60,6 +60,16 @@ pub struct CachedHistory {
 }
 
 impl HistoryArguments {
+    /// Describes an uncached history of a realm with one member per 1,000 events, within limits.
+    pub fn from_event_count(events: u64) -> Self {
+        Self {
+            events,
+            members: (events / 1000).clamp(80, 8000) as u16,
+            revocations: 0,
+            cache: None,
+        }
+    }
+
     /// Finds or generates a realm of `station` in which `administrator` manages every circle.
     pub async fn prepare_history(
         &self,

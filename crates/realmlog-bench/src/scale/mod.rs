@@ -2,6 +2,7 @@
 
 mod checks;
 mod deliveries;
+mod disk;
 mod evidence;
 mod history_cache;
 mod idle;
@@ -34,6 +35,8 @@ pub enum Command {
     Replay(replay::Arguments),
     /// Kill and restart nodes that hold a realm with a long history and many other realms
     Restart(restart::Arguments),
+    /// Run the main job on nodes that write ten times their disk budget, with an archive
+    Disk(disk::Arguments),
 }
 
 /// Runs `command` and prints its report. Fails if any answer was wrong.
@@ -43,6 +46,7 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Wide(arguments) => print_figures(wide::run(arguments).await?, json),
         Command::Idle(arguments) => print_figures(idle::run(arguments).await?, json),
         Command::Replay(arguments) => print_figures(replay::run(arguments).await?, json),
+        Command::Disk(arguments) => print_figures(disk::run(arguments).await?, json),
         Command::Restart(arguments) => print_figures(restart::run(arguments).await?, json),
     }
 }

@@ -55,7 +55,7 @@ pub struct Arguments {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-enum Side {
+pub enum Side {
     Joiner,
     /// The station's node that has served the most history
     Source,
@@ -92,7 +92,13 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
     let initial_cpu_seconds = sum_cpu_seconds(realm.station.nodes())?;
     add_writers(&realm.administrator, realm.id, &circles, &list_identities(&persons)).await?;
     let joins = joiners.iter().enumerate().map(|(index, joiner)| {
-        follow_joiner(&realm, joiner, arguments.rate, arguments.kill.filter(|_| index == 0))
+        follow_joiner(
+            &realm,
+            joiner,
+            realm.member.node(0),
+            arguments.rate,
+            arguments.kill.filter(|_| index == 0),
+        )
     });
     let peak_memory_bytes = try_join_all(joins).await?.into_iter().max().unwrap_or(0);
     let join = control.end..get_time();
@@ -159,11 +165,12 @@ async fn start_realm(arguments: &Arguments) -> Result<LargeRealm> {
     Ok(realm)
 }
 
-/// Waits until `joiner` has the history and lags by less than half a second of live events.
+/// Waits until `joiner` has the history and lags `reference` by less than half a second of live events.
 /// Returns its peak resident memory in bytes.
-async fn follow_joiner(
+pub async fn follow_joiner(
     realm: &LargeRealm,
     joiner: &Arc<Node>,
+    reference: &Node,
     events_per_second: u64,
     mut killed_side: Option<Side>,
 ) -> Result<u64> {
@@ -182,7 +189,7 @@ async fn follow_joiner(
             node.restart()?;
             joiner.wait_until_ready().await?;
         } else if count > realm.event_count
-            && count + events_per_second / 2 >= count_events(realm.member.node(0)).await?
+            && count + events_per_second / 2 >= count_events(reference).await?
         {
             return Ok(peak_bytes);
         }

@@ -19,7 +19,7 @@ const ONE_WAY_DELAY_MS: f64 = 20.0;
 pub const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 
 /// The arguments that select the nodes' executable.
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub struct ServerArguments {
     /// Run the nodes from this executable, to compare two builds under one generator
     #[arg(long, value_name = "PATH")]

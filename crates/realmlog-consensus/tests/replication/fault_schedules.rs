@@ -72,6 +72,7 @@ async fn inject_fault(station: &Station, node_count: NodeIndex, generator: &mut 
         3 => station.heal_network(),
         4 => node.disk.set_faults(DiskFaults {
             is_power_loss_disabled: false,
+            is_short: false,
             sync_delay_ms: 80,
             is_full: generator.random(),
             fail_sync: false,

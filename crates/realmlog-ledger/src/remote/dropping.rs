@@ -96,7 +96,7 @@ impl Shared {
             }
         }
         if spans.iter().all(Span::is_compacted)
-            && content.count_unsaved_bytes() >= self.options.span_bytes
+            && content.count_unsaved_bytes() >= self.get_span_bytes()
         {
             content.write_checkpoint(content.plan_checkpoint(None))?;
         }

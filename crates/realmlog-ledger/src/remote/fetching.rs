@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::RealmId;
 use realmlog_store::{Result, StoreError};
 
+use super::archiving::PrefixProgress;
 use super::{RemoteCommit, RemoteHistory, RemoteKey};
 use crate::bodies::BodyStatus;
 use crate::history_reads::HistoryRequest;
@@ -21,9 +22,13 @@ const MAX_CACHED_BYTES: usize = 32 << 20;
 const MIN_RESULT_BYTES: usize = 8 << 10;
 /// Bounds how long a body that its source has erased is served from memory.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(30);
+const MAX_REMEMBERED_FAILURES: usize = 64;
+/// A read that does not wait reports the failure of an earlier fetch for this long.
+const MAX_FAILURE_AGE: Duration = Duration::from_secs(5);
 
 thread_local! {
     static MAY_WAIT: Cell<bool> = const { Cell::new(false) };
+    static IS_FETCH_PENDING: Cell<bool> = const { Cell::new(false) };
     static PERMIT: RefCell<Option<Box<dyn Any>>> = const { RefCell::new(None) };
 }
 
@@ -35,6 +40,13 @@ pub fn allow_remote_wait<T>(permit: impl Any, read: impl FnOnce() -> T) -> T {
     let value = read();
     PERMIT.set(outer_permit);
     value
+}
+
+/// Runs `read`, and also returns whether a ledger read in it failed only because a fetch has not
+/// ended yet. A caller that must not block repeats it then.
+pub fn detect_pending_fetch<T>(read: impl FnOnce() -> T) -> (T, bool) {
+    IS_FETCH_PENDING.set(false);
+    (read(), IS_FETCH_PENDING.get())
 }
 
 /// Suspends [`allow_remote_wait`] until the result is dropped, for a caller that locks a realm.
@@ -96,13 +108,14 @@ struct FetchState {
     answers: VecDeque<CachedAnswer>,
     byte_count: usize,
     running: Vec<(RealmId, Query)>,
-    /// The error of the last fetch, if it failed.
-    last_error: Option<String>,
+    /// The recent queries whose last fetch failed, oldest first.
+    failures: VecDeque<(RealmId, Query, Instant, String)>,
 }
 
 #[derive(Default)]
 pub(crate) struct RemoteReads {
     pub source: OnceLock<Arc<dyn RemoteHistory>>,
+    pub(super) prefixes: PrefixProgress,
     state: Mutex<FetchState>,
 }
 
@@ -146,7 +159,7 @@ impl RemoteReads {
         let may_wait = MAY_WAIT.get();
         let is_started = state.running.len() < MAX_CONCURRENT_FETCHES
             && (may_wait || !state.running.contains(&(realm, query)));
-        let reason = state.last_error.clone().unwrap_or_else(|| "it is being fetched".to_owned());
+        let failure = state.find_failure(realm, query);
         if is_started {
             state.running.push((realm, query));
             drop(state);
@@ -156,7 +169,10 @@ impl RemoteReads {
             }
             self.start_fetch(realm, query);
         }
-        Err(StoreError::RemoteUnavailable(reason))
+        IS_FETCH_PENDING.set(failure.is_none());
+        Err(StoreError::RemoteUnavailable(
+            failure.unwrap_or_else(|| "it is being fetched".to_owned()),
+        ))
     }
 
     /// Also fetches the first commit that a key matches, which the caller's retry will read.
@@ -181,7 +197,7 @@ impl RemoteReads {
     }
 
     fn call_source(&self, realm: RealmId, query: Query) -> Result<Answer, String> {
-        let source = self.source.get().ok_or("this node has no source for it")?;
+        let source = self.source.get().ok_or("this node has no archive or other source for it")?;
         match query {
             Query::Commit(number) => {
                 let commits = source.read_commits(&realm, number)?;
@@ -214,11 +230,23 @@ impl FetchState {
         self.answers.iter().rfind(is_match).map(|cached| cached.answer.clone())
     }
 
+    fn find_failure(&self, realm: RealmId, query: Query) -> Option<String> {
+        let mut recent =
+            self.failures.iter().filter(|failure| failure.2.elapsed() < MAX_FAILURE_AGE);
+        recent
+            .find(|failure| (failure.0, failure.1) == (realm, query))
+            .map(|failure| failure.3.clone())
+    }
+
     fn finish_query(&mut self, realm: RealmId, query: Query, result: &Result<Answer, String>) {
         if let Some(index) = self.running.iter().position(|other| *other == (realm, query)) {
             self.running.swap_remove(index);
         }
-        self.last_error = result.as_ref().err().cloned();
+        self.failures.retain(|failure| (failure.0, failure.1) != (realm, query));
+        self.failures.extend(
+            result.as_ref().err().map(|error| (realm, query, Instant::now(), error.clone())),
+        );
+        self.failures.drain(..self.failures.len().saturating_sub(MAX_REMEMBERED_FAILURES));
         if let Ok(answer) = result {
             let (byte_count, answer) = (answer.count_bytes().max(MIN_RESULT_BYTES), answer.clone());
             self.byte_count += byte_count;

@@ -2,6 +2,7 @@
 //!
 //! Each realm has a remote prefix. Reads of its commits use the local copy while there is one.
 
+mod archiving;
 mod dropping;
 mod fetching;
 mod prefix;
@@ -11,8 +12,9 @@ mod stubs;
 
 use std::sync::Arc;
 
-pub use fetching::allow_remote_wait;
+pub use archiving::PrefixMark;
 pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
+pub use fetching::{allow_remote_wait, detect_pending_fetch};
 use realmlog_core::CommitSummary;
 use realmlog_protocol::{Action, CommitCertificate, Entry, EventId, Hash, MessageId, RealmId};
 pub(crate) use release::ReleaseProgress;
@@ -63,10 +65,10 @@ pub enum RemoteKey {
     Message(MessageId),
 }
 
-/// When a mirror releases the commits of a realm.
+/// When a ledger releases the commits of a realm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReleasePolicy {
-    /// Never.
+    /// Never. A governed ledger keeps only the realm's last commits, which are not archived.
     Keep,
     /// Oldest first, while the disk budget is short.
     ReleaseWhenShort,
@@ -83,7 +85,7 @@ pub trait RemoteHistory: Send + Sync {
     /// Returns the numbers of all commits in the remote prefix that match `key`, and maybe others.
     fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String>;
 
-    /// Returns the policy of a mirror for `realm`. It must not block.
+    /// Returns the policy for `realm`. It must not block.
     fn get_policy(&self, _realm: &RealmId) -> ReleasePolicy {
         ReleasePolicy::ReleaseWhenShort
     }

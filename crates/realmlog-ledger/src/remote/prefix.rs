@@ -50,6 +50,7 @@ impl LedgerBatch<'_> {
             let (mut realm, number) = (shared.write(), commit_count - 1);
             let last = RealmReader::new(content, &realm.summary.view).locate_commit(number)?;
             content.set_remote_prefix(&mut realm, commit_count, Some((number, last)), commit_count);
+            content.remote.prefixes.record_change(content.store.get_ends().get_record_end());
             Ok(())
         })
     }

@@ -1,6 +1,7 @@
 //! Presents remote commits as the chunks that a [`RealmReader`] would have read locally.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use realmlog_protocol::{Cursor, EventId, RealmId};
 use realmlog_store::{Result, StoreError};
@@ -10,10 +11,10 @@ use crate::bodies::BodyStatus;
 use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES};
 use crate::keys::Key;
 use crate::ledger::Ledger;
-use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, RealmReader};
+use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, REMOTE_LOCATION, RealmReader};
 
-/// The location of every remote chunk. No record has it.
-const REMOTE_LOCATION: u64 = u64::MAX;
+/// A page ends early once it has spent this long on remote history, which can be in many small blocks.
+const MAX_PAGE_FETCH_TIME: Duration = Duration::from_secs(1);
 
 impl Ledger {
     /// Returns the numbers of all commits of `realm` that match `key`, and maybe others.
@@ -144,6 +145,13 @@ impl RealmReader<'_> {
         Ok(None)
     }
 
+    /// Returns whether a page that has made progress should end before commit `number`.
+    pub fn is_fetch_overdue(&self, number: u64) -> bool {
+        self.first_fetch_time.is_some_and(|time| {
+            !self.has_fetched_commit(number) && time.elapsed() > MAX_PAGE_FETCH_TIME
+        })
+    }
+
     /// Returns whether the block that was fetched last has commit `number`.
     pub fn has_fetched_commit(&self, number: u64) -> bool {
         self.remote_block.as_ref().is_some_and(|block| block.get_commit(number).is_some())
@@ -152,6 +160,7 @@ impl RealmReader<'_> {
     fn fetch_block(&mut self, number: u64) -> Result<Arc<RemoteBlock>> {
         if !self.has_fetched_commit(number) {
             self.count_released_commits();
+            self.first_fetch_time.get_or_insert_with(Instant::now);
             if !self.may_fetch || number >= self.view.remote_commit_count {
                 return Err(StoreError::NotLocal);
             }

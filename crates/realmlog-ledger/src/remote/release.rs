@@ -31,6 +31,8 @@ pub(super) struct RealmPlan {
     pub policy: ReleasePolicy,
     /// The length of the remote prefix in the last checkpoint.
     saved_commit_count: u64,
+    /// Whether a governed ledger keeps the commits of the last `min_local_history` before the head.
+    keeps_tail: bool,
     /// How far the span extends a mirror's [`super::prefix::RemotePrefix`].
     pub commit_count: u64,
     pub oldest_basis: Option<(u64, RecentCommit)>,
@@ -65,7 +67,7 @@ impl Shared {
         let now = convert_to_milliseconds(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         content.remote.evict_answers();
         if !content.store.is_disk_full() {
-            content.store.seal_span(now, self.options.span_bytes)?;
+            content.store.seal_span(now, self.get_span_bytes())?;
         }
         match self.kind {
             _ if content.remote.source.get().is_none() => Ok(false),
@@ -73,6 +75,10 @@ impl Shared {
             _ if self.disk.get_budget().get_level() < BudgetLevel::Release => Ok(false),
             LedgerKind::Governed => self.release_oldest_span(content, progress, now),
         }
+    }
+
+    pub(super) fn get_span_bytes(&self) -> u64 {
+        if self.disk.get_budget().is_shortage_injected() { 1 } else { self.options.span_bytes }
     }
 
     /// Returns `false` if there is no span to release, or it has a commit that must stay for now.
@@ -85,7 +91,10 @@ impl Shared {
         let spans = content.store.list_spans();
         let Some(span) = spans.iter().find(|span| !span.is_compacted()) else { return Ok(false) };
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
-        if progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header)) {
+        // After the plan has read the saved prefixes.
+        if (self.kind == LedgerKind::Governed && !content.are_saved_prefixes_confirmed())
+            || progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header))
+        {
             return Ok(false);
         }
         progress.blocking_commit = plan.scan_span(span)?;
@@ -144,6 +153,8 @@ impl Content {
         let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         let plan_realm = |view: RealmView| {
             let policy = self.get_release_policy(&view.head.realm);
+            let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
+            let policy = if keeps_tail { ReleasePolicy::ReleaseWhenShort } else { policy };
             let saved_commit_count = saved.get_remote_prefix(&view).map_or(0, |p| p.commit_count);
             (
                 view.start_location,
@@ -152,6 +163,7 @@ impl Content {
                     view,
                     policy,
                     saved_commit_count,
+                    keeps_tail,
                     commit_count: 0,
                     oldest_basis: None,
                 },
@@ -167,7 +179,10 @@ impl SpanPlan<'_> {
         let Some(realm) = self.realms.get(&header.realm_start) else { return false };
         let age_ms = realm.view.head.timestamp.saturating_sub(header.summary.timestamp);
         let is_releasable = match self.content.kind {
-            LedgerKind::Governed => header.commit_number < realm.saved_commit_count,
+            LedgerKind::Governed => {
+                header.commit_number < realm.saved_commit_count
+                    || (realm.keeps_tail && age_ms < self.min_local_history_ms)
+            }
             LedgerKind::Mirror => self.is_span_old || age_ms >= self.min_local_history_ms,
         };
         realm.policy == ReleasePolicy::ReleaseWhenShort && !is_releasable
@@ -203,6 +218,9 @@ impl SpanPlan<'_> {
         }
         if self.content.kind == LedgerKind::Mirror {
             return self.plan_dropped_commit(header, records);
+        }
+        if header.commit_number >= realm.saved_commit_count {
+            return self.keep_commit(id, records);
         }
         let mut redacting_records = Vec::new();
         for record in records {
@@ -319,7 +337,10 @@ impl SpanPlan<'_> {
         let entry = RealmReader::new(self.content, &realm.view).read_entry(position);
         let Some(entry) = filter_local(entry)?.flatten() else { return Ok(false) };
         Ok(match self.content.kind {
-            LedgerKind::Governed => is_circle_creation(&entry.stored.entry.event.action),
+            LedgerKind::Governed => {
+                position.commit_number >= realm.saved_commit_count
+                    || is_circle_creation(&entry.stored.entry.event.action)
+            }
             LedgerKind::Mirror => {
                 position.commit_number >= realm.commit_count.max(realm.view.remote_commit_count)
                     || self.is_body_needed(realm.view.start_location, &entry)?

@@ -9,7 +9,6 @@ use realmlog_protocol::{CircleId, Cursor, EvidenceId, Identity, Permission};
 use realmlog_store::StoreError;
 
 use super::{LogId, SearchIndex};
-use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::realm_reader::RealmReader;
 
 /// Block `n` has the entries with the ordinals from `n` times this.
@@ -19,10 +18,20 @@ pub(super) const BLOCK_ENTRIES: u64 = 4_096;
 #[derive(Clone, Copy)]
 pub(super) struct Row {
     pub chunk_location: u64,
-    pub chunk_offset: u8,
+    /// The entry's record version minus that of the block's start. A released chunk is found by it.
+    version_offset: [u8; 3],
     pub action: Permission,
     pub circle_index: u16,
     pub signer_index: u16,
+}
+
+impl Row {
+    /// A block spans at most 4,096 commits of at most 4,096 entries, so 24 bits hold the offset.
+    pub fn get_position(&self, block_start: Cursor) -> Cursor {
+        let [low, middle, high] = self.version_offset;
+        let offset = u32::from_le_bytes([low, middle, high, 0]);
+        Cursor::from_record_version(block_start.to_record_version() + u64::from(offset))
+    }
 }
 
 /// A search skips a block whose tables lack its circles, its action or its author.
@@ -34,6 +43,7 @@ pub(super) struct Block {
     pub signers: Vec<EvidenceId>,
     /// The person of each signer, once a search by author has needed them.
     pub authors: OnceLock<Vec<Identity>>,
+    pub start: Cursor,
     /// Where the entries after `rows` begin.
     end: Cursor,
 }
@@ -77,7 +87,7 @@ impl SearchIndex {
 impl Block {
     fn new(start: Cursor) -> Self {
         let (rows, circles, action_masks, signers, authors) = Default::default();
-        Self { rows, circles, action_masks, signers, authors, end: start }
+        Self { rows, circles, action_masks, signers, authors, start, end: start }
     }
 
     /// Returns a copy that is full or reaches the reader's head.
@@ -91,9 +101,11 @@ impl Block {
                     return Ok(ControlFlow::Break(()));
                 }
                 let event = &entry.stored.entry.event;
+                let offset = entry.position.to_record_version() - self.start.to_record_version();
+                let [low, middle, high, ..] = offset.to_le_bytes();
                 rows.push(Row {
                     chunk_location: entry.chunk_location,
-                    chunk_offset: (entry.position.entry_index as usize % MAX_CHUNK_ENTRIES) as u8,
+                    version_offset: [low, middle, high],
                     action: event.action.get_permission(),
                     circle_index: circles.insert_value(event.find_body_circle()),
                     signer_index: signers.insert_value(event.evidence_id),
@@ -109,7 +121,7 @@ impl Block {
         }
         let has_new_signer = signers.len() > self.signers.len();
         let authors = if has_new_signer { OnceLock::new() } else { self.authors.clone() };
-        Ok(Self { rows, circles, action_masks, signers, authors, end })
+        Ok(Self { rows, circles, action_masks, signers, authors, start: self.start, end })
     }
 
     fn count_heap_bytes(&self) -> usize {

@@ -14,6 +14,7 @@ use super::block::{BLOCK_ENTRIES, Block, Row, get_action_bit};
 use super::parallel::map_in_parallel;
 use super::{LogId, SearchIndex};
 use crate::bodies::BodyStatus;
+use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::entry_reads::{ENTRY_BYTES_ESTIMATE, StoredEntry};
 use crate::error::LedgerError;
 use crate::ledger::Ledger;
@@ -170,7 +171,7 @@ impl SearchIndex {
             let rows = select_rows(&block, first_row..end_row, filter, &resolve_author)?;
             let ordered_rows = range.order_items(rows.iter());
             if !rows.is_empty()
-                && log.read(|reader| reader.read_rows(ordered_rows, &mut builder))?
+                && log.read(|reader| reader.read_rows(ordered_rows, block.start, &mut builder))?
             {
                 break;
             }
@@ -276,32 +277,28 @@ impl RealmReader<'_> {
     fn read_rows<'r>(
         &mut self,
         rows: impl Iterator<Item = &'r Row>,
+        block_start: Cursor,
         builder: &mut PageBuilder,
     ) -> Result<bool, StoreError> {
-        let (mut location, mut entries) = (None, Vec::new());
+        let (mut current_start, mut entries) = (None, Vec::new());
         for row in rows {
-            if location.replace(row.chunk_location) != Some(row.chunk_location) {
-                entries = self.read_chunk_entries(row.chunk_location)?.map(Some).collect();
+            let position = row.get_position(block_start);
+            let offset = position.entry_index as usize % MAX_CHUNK_ENTRIES;
+            let start = Cursor { entry_index: position.entry_index - offset as u32, ..position };
+            if current_start.replace(start) != Some(start) {
+                let chunk = match self.read_chunk_record(row.chunk_location)? {
+                    Some(chunk) => chunk,
+                    None => self.seek_chunk(start, start.commit_number)?,
+                };
+                entries = self.decode_chunk(&chunk)?.into_located_entries().map(Some).collect();
             }
-            let entry = entries.get_mut(usize::from(row.chunk_offset)).and_then(Option::take);
-            let entry = entry.ok_or_else(|| {
-                let reason = format!("the chunk at location {} has changed", row.chunk_location);
-                self.content.build_corruption_error(reason)
+            let entry = entries.get_mut(offset).and_then(Option::take).ok_or_else(|| {
+                self.content.build_corruption_error(format!("entry {position} has disappeared"))
             })?;
             if builder.push_entry(self, entry)? {
                 return Ok(true);
             }
         }
         Ok(false)
-    }
-
-    /// Yields nothing unless the record at `location` is a chunk of this realm up to the head.
-    pub(super) fn read_chunk_entries(
-        &mut self,
-        location: u64,
-    ) -> Result<impl Iterator<Item = LocatedEntry> + use<>, StoreError> {
-        let chunk = self.read_chunk_record(location)?;
-        let chunk = chunk.map(|chunk| self.decode_chunk(&chunk)).transpose()?;
-        Ok(chunk.into_iter().flat_map(|chunk| chunk.into_located_entries()))
     }
 }

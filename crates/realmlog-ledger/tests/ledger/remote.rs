@@ -77,6 +77,7 @@ pub fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
 pub fn wait_for_release(ledger: &TestLedger) {
     wait_until("only packs are left", || {
         ledger.write_checkpoint("");
+        ledger.confirm_remote_prefixes(ledger.mark_remote_prefixes());
         ledger.list_files(".records").len() == ledger.list_files(".pack.records").len()
     });
 }
@@ -111,7 +112,20 @@ fn every_kind_of_read_gives_the_same_answer_after_a_release() {
         let page = ledger.read_history_page(&realm, &request).unwrap().unwrap();
         let proofs =
             [0, 100, 290].map(|number| ledger.prove_commit(&realm, number, last_number).unwrap());
-        (page.run, page.bodies, proofs)
+        let circles = [realm.get_root_circle()].into_iter().collect();
+        let filter =
+            EntryFilter { circles: &circles, author: None, action: None, since: None, until: None };
+        let range = SearchRange {
+            positions: Cursor::default()..Cursor { commit_number: last_number, entry_index: 0 },
+            is_descending: true,
+            max_entries: 150,
+            max_bytes: 1 << 30,
+            deadline: Instant::now() + Duration::from_secs(3600),
+        };
+        let resolve_author = |_: &EvidenceId| Err::<Identity, _>(LedgerError::UnknownRealm(realm));
+        let found =
+            SearchIndex::default().find_entries(ledger, &realm, &range, &filter, resolve_author);
+        (page.run, page.bodies, proofs, found.unwrap().entries)
     };
     let expected = read_all(&fixture.governed);
     fixture.governed.write_checkpoint("");
@@ -257,6 +271,7 @@ fn power_loss_during_releases_loses_nothing() {
         fixture.governed.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count));
         reopen_over_budget(&mut fixture.governed, &source);
         std::thread::sleep(Duration::from_millis(2));
+        fixture.governed.confirm_remote_prefixes(fixture.governed.mark_remote_prefixes());
         fixture.governed.write_checkpoint("");
         std::thread::sleep(Duration::from_micros(round * 400));
         fixture.governed.disk.simulate_power_loss().unwrap();

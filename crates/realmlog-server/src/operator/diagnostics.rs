@@ -8,6 +8,7 @@ use axum::extract::State;
 use futures::{StreamExt, stream};
 use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
+use realmlog_store::disk::BudgetLevel;
 use realmlog_transport::{Channel, Frame, Link, NodeId, Priority, Session};
 
 use super::Severity::{Failure, Warning};
@@ -43,6 +44,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     findings.extend(check_certificate(&node));
     findings.extend(check_grants(&node));
     findings.extend(check_files(&node));
+    findings.extend(super::archive::check_archive(&node));
     findings.extend(check_realms(&node));
     findings.extend(check_peers(&node).await);
     Json(findings)
@@ -172,19 +174,20 @@ fn check_station_time(status: &NodeStatus) -> Option<Finding> {
 
 fn check_disk(node: &Node, status: &NodeStatus) -> Finding {
     let percent = status.disk_available_bytes * 100 / status.disk_size_bytes.max(1);
+    let budget = node.disk.get_budget();
     let (severity, consequence) = if node.is_disk_full(status) {
         (Failure, "; writes are refused")
-    } else if percent < MIN_AVAILABLE_DISK_PERCENT {
-        (Warning, "; add space soon")
+    } else if percent < MIN_AVAILABLE_DISK_PERCENT || budget.get_level() >= BudgetLevel::Warning {
+        (Warning, "; add space or an archive soon")
     } else {
         (Severity::Ok, "")
     };
     let available_mib = status.disk_available_bytes >> 20;
-    Finding::new(
-        "disk",
-        severity,
-        format!("{available_mib} MiB ({percent}%) is available{consequence}"),
-    )
+    let (used_mib, budget_mib) = (budget.get_used_bytes() >> 20, budget.get_limit_bytes() >> 20);
+    let message = format!(
+        "{available_mib} MiB ({percent}%) is available, and the node uses {used_mib} of its {budget_mib} MiB{consequence}"
+    );
+    Finding::new("disk", severity, message)
 }
 
 /// Reports the last scrub, if one has finished.

@@ -1,9 +1,6 @@
 //! The node's disk use, by directory and by realm.
 
 use std::cmp::Reverse;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::{fs, io};
 
 use axum::Json;
 use axum::extract::State;
@@ -12,6 +9,7 @@ use realmlog_protocol::{OrganizationId, RealmId};
 use serde::{Deserialize, Serialize};
 
 use super::routes::{NodeState, RouteResult, run_blocking};
+use crate::disk_budget::measure_path;
 
 /// The response of `GET /operator/disk`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +22,12 @@ pub struct DiskUsage {
     pub mirror_bytes: u64,
     /// Allocated bytes of the rest of the data directory, mostly the revocation index.
     pub other_bytes: u64,
+    /// The disk budget, or what the file system has room for if that is less.
+    #[serde(default)]
+    pub budget_bytes: u64,
+    /// The length of the station's archive, which is not on this node.
+    #[serde(default)]
+    pub archived_bytes: u64,
     /// Largest first.
     pub realms: Vec<RealmDiskUsage>,
 }
@@ -55,18 +59,19 @@ pub(super) async fn get_disk_usage(State(node): NodeState) -> RouteResult<DiskUs
             (governed.measure_disk_usage()?, mirror.measure_disk_usage()?);
         let total_bytes = measure_path(&node.config.data_directory)?;
         let other_bytes = total_bytes.saturating_sub(raft_bytes + governed_bytes + mirror_bytes);
-        Ok(DiskUsage { raft_bytes, governed_bytes, mirror_bytes, other_bytes, realms })
+        let archived_bytes = realmlog_archive::Catalog::read(governed).byte_count;
+        let budget_bytes = node.disk.get_budget().get_limit_bytes();
+        Ok(DiskUsage {
+            raft_bytes,
+            governed_bytes,
+            mirror_bytes,
+            other_bytes,
+            budget_bytes,
+            archived_bytes,
+            realms,
+        })
     });
     Ok(Json(usage.await?))
-}
-
-/// Returns the allocated bytes at and below `path`. A file may be removed meanwhile.
-fn measure_path(path: &Path) -> io::Result<u64> {
-    let result = fs::metadata(path).and_then(|metadata| match metadata.is_dir() {
-        true => fs::read_dir(path)?.map(|entry| measure_path(&entry?.path())).sum(),
-        false => Ok(metadata.blocks() * 512),
-    });
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(0) } else { Err(error) })
 }
 
 fn list_realm_usage(ledger: &Ledger) -> impl Iterator<Item = RealmDiskUsage> {

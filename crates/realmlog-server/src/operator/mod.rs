@@ -1,5 +1,6 @@
 //! The operator interface: routes under `/operator` on the client listener, and their client.
 
+mod archive;
 mod audit;
 mod client;
 mod diagnostics;
@@ -10,9 +11,11 @@ mod routes;
 mod station;
 mod types;
 
+pub use archive::VerificationRequest;
 pub use client::{Feed, OperatorClient};
 pub(crate) use diagnostics::CLOCK_CHANNEL;
 pub use disk::{DiskUsage, RealmDiskUsage};
+pub use realmlog_archive::ArchiveReport;
 pub use realmlog_station::StationStatus;
 pub(crate) use routes::build_router;
 pub use types::*;

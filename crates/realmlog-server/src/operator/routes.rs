@@ -37,6 +37,7 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/feed", get(feed::open_feed).layer(axum::Extension(feed::FeedHub::attach(node))))
         .route("/audit/pages", post(audit::read_page))
         .route("/audit/proofs", post(audit::prove_event))
+        .route("/archive/verification", post(super::archive::verify_archive))
         .route("/disk", get(disk::get_disk_usage))
         .route("/scrub", get(async |State(node): NodeState| Json(node.scrubber.get_status())))
         .route("/scrub", post(async |State(node): NodeState| Json(node.scrubber.request_scrub())))
@@ -95,11 +96,11 @@ pub(super) fn hash_bearer_token(headers: &HeaderMap) -> Option<Hash> {
     headers.get(AUTHORIZATION)?.as_bytes().strip_prefix(b"Bearer ").map(sha256)
 }
 
-/// Runs `work` on a thread that may block.
+/// Runs `work` on a thread that may block, also for released history.
 pub(super) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    tokio::task::spawn_blocking(|| realmlog_ledger::allow_remote_wait((), work)).await?
 }
 
 async fn authenticate_request(

@@ -1,5 +1,6 @@
 //! Appends commits that were certified elsewhere: before a transfer, or before a loss of data.
 
+use realmlog_archive::Catalog;
 use realmlog_core::{CommitError, RunError, SignaturePolicy, Unverified, VerifiedRun, Verifier};
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{Body, CertifiedRun, Commit, Cursor, RealmId, reject};
@@ -21,7 +22,10 @@ impl Machine {
         self.load_required_evidence(&ids)?;
         let VerifiedRun { commits, certificate, .. } = self.restore_run(run)?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
-        let outcome = batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()))?;
+        // A basis is in the archive only if `min_local_history` is shorter than the basis window.
+        let apply_commits =
+            || batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()));
+        let outcome = realmlog_ledger::allow_remote_wait((), apply_commits)?;
         if outcome.applied_count > 0 {
             // A recovered log can end in the tenure of another station.
             batch.set_own_station(&realm, &self.organization)?;
@@ -79,6 +83,7 @@ impl Machine {
             let min_number = state.incomplete_realms.entry(realm).or_insert(0);
             *min_number = (head.number + 1).max(*min_number);
             state.handoffs.remove(&realm);
+            Catalog::schedule_sweep(&self.ledger, batch, realm)?;
             batch.drop_realm(&realm)?;
             self.counters.realms_released.add(1);
         }

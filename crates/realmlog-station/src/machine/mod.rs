@@ -284,6 +284,16 @@ impl Machine {
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
             Command::LegacyBeginGenerations => self.begin_legacy_generations(batch)?,
             Command::PutGenerations(generations) => self.put_generations(batch, generations)?,
+            Command::UpdateArchive(update) => {
+                let key_epoch = self.shared.state.read().get_key_epoch();
+                if !update.apply(&self.ledger, batch, key_epoch)? {
+                    return Err(reject!(
+                        StationUnavailable,
+                        "the archive's catalog changed meanwhile"
+                    )
+                    .into());
+                }
+            }
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)
@@ -326,7 +336,7 @@ impl StateMachine for Machine {
     }
 
     fn is_checkpoint_urgent(&self) -> bool {
-        self.ledger.is_erasure_awaiting_checkpoint()
+        self.ledger.is_erasure_awaiting_checkpoint() || self.ledger.is_release_awaiting_checkpoint()
     }
 
     fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError> {

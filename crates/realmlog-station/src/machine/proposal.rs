@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use realmlog_archive::CatalogUpdate;
 use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
@@ -85,6 +86,7 @@ pub(crate) enum Command {
     LegacyBeginGenerations,
     /// Sets the generation of each realm, governed or mirrored.
     PutGenerations(Vec<(RealmId, Generation)>),
+    UpdateArchive(Box<CatalogUpdate>),
 }
 
 impl From<Command> for Proposal {

@@ -83,7 +83,9 @@ impl StationState {
     pub const LINEAGE_VERSION: u32 = 2;
     /// The version that has `Command::PutGenerations` and `RecoveryProgress::OrganizationLost`.
     pub const GENERATION_VERSION: u32 = 3;
-    pub const LATEST_VERSION: u32 = Self::GENERATION_VERSION;
+    /// The version that has `Command::UpdateArchive`.
+    pub const ARCHIVE_VERSION: u32 = 4;
+    pub const LATEST_VERSION: u32 = Self::ARCHIVE_VERSION;
 
     pub fn new(organization: OrganizationId) -> Self {
         Self {

@@ -1,6 +1,6 @@
 //! The disk space that a node may use, and how much of it is in use.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ const MAX_HEADROOM_BYTES: u64 = 2 << 30;
 pub struct DiskBudget {
     limit_bytes: AtomicU64,
     used_bytes: AtomicU64,
+    is_shortage_injected: AtomicBool,
 }
 
 impl DiskBudget {
@@ -66,7 +67,18 @@ impl DiskBudget {
             (5 * tenth, BudgetLevel::Release),
         ];
         let reached = thresholds.iter().find(|(threshold, _)| used_bytes > *threshold);
-        reached.map_or(BudgetLevel::Ample, |(_, level)| *level)
+        let min_level =
+            if self.is_shortage_injected() { BudgetLevel::Short } else { BudgetLevel::Ample };
+        reached.map_or(min_level, |(_, level)| min_level.max(*level))
+    }
+
+    pub(super) fn inject_shortage(&self, is_short: bool) {
+        self.is_shortage_injected.store(is_short, Ordering::Relaxed);
+    }
+
+    /// Returns [`super::DiskFaults::is_short`].
+    pub fn is_shortage_injected(&self) -> bool {
+        self.is_shortage_injected.load(Ordering::Relaxed)
     }
 }
 

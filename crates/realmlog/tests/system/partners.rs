@@ -22,7 +22,12 @@ pub struct Partners {
 
 impl Partners {
     pub async fn start(node_count: usize) -> Self {
-        let (federation, cli) = (start_federation(3, node_count).await, Cli::new());
+        Self::from_federation(start_federation(3, node_count).await).await
+    }
+
+    /// `federation` has three running organizations.
+    pub async fn from_federation(federation: LocalFederation) -> Self {
+        let cli = Cli::new();
         let (organizations, mut persons) = (federation.list_organizations(), Vec::new());
         for (index, organization) in organizations.iter().enumerate() {
             persons.push(organization.enroll_person("person").await.unwrap());

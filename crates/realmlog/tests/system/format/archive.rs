@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use tokio::process::Command;
 
 use super::contents::{describe_answers, describe_stored_realm, write_events};
+use crate::archive::{format_archive_config, wait_for_release};
 use crate::support::*;
 
 /// Determines the organizations' first keys and their operator tokens.
@@ -222,6 +223,17 @@ impl StartedArchive {
         }
         self.load_client("carol").list_realms().await.unwrap();
         self.assert_revoked("dave").await;
+    }
+
+    /// Restarts the first organization's node with an archive, and waits until it has released its history.
+    pub async fn release_history(&self) {
+        let node = self.federation.organization(0).node(0).clone();
+        node.stop().await.unwrap();
+        let directory = self.cli.directory().join("archive");
+        fs::create_dir(&directory).unwrap();
+        node.append_config(&format_archive_config(&format!("directory = {directory:?}"))).unwrap();
+        node.start().unwrap();
+        wait_for_release(std::slice::from_ref(&node), "in the checkpoint").await;
     }
 
     /// Returns how many of Alice's realms are pending. Another person created one and invited her.

@@ -41,6 +41,22 @@ async fn files_of_format_2_still_open() {
     }
 }
 
+#[tokio::test]
+async fn history_of_earlier_formats_can_be_archived() {
+    let open = async |name: &str, organization_count| {
+        let path = Path::new(FROZEN_DIRECTORY).join(name);
+        StartedArchive::open(&path, Source::DataDirectory, organization_count).await
+    };
+    let (first, second) = tokio::join!(open("format-1.tar.gz", 1), open("format-2.tar.gz", 2));
+    second.recover_peer().await;
+
+    tokio::join!(first.release_history(), second.release_history());
+
+    first.check_project().await;
+    second.check_answers().await;
+    second.check_project().await;
+}
+
 /// `REALMLOG_ARCHIVE_PATH` keeps the archive, to freeze a later format. Run it under a clock set
 /// to the past then, because station time never goes back.
 #[tokio::test]

@@ -1,0 +1,144 @@
+//! The handle of an archive on one node, and its threads.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use realmlog_ledger::{Ledger, SizedCache, ThreadPriority, lower_thread_priority};
+use realmlog_protocol::{OrganizationId, RealmId};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::catalog::{Catalog, read_volume};
+use crate::checking::CheckProgress;
+use crate::error::{ArchiveError, Result};
+use crate::index::IndexEntry;
+use crate::objects::{ArchiveLocation, Objects};
+use crate::reading::ReadAhead;
+use crate::volume::Volume;
+
+pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 16;
+const MAX_INDEX_CACHE_BYTES: usize = 4 << 20;
+
+/// When and in what units a station archives.
+#[derive(Clone, Debug)]
+pub struct ArchiveOptions {
+    /// Only commits that are at least this old are archived.
+    pub min_local_history: Duration,
+    /// The longest time between two rounds of archiving.
+    pub interval: Duration,
+    /// A round also starts when the ledger has grown by this much.
+    pub round_bytes: u64,
+    /// Archived message bodies are deleted at this age.
+    pub message_retention: Option<Duration>,
+}
+
+/// One node's access to its station's archive.
+pub struct Archive {
+    pub(crate) options: ArchiveOptions,
+    pub(crate) objects: Objects,
+    pub(crate) index_pages: SizedCache<([u8; 32], u64), Vec<IndexEntry>>,
+    pub(crate) read_ahead: Mutex<ReadAhead>,
+    pub(crate) check_progress: Mutex<CheckProgress>,
+    write_error: Mutex<Option<String>>,
+    /// The realms whose logs may still grow by imported commits.
+    unsettled_realms: Mutex<Vec<RealmId>>,
+    governed: Weak<Ledger>,
+    pub(crate) handle: Handle,
+    runtime: Option<Runtime>,
+}
+
+/// The archive with the catalog of one moment.
+#[derive(Clone)]
+pub(crate) struct Session {
+    pub archive: Arc<Archive>,
+    pub governed: Arc<Ledger>,
+    pub catalog: Arc<Catalog>,
+}
+
+impl Archive {
+    /// Makes the archive the source of what `governed` releases. It makes no request.
+    pub fn open(
+        location: &ArchiveLocation,
+        organization: OrganizationId,
+        options: ArchiveOptions,
+        governed: &Arc<Ledger>,
+    ) -> Result<Arc<Self>> {
+        let objects = Objects::open(location, &organization.to_string())?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).max_blocking_threads(2 * MAX_CONCURRENT_REQUESTS).enable_all();
+        builder
+            .thread_name("archive")
+            .on_thread_start(|| lower_thread_priority(ThreadPriority::Background));
+        let runtime =
+            builder.build().map_err(|error| ArchiveError::Unreachable(error.to_string()))?;
+        let archive = Arc::new(Self {
+            options,
+            objects,
+            index_pages: SizedCache::new(MAX_INDEX_CACHE_BYTES),
+            read_ahead: Mutex::default(),
+            check_progress: Mutex::default(),
+            write_error: Mutex::default(),
+            unsettled_realms: Mutex::default(),
+            governed: Arc::downgrade(governed),
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+        });
+        governed.set_remote_history(Arc::new(crate::reading::ArchiveSource(archive.clone())));
+        Ok(archive)
+    }
+
+    /// Returns the options that the archive was opened with.
+    pub fn get_options(&self) -> &ArchiveOptions {
+        &self.options
+    }
+
+    /// Returns why this node's last attempt to check or extend the archive failed.
+    pub fn get_error(&self) -> Option<String> {
+        self.check_progress.lock().error.clone().or(self.write_error.lock().clone())
+    }
+
+    /// Records the outcome of the last round.
+    pub fn set_write_error(&self, error: Option<String>) {
+        *self.write_error.lock() = error;
+    }
+
+    /// Names the realms into which commits can still be imported, in id order. Such a commit's basis
+    /// can be old by station time, so their last commits stay local.
+    pub fn set_unsettled_realms(&self, realms: Vec<RealmId>) {
+        *self.unsettled_realms.lock() = realms;
+    }
+
+    pub(crate) fn is_unsettled(&self, realm: &RealmId) -> bool {
+        self.unsettled_realms.lock().binary_search(realm).is_ok()
+    }
+
+    pub(crate) fn begin_session(self: &Arc<Self>) -> Result<Session> {
+        let governed = self.governed.upgrade();
+        let governed =
+            governed.ok_or_else(|| ArchiveError::Catalog("the ledger is closed".to_owned()))?;
+        Ok(Session { archive: self.clone(), catalog: Arc::new(Catalog::read(&governed)), governed })
+    }
+
+    /// Runs `job` on a thread of its own, so that its computations delay no read of the archive.
+    pub(crate) async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl AsyncFnOnce(Session) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (session, handle) = (self.begin_session()?, self.handle.clone());
+        let task = self.handle.spawn_blocking(move || handle.block_on(job(session)));
+        task.await.map_err(|error| ArchiveError::Unreachable(error.to_string()))?
+    }
+}
+
+impl Drop for Archive {
+    fn drop(&mut self) {
+        // The last reference can be in one of the runtime's own tasks.
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Session {
+    pub fn read_volume(&self, number: u64) -> Result<Volume> {
+        read_volume(&self.governed, number)
+    }
+}

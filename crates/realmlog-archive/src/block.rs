@@ -1,0 +1,252 @@
+//! A block: consecutive commits of one realm, which are fetched and verified together.
+//!
+//! Its commits are one tagged range of a volume, and its bodies, each a salt and the content, one
+//! range in each body object. An event's hash authenticates its body. An erased body keeps its
+//! length: its salt becomes the tag of its offset, and the rest zeros.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use realmlog_core::CommitSummary;
+use realmlog_ledger::{BodyStatus, RemoteCommit};
+use realmlog_protocol::{Action, Body, CommitCertificate, Entry, Event, RealmId, encode};
+use realmlog_store::codec::{
+    self, CodecError, EntryContext, StreamDecoder, StreamEncoder, read_borsh, read_delta,
+    read_varint, write_borsh, write_delta, write_varint,
+};
+
+use crate::error::Result;
+use crate::volume::{Part, TAG_BYTES, Volume};
+
+/// A descriptor with its tag.
+pub(crate) const DESCRIPTOR_BYTES: u64 = 32 + 16 + 3 * 16 + TAG_BYTES as u64;
+
+/// Where a block is in its volume.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockDescriptor {
+    pub realm: RealmId,
+    pub numbers: Range<u64>,
+    /// In each of [`Part::OF_BLOCKS`].
+    pub ranges: [Range<u64>; 3],
+}
+
+/// What an entry's body was when its block was written.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum BodyState {
+    Absent,
+    Stored,
+    Gone,
+    Redacted,
+}
+
+/// A stored body that has not been erased.
+pub(crate) struct BodyRange {
+    pub part: Part,
+    pub offsets: Range<u64>,
+}
+
+/// Encodes the commits of one block, and appends their bodies to the volume's objects.
+pub(crate) struct BlockEncoder {
+    descriptor: BlockDescriptor,
+    dictionary: StreamEncoder,
+    content: Vec<u8>,
+    previous_timestamp: u64,
+}
+
+impl BlockEncoder {
+    pub fn new(realm: RealmId, first_number: u64, objects: &[Vec<u8>; 3]) -> Self {
+        let ranges = objects.each_ref().map(|object| object.len() as u64..object.len() as u64);
+        let descriptor = BlockDescriptor { realm, numbers: first_number..first_number, ranges };
+        Self {
+            descriptor,
+            dictionary: StreamEncoder::default(),
+            content: Vec::new(),
+            previous_timestamp: 0,
+        }
+    }
+
+    /// Returns the bytes of the block so far, with its bodies.
+    pub fn count_bytes(&self) -> u64 {
+        self.content.len() as u64 + self.descriptor.count_bytes()
+    }
+
+    pub fn append_commit(&mut self, commit: &RemoteCommit, objects: &mut [Vec<u8>; 3]) {
+        let Self { descriptor, dictionary, content, previous_timestamp } = self;
+        let CommitSummary { state_digest, timestamp, event_count } = commit.summary;
+        write_delta(timestamp, std::mem::replace(previous_timestamp, timestamp), content);
+        write_varint(event_count, content);
+        write_borsh(&(commit.previous_hash, &commit.handoff, &commit.certificate), content);
+        // Later events name the digest as their basis.
+        codec::EncodeDictionary::encode_basis_digest(dictionary, &state_digest.0, content);
+        write_varint(commit.entries.len() as u64, content);
+        let context =
+            EntryContext { realm: descriptor.realm, commit_number: commit.number, timestamp };
+        for (entry, status) in &commit.entries {
+            codec::encode_entry(entry, &context, dictionary, content);
+            let state = match status {
+                BodyStatus::Present(body) => {
+                    let part = select_body_part(&entry.event) as usize;
+                    objects[part].extend_from_slice(&body.salt);
+                    objects[part].extend_from_slice(&body.content);
+                    descriptor.ranges[part].end = objects[part].len() as u64;
+                    BodyState::Stored
+                }
+                BodyStatus::Unavailable => BodyState::Absent,
+                BodyStatus::Gone => BodyState::Gone,
+                BodyStatus::Redacted => BodyState::Redacted,
+            };
+            write_borsh(&state, content);
+        }
+        descriptor.numbers.end = commit.number + 1;
+    }
+
+    pub fn finish(mut self, volume: &Volume, objects: &mut [Vec<u8>; 3]) -> BlockDescriptor {
+        let output = &mut objects[Part::Commits as usize];
+        volume.append_tagged(Part::Commits, 0, &self.content, output);
+        self.descriptor.ranges[Part::Commits as usize].end = output.len() as u64;
+        self.descriptor
+    }
+}
+
+/// The bytes of a block. Those of expired messages are `None`.
+pub(crate) type BlockBytes = [Option<Bytes>; 3];
+
+impl BlockDescriptor {
+    pub fn count_bytes(&self) -> u64 {
+        self.ranges.iter().map(|range| range.end - range.start).sum()
+    }
+
+    pub fn append_to(&self, volume: &Volume, commits: &mut Vec<u8>) {
+        volume.append_tagged(Part::Commits, 0, &encode(self), commits);
+    }
+
+    /// Verifies the descriptors in `bytes`, which start at `offset` of the volume's commits.
+    pub fn decode_list(volume: &Volume, offset: u64, bytes: &[u8]) -> Result<Vec<Self>> {
+        let offsets = (offset..).step_by(DESCRIPTOR_BYTES as usize);
+        let decode = |(bytes, offset)| {
+            let content = volume.verify_tagged(Part::Commits, offset, bytes)?;
+            borsh::from_slice(content).map_err(|_| volume.describe_damage(Part::Commits, offset))
+        };
+        bytes.chunks(DESCRIPTOR_BYTES as usize).zip(offsets).map(decode).collect()
+    }
+
+    /// Verifies and decodes the block, and calls `visit_body` for each body that it holds.
+    pub fn decode_commits(
+        &self,
+        volume: &Volume,
+        bytes: &BlockBytes,
+        mut visit_body: impl FnMut(&Event, BodyRange),
+    ) -> Result<Vec<RemoteCommit>> {
+        let mut offsets = self.ranges.each_ref().map(|range| range.start);
+        let commit_bytes = bytes[Part::Commits as usize].as_deref().unwrap_or_default();
+        let input = &mut volume.verify_tagged(Part::Commits, offsets[0], commit_bytes)?;
+        let (mut dictionary, mut timestamp) = (StreamDecoder::default(), 0);
+        let mut commits = Vec::with_capacity((self.numbers.end - self.numbers.start) as usize);
+        for number in self.numbers.clone() {
+            let decoded = self.decode_commit(number, timestamp, input, &mut dictionary);
+            let (mut commit, entries) =
+                decoded.map_err(|_| volume.describe_damage(Part::Commits, offsets[0]))?;
+            timestamp = commit.summary.timestamp;
+            commit.entries.reserve_exact(entries.len());
+            for (entry, state) in entries {
+                let status = match (state, entry.event.body) {
+                    (BodyState::Stored, Some(digest)) => {
+                        let part = select_body_part(&entry.event);
+                        let start = offsets[part as usize];
+                        offsets[part as usize] += TAG_BYTES as u64 + u64::from(digest.length);
+                        let range = BodyRange { part, offsets: start..offsets[part as usize] };
+                        let status = self.decode_body(volume, bytes, &entry.event, &range)?;
+                        if status.get_present().is_some() {
+                            visit_body(&entry.event, range);
+                        }
+                        status
+                    }
+                    (BodyState::Gone, _) => BodyStatus::Gone,
+                    (BodyState::Redacted, _) => BodyStatus::Redacted,
+                    _ => BodyStatus::Unavailable,
+                };
+                commit.entries.push((entry, status));
+            }
+            commits.push(commit);
+        }
+        Ok(commits)
+    }
+
+    /// Returns the commit without entries, and those.
+    fn decode_commit(
+        &self,
+        number: u64,
+        previous_timestamp: u64,
+        input: &mut &[u8],
+        dictionary: &mut StreamDecoder,
+    ) -> Result<(RemoteCommit, Vec<(Entry, BodyState)>), CodecError> {
+        type Certificate = Option<Box<CommitCertificate>>;
+        let (timestamp, event_count) =
+            (read_delta(input, previous_timestamp)?, read_varint(input)?);
+        let (previous_hash, handoff, certificate) =
+            read_borsh::<(_, Certificate, Certificate)>(input)?;
+        let digest =
+            codec::DecodeDictionary::decode_value(dictionary, codec::ValueClass::Transient, input)?;
+        let summary =
+            CommitSummary { state_digest: realmlog_protocol::Hash(digest), timestamp, event_count };
+        let context = EntryContext { realm: self.realm, commit_number: number, timestamp };
+        let entries = codec::decode_list(input, |input| {
+            Ok((codec::decode_entry(input, &context, dictionary)?, read_borsh(input)?))
+        })?;
+        Ok((
+            RemoteCommit {
+                number,
+                summary,
+                previous_hash,
+                handoff,
+                certificate,
+                entries: Vec::new(),
+            },
+            entries,
+        ))
+    }
+
+    fn decode_body(
+        &self,
+        volume: &Volume,
+        bytes: &BlockBytes,
+        event: &Event,
+        range: &BodyRange,
+    ) -> Result<BodyStatus> {
+        let BodyRange { part, offsets } = range;
+        let Some(bytes) = &bytes[*part as usize] else { return Ok(BodyStatus::Gone) };
+        let base = self.ranges[*part as usize].start;
+        let stored = bytes.get((offsets.start - base) as usize..(offsets.end - base) as usize);
+        let damage = || volume.describe_damage(*part, offsets.start);
+        let (salt, content) = stored.and_then(<[u8]>::split_first_chunk).ok_or_else(damage)?;
+        let body = Body { salt: *salt, content: bytes.slice_ref(content) };
+        if event.body == Some(body.compute_digest()) {
+            return Ok(BodyStatus::Present(body));
+        }
+        (*salt == volume.compute_tag(*part, offsets.start, &[]))
+            .then_some(BodyStatus::Gone)
+            .ok_or_else(damage)
+    }
+}
+
+/// Erases the body at `offsets` in `object`, the whole `part` of `volume`.
+pub(crate) fn erase_body(
+    volume: &Volume,
+    part: Part,
+    offsets: Range<u64>,
+    object: &mut [u8],
+) -> Result<()> {
+    let body = object.get_mut(offsets.start as usize..offsets.end as usize);
+    let body = body.ok_or_else(|| volume.describe_damage(part, offsets.start))?;
+    body.fill(0);
+    body[..TAG_BYTES].copy_from_slice(&volume.compute_tag(part, offsets.start, &[]));
+    Ok(())
+}
+
+fn select_body_part(event: &Event) -> Part {
+    match event.action {
+        Action::MessagePost | Action::MessageEdit(_) => Part::Messages,
+        _ => Part::Values,
+    }
+}

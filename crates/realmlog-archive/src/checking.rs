@@ -1,0 +1,212 @@
+//! Checks of the archive against the catalog: a quick one by every node before it releases
+//! anything, and a full one for the operator.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use realmlog_ledger::PrefixMark;
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{Archive, Session};
+use crate::block::BlockDescriptor;
+use crate::error::{ArchiveError, Result};
+use crate::volume::{Part, VOLUMES_PER_GROUP, Volume};
+
+/// Without new volumes, the newest one is checked this often.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Covers the difference between a node's clock and station time.
+const MAX_CLOCK_OFFSET_MS: u64 = 3_600_000;
+const MAX_CONCURRENT_CHECKS: usize = 4;
+const MAX_REPORTED_ERRORS: usize = 100;
+
+#[derive(Default)]
+pub(crate) struct CheckProgress {
+    /// Of the last successful check: its start, its time and the volumes that it covered.
+    last_success: Option<(PrefixMark, Instant, u64)>,
+    pub error: Option<String>,
+}
+
+/// The result of [`Archive::verify_volumes`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// The volumes that were read.
+    pub volume_count: u64,
+    /// The events in the intact ones.
+    pub event_count: u64,
+    /// The number of damaged volumes.
+    pub damaged_volume_count: u64,
+    /// What is wrong with the first of them.
+    pub errors: Vec<String>,
+    /// Objects that the catalog does not list, such as those written after the backup that the
+    /// station was restored from.
+    pub unlisted_object_count: u64,
+}
+
+impl Archive {
+    /// Lets the ledger release what the catalog lists, if this node finds all those objects. Call it
+    /// often: it makes requests only for new volumes, and every few seconds. Returns whether it did.
+    pub async fn confirm_volumes(self: &Arc<Self>) -> bool {
+        self.read_ahead.lock().evict_fetches();
+        let result = self.run_job(async |session| session.confirm_volumes().await).await;
+        let error = result.err().map(|error| error.to_string());
+        let previous_error =
+            std::mem::replace(&mut self.check_progress.lock().error, error.clone());
+        if let (None, Some(error)) = (previous_error, &error) {
+            tracing::warn!(error, "this node releases nothing until it can read the archive");
+        }
+        error.is_none()
+    }
+
+    /// Reads and verifies every object. With `removes_unlisted`, it then deletes the objects that
+    /// the catalog does not list, if no volume is damaged and they are not being written now.
+    pub async fn verify_volumes(self: &Arc<Self>, removes_unlisted: bool) -> Result<ArchiveReport> {
+        self.run_job(async move |session| {
+            let mut report = ArchiveReport {
+                volume_count: session.catalog.volume_count,
+                ..ArchiveReport::default()
+            };
+            for number in 0..report.volume_count {
+                match session.verify_volume(&session.read_volume(number)?).await {
+                    Ok(event_count) => report.event_count += event_count,
+                    Err(error @ ArchiveError::Damaged { .. }) => {
+                        report.damaged_volume_count += 1;
+                        report.errors.extend(
+                            (report.errors.len() < MAX_REPORTED_ERRORS).then(|| error.to_string()),
+                        );
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            let is_removed = removes_unlisted && report.damaged_volume_count == 0;
+            report.unlisted_object_count = session.visit_unlisted_objects(is_removed).await?;
+            Ok(report)
+        })
+        .await
+    }
+}
+
+impl Session {
+    async fn confirm_volumes(&self) -> Result<()> {
+        let mark = self.governed.mark_remote_prefixes();
+        let session = self.archive.begin_session()?;
+        let volume_count = session.catalog.volume_count;
+        let last_success = self.archive.check_progress.lock().last_success;
+        let first_number = match last_success.filter(|(last_mark, ..)| mark.continues(last_mark)) {
+            Some((_, time, count))
+                if count == volume_count && time.elapsed() < RECHECK_INTERVAL =>
+            {
+                self.governed.confirm_remote_prefixes(mark);
+                return Ok(());
+            }
+            Some((.., count)) => count,
+            None => session.find_first_unreleased_volume()?,
+        };
+        let numbers = first_number.min(volume_count.saturating_sub(1))..volume_count;
+        let checks = stream::iter(numbers).map(|number| session.check_lengths(number));
+        checks.buffer_unordered(MAX_CONCURRENT_CHECKS).try_collect::<()>().await?;
+        if volume_count == 0 {
+            self.archive.objects.check_access().await?;
+        }
+        self.archive.check_progress.lock().last_success =
+            Some((mark, Instant::now(), volume_count));
+        self.governed.confirm_remote_prefixes(mark);
+        Ok(())
+    }
+
+    /// A volume that was written before a span began holds nothing of it.
+    fn find_first_unreleased_volume(&self) -> Result<u64> {
+        let min_time = self.governed.get_released_time().saturating_sub(MAX_CLOCK_OFFSET_MS);
+        let mut numbers = 0..self.catalog.volume_count;
+        while !numbers.is_empty() {
+            let middle = numbers.start.midpoint(numbers.end);
+            match self.read_volume(middle)?.write_time < min_time {
+                true => numbers.start = middle + 1,
+                false => numbers.end = middle,
+            }
+        }
+        Ok(numbers.start)
+    }
+
+    fn list_parts(&self, volume: &Volume) -> impl Iterator<Item = Part> {
+        let has_object =
+            |part: &Part| volume.lengths[*part as usize] > 0 && !self.is_expired(volume, *part);
+        Part::ALL.into_iter().filter(has_object)
+    }
+
+    async fn check_lengths(&self, number: u64) -> Result<()> {
+        let volume = self.read_volume(number)?;
+        let check_length = async |part: Part| {
+            let (name, expected) = (volume.get_name(part), volume.lengths[part as usize]);
+            match self.archive.objects.read_length(&name).await? {
+                length if length == expected => Ok(()),
+                length => Err(ArchiveError::damaged(
+                    &name,
+                    format!("has {length} bytes, expected {expected}"),
+                )),
+            }
+        };
+        try_join_all(self.list_parts(&volume).map(check_length)).await.map(drop)
+    }
+
+    /// Returns the number of events.
+    async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
+        // Messages can expire during a long verification.
+        let session = self.archive.begin_session()?;
+        session.check_lengths(volume.number).await?;
+        let mut objects =
+            Part::OF_BLOCKS.map(|part| (!session.is_expired(volume, part)).then(bytes::Bytes::new));
+        for part in session.list_parts(volume).filter(|part| *part != Part::Index) {
+            objects[part as usize] =
+                Some(self.archive.objects.read_object(&volume.get_name(part)).await?);
+        }
+        let commits = objects[Part::Commits as usize].as_deref().unwrap_or_default();
+        let descriptors = commits.get(volume.descriptor_offset as usize..).unwrap_or_default();
+        let mut event_count = 0;
+        for block in BlockDescriptor::decode_list(volume, volume.descriptor_offset, descriptors)? {
+            let bytes = std::array::from_fn(|index| {
+                let (object, range) = (objects[index].as_ref()?, &block.ranges[index]);
+                Some(object.slice_ref(
+                    object.get(range.start as usize..range.end as usize).unwrap_or_default(),
+                ))
+            });
+            let commits = block.decode_commits(volume, &bytes, |_, _| ())?;
+            event_count += commits.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
+        }
+        self.verify_run(volume).await.map(|()| event_count)
+    }
+
+    /// Counts the objects of earlier key epochs, or of listed volume numbers, that the catalog does
+    /// not list. The catalog can gain none of them later.
+    async fn visit_unlisted_objects(&self, is_removed: bool) -> Result<u64> {
+        let Some(last_number) = self.catalog.volume_count.checked_sub(1) else { return Ok(0) };
+        let (last_epoch, mut count) = (self.read_volume(last_number)?.key_epoch, 0);
+        for first_number in (0..).step_by(VOLUMES_PER_GROUP as usize) {
+            let names =
+                self.archive.objects.list_objects(&Volume::format_group_name(first_number)).await?;
+            if names.is_empty() && first_number > last_number {
+                break;
+            }
+            let mut listed_names = HashSet::new();
+            for number in
+                first_number..self.catalog.volume_count.min(first_number + VOLUMES_PER_GROUP)
+            {
+                let volume = self.read_volume(number)?;
+                listed_names.extend(self.list_parts(&volume).map(|part| volume.get_name(part)));
+            }
+            for name in names.iter().filter(|name| !listed_names.contains(*name)) {
+                if Volume::parse_name(name)
+                    .is_some_and(|(number, epoch)| number <= last_number || epoch < last_epoch)
+                {
+                    count += 1;
+                    if is_removed {
+                        self.archive.objects.delete_object(name).await?;
+                    }
+                }
+            }
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,40 @@
+//! Archive errors.
+
+use realmlog_ledger::LedgerError;
+
+/// The result of an archive operation.
+pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+
+/// Why an archive operation failed. None of these affects the local ledger.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ArchiveError {
+    /// The store refused a request or did not answer.
+    #[error("the archive cannot be reached: {0}")]
+    Unreachable(String),
+    /// An object is missing, truncated or altered.
+    #[error("archive object {name} {reason}")]
+    Damaged { name: String, reason: String },
+    /// The node's own files could not be read, or do not list what was asked for.
+    #[error("the archive's catalog cannot be used: {0}")]
+    Catalog(String),
+}
+
+impl ArchiveError {
+    pub(crate) fn damaged(name: &str, reason: impl Into<String>) -> Self {
+        Self::Damaged { name: name.to_owned(), reason: reason.into() }
+    }
+
+    /// Leaves out the store's address, which only the operator needs.
+    pub(crate) fn describe_for_client(&self) -> String {
+        match self {
+            Self::Unreachable(_) => "the station's archive does not answer".to_owned(),
+            other => other.to_string(),
+        }
+    }
+}
+
+impl From<LedgerError> for ArchiveError {
+    fn from(error: LedgerError) -> Self {
+        Self::Catalog(error.to_string())
+    }
+}

@@ -1,0 +1,314 @@
+//! The archive's index: a multimap from hashed keys to 64-bit values, in immutable sorted runs.
+//!
+//! Each volume has one run. It covers that volume, or every 16th time the last 16, every 256th time
+//! the last 256, and so on. No run is deleted, so the catalog in a backup of any age stays valid.
+//! Keys are uniform, so a lookup computes its page and makes one request per run.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use realmlog_ledger::RemoteKey;
+use realmlog_protocol::{Domain, Hash, RealmId};
+
+use crate::archive::{MAX_CONCURRENT_REQUESTS, Session};
+use crate::error::Result;
+use crate::objects::Upload;
+use crate::volume::{Part, TAG_BYTES, Volume};
+
+const FANOUT: u64 = 16;
+/// Bounds the duration of one merge, during which nothing is archived.
+const MAX_RUN_VOLUMES: u64 = FANOUT.pow(4);
+const PAGE_BYTES: u64 = 4096;
+const MAX_PAGE_ENTRIES: usize = 254;
+/// An entry that does not fit its page goes to the next one.
+const MEAN_PAGE_ENTRIES: u64 = 220;
+const PAGES_PER_SCAN_REQUEST: u64 = 128;
+const UPLOAD_PART_BYTES: usize = 8 << 20;
+/// Consecutive commits of a realm that share a key.
+pub(crate) const GROUP_COMMITS: u64 = 1024;
+
+/// A key and its value.
+pub(crate) type IndexEntry = (u64, u64);
+
+#[derive(Clone, Copy)]
+pub(crate) enum IndexKey {
+    /// A group of commits. The values are [`BlockPointer`]s.
+    Group(u64),
+    /// The values are commit numbers.
+    Commit(RemoteKey),
+}
+
+impl IndexKey {
+    pub fn compute_hash(self, seed: &Hash, realm: &RealmId) -> u64 {
+        let (kind, id, number) = match self {
+            Self::Group(number) => (0u8, Hash::ZERO, number),
+            Self::Commit(RemoteKey::Event(id)) => (1, id.0, 0),
+            Self::Commit(RemoteKey::Message(id)) => (2, id.0, 0),
+        };
+        let hash = Domain::StateKey.hash(&(seed, realm, kind, id, number));
+        u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// Says that a volume has the commits of a group from `group_offset` on, in this block and the next.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BlockPointer {
+    pub volume: u64,
+    pub group_offset: u64,
+    pub descriptor_index: u64,
+}
+
+impl BlockPointer {
+    pub fn encode(self) -> u64 {
+        self.volume << 32 | self.group_offset << 22 | self.descriptor_index
+    }
+
+    pub fn decode(value: u64) -> Self {
+        let (group_offset, descriptor_index) = ((value >> 22) % GROUP_COMMITS, value % (1 << 22));
+        Self { volume: value >> 32, group_offset, descriptor_index }
+    }
+}
+
+/// Returns the number of volumes that the run of volume `number` covers.
+fn count_run_volumes(number: u64) -> u64 {
+    let sizes = std::iter::successors(Some(1), |size| Some(size * FANOUT));
+    sizes
+        .take_while(|size| *size <= MAX_RUN_VOLUMES && (number + 1).is_multiple_of(*size))
+        .last()
+        .unwrap_or(1)
+}
+
+/// Lists the volumes whose runs together cover the first `volume_count`, newest first.
+fn list_runs(volume_count: u64) -> impl Iterator<Item = u64> {
+    let find_previous = |number: &u64| number.checked_sub(count_run_volumes(*number));
+    std::iter::successors(volume_count.checked_sub(1), find_previous)
+}
+
+impl Volume {
+    fn find_home_page(&self, key: u64) -> u64 {
+        ((u128::from(key) * u128::from(self.count_home_pages())) >> u64::BITS) as u64
+    }
+
+    fn count_home_pages(&self) -> u64 {
+        self.index_entry_count / MEAN_PAGE_ENTRIES + 1
+    }
+
+    fn count_pages(&self) -> u64 {
+        self.lengths[Part::Index as usize] / PAGE_BYTES
+    }
+
+    fn decode_page(&self, number: u64, bytes: &[u8]) -> Result<Vec<IndexEntry>> {
+        let content = &mut self.verify_tagged(Part::Index, number * PAGE_BYTES, bytes)?;
+        borsh::BorshDeserialize::deserialize(content)
+            .map_err(|_| self.describe_damage(Part::Index, number * PAGE_BYTES))
+    }
+}
+
+impl Session {
+    /// Returns the values of `key` in the first `volume_count` volumes.
+    pub async fn find_values(
+        &self,
+        realm: &RealmId,
+        key: IndexKey,
+        volume_count: u64,
+    ) -> Result<Vec<u64>> {
+        let key = key.compute_hash(&self.catalog.index_seed, realm);
+        let lookups = stream::iter(Vec::from_iter(list_runs(volume_count)))
+            .map(|number| async move { self.find_in_run(&self.read_volume(number)?, key).await });
+        lookups.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_concat().await
+    }
+
+    async fn find_in_run(&self, volume: &Volume, key: u64) -> Result<Vec<u64>> {
+        let mut values = Vec::new();
+        for number in volume.find_home_page(key)..volume.count_pages() {
+            let page = self.read_page(volume, number).await?;
+            values.extend(page.iter().filter(|entry| entry.0 == key).map(|entry| entry.1));
+            if page.get(MAX_PAGE_ENTRIES - 1).is_none_or(|last| last.0 > key) {
+                break;
+            }
+        }
+        Ok(values)
+    }
+
+    async fn read_page(&self, volume: &Volume, number: u64) -> Result<Arc<Vec<IndexEntry>>> {
+        let (cache, key) = (&self.archive.index_pages, (volume.key, number));
+        if let Some(page) = cache.get(&key) {
+            return Ok(page);
+        }
+        let offsets = number * PAGE_BYTES..(number + 1) * PAGE_BYTES;
+        let bytes = self.archive.objects.read_range(&volume.get_name(Part::Index), offsets).await?;
+        let page = Arc::new(volume.decode_page(number, &bytes)?);
+        cache.insert(key, page.clone(), PAGE_BYTES as usize);
+        Ok(page)
+    }
+
+    /// Yields the entries of the run of `volume` in order.
+    fn scan_run(&self, volume: Volume) -> BoxStream<'_, Result<IndexEntry>> {
+        let first_pages = (0..volume.count_pages()).step_by(PAGES_PER_SCAN_REQUEST as usize);
+        let read_pages = move |first: u64| {
+            let volume = volume.clone();
+            async move {
+                let end = volume.count_pages().min(first + PAGES_PER_SCAN_REQUEST);
+                let (name, mut entries) = (volume.get_name(Part::Index), Vec::new());
+                let bytes = self
+                    .archive
+                    .objects
+                    .read_range(&name, first * PAGE_BYTES..end * PAGE_BYTES)
+                    .await?;
+                for (number, page) in (first..).zip(bytes.chunks(PAGE_BYTES as usize)) {
+                    entries.extend(volume.decode_page(number, page)?);
+                }
+                Result::<_>::Ok(stream::iter(entries).map(Result::<_>::Ok))
+            }
+        };
+        stream::iter(first_pages).then(read_pages).try_flatten().boxed()
+    }
+
+    /// Reads the whole run of `volume`.
+    pub async fn verify_run(&self, volume: &Volume) -> Result<()> {
+        let count =
+            self.scan_run(volume.clone()).try_fold(0, async |count, _| Ok(count + 1)).await?;
+        (count == volume.index_entry_count)
+            .then_some(())
+            .ok_or_else(|| volume.describe_damage(Part::Index, 0))
+    }
+
+    /// Writes and verifies the run of the next `volume`, from its own `entries` and the runs that
+    /// it replaces, and records the run's size in `volume`.
+    pub async fn write_run(&self, volume: &mut Volume, mut entries: Vec<IndexEntry>) -> Result<()> {
+        entries.sort_unstable();
+        volume.index_entry_count = entries.len() as u64;
+        let mut inputs = vec![stream::iter(entries).map(Ok).boxed()];
+        let first_number = volume.number + 1 - count_run_volumes(volume.number);
+        for number in list_runs(volume.number).take_while(|number| *number >= first_number) {
+            let input = self.read_volume(number)?;
+            volume.index_entry_count += input.index_entry_count;
+            inputs.push(self.scan_run(input));
+        }
+        let mut writer = RunWriter {
+            session: self,
+            volume,
+            upload: None,
+            page: Vec::new(),
+            page_count: 0,
+            output: Vec::new(),
+        };
+        let result = writer.merge_runs(inputs).await;
+        if let (Err(_), Some(upload)) = (&result, &mut writer.upload) {
+            upload.abort().await;
+        }
+        volume.lengths[Part::Index as usize] = result? * PAGE_BYTES;
+        self.verify_run(volume).await
+    }
+}
+
+struct RunWriter<'a> {
+    session: &'a Session,
+    volume: &'a Volume,
+    /// `None` while the run fits one request.
+    upload: Option<Upload>,
+    page: Vec<IndexEntry>,
+    page_count: u64,
+    output: Vec<u8>,
+}
+
+impl RunWriter<'_> {
+    /// Returns the number of pages.
+    async fn merge_runs(
+        &mut self,
+        mut inputs: Vec<BoxStream<'_, Result<IndexEntry>>>,
+    ) -> Result<u64> {
+        let mut heap = BinaryHeap::new();
+        for (index, input) in inputs.iter_mut().enumerate() {
+            heap.extend(input.try_next().await?.map(|entry| Reverse((entry, index))));
+        }
+        while let Some(Reverse((entry, index))) = heap.pop() {
+            while self.page_count < self.volume.find_home_page(entry.0)
+                || self.page.len() == MAX_PAGE_ENTRIES
+            {
+                self.finish_page().await?;
+            }
+            self.page.push(entry);
+            heap.extend(inputs[index].try_next().await?.map(|entry| Reverse((entry, index))));
+        }
+        self.finish_page().await?;
+        let (name, output) = (self.volume.get_name(Part::Index), std::mem::take(&mut self.output));
+        match &mut self.upload {
+            Some(upload) => {
+                upload.write_part(output).await?;
+                upload.complete().await?;
+            }
+            None => self.session.archive.objects.write_object(&name, output.into()).await?,
+        }
+        Ok(self.page_count)
+    }
+
+    async fn finish_page(&mut self) -> Result<()> {
+        if self.output.len() >= UPLOAD_PART_BYTES {
+            let upload = match self.upload.take() {
+                Some(upload) => upload,
+                None => {
+                    self.session
+                        .archive
+                        .objects
+                        .begin_upload(&self.volume.get_name(Part::Index))
+                        .await?
+                }
+            };
+            self.upload.insert(upload).write_part(std::mem::take(&mut self.output)).await?;
+        }
+        let mut content = realmlog_protocol::encode(&std::mem::take(&mut self.page));
+        content.resize(PAGE_BYTES as usize - TAG_BYTES, 0);
+        let base_offset = self.page_count * PAGE_BYTES - self.output.len() as u64;
+        self.volume.append_tagged(Part::Index, base_offset, &content, &mut self.output);
+        self.page_count += 1;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn run_of_several_upload_parts_returns_every_value_of_a_key_that_overflows_its_page() {
+        let (_directory, archive, _ledger) = crate::tests::open_archive(1);
+        let job = async |session: Session| {
+            let realm = RealmId::ZERO;
+            let hash_group = |number| IndexKey::Group(number).compute_hash(&Hash::ZERO, &realm);
+            let mut entries = Vec::from_iter((0..1000).map(|value| (hash_group(7), value)));
+            entries.extend(
+                (1..500_000u64).map(|index| (index.wrapping_mul(0x9e37_79b9_7f4a_7c15), index)),
+            );
+            let mut volume = Volume::new(0, Default::default(), 0, 0);
+            session.write_run(&mut volume, entries.clone()).await?;
+            assert!(volume.lengths[Part::Index as usize] > UPLOAD_PART_BYTES as u64);
+
+            let mut values = session.find_in_run(&volume, hash_group(7)).await?;
+            values.sort_unstable();
+            assert_eq!(values, Vec::from_iter(0..1000));
+            for (key, value) in entries.into_iter().skip(1000).step_by(997) {
+                assert_eq!(session.find_in_run(&volume, key).await?, [value]);
+            }
+            assert!(session.find_in_run(&volume, hash_group(8)).await?.is_empty());
+            Ok(())
+        };
+        archive.run_job(job).await.unwrap();
+    }
+
+    #[test]
+    fn runs_cover_every_volume_once() {
+        for volume_count in [0, 1, 15, 16, 17, 256, 4095, 3 * MAX_RUN_VOLUMES + 273] {
+            let mut end = volume_count;
+            for number in list_runs(volume_count) {
+                assert_eq!(number + 1, end);
+                end -= count_run_volumes(number);
+            }
+            assert_eq!(end, 0);
+        }
+        assert_eq!(list_runs(3 * MAX_RUN_VOLUMES + 273).count(), 6);
+    }
+}

@@ -1,0 +1,26 @@
+//! A station's old history in a directory or an S3-compatible store.
+//!
+//! The leader writes commits, not files, into volumes, and the Raft log carries the catalog of
+//! volumes. One copy therefore serves all replicas, whatever their files look like.
+//! `docs/archive.md` describes the objects.
+
+mod archive;
+mod block;
+mod catalog;
+mod checking;
+mod erasure;
+mod error;
+mod index;
+mod objects;
+mod reading;
+#[cfg(test)]
+mod tests;
+mod volume;
+mod writing;
+
+pub use archive::{Archive, ArchiveOptions};
+pub use catalog::{Catalog, CatalogUpdate};
+pub use checking::ArchiveReport;
+pub use error::{ArchiveError, Result};
+pub use objects::{ArchiveLocation, S3Credentials, S3Location};
+pub use writing::Round;

@@ -1,0 +1,290 @@
+//! The object store, with timeouts and the few operations that an archive needs.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    ClientOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    UpdateVersion,
+};
+
+use crate::error::{ArchiveError, Result};
+
+/// For the small requests that a client waits for.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// Added to [`READ_TIMEOUT`] for a range.
+const MIN_READ_BYTES_PER_SECOND: u64 = 1 << 20;
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+const LOCK_FILE_NAME: &str = "erasure.lock";
+
+/// Where an archive is. All nodes of a station need the same one.
+#[derive(Clone, Debug)]
+pub enum ArchiveLocation {
+    /// A directory that exists already.
+    Directory(PathBuf),
+    /// A prefix in a bucket that exists already.
+    S3(S3Location),
+}
+
+/// A place in an S3-compatible store.
+#[derive(Clone, Debug)]
+pub struct S3Location {
+    /// The bucket's name.
+    pub bucket: String,
+    /// The start of every object's name. It may be empty.
+    pub prefix: String,
+    /// The server's URL, unless it is Amazon S3.
+    pub endpoint: Option<String>,
+    /// The bucket's region.
+    pub region: Option<String>,
+    /// How requests are signed.
+    pub credentials: S3Credentials,
+}
+
+/// How requests to S3 are signed.
+#[derive(Clone)]
+pub enum S3Credentials {
+    /// With a fixed key. No other server than the store is contacted.
+    AccessKey { id: String, secret: String },
+    /// As the `AWS_*` environment variables say, or else by the instance metadata service.
+    Platform,
+}
+
+impl std::fmt::Debug for S3Credentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(if matches!(self, Self::Platform) { "Platform" } else { "AccessKey" })
+    }
+}
+
+pub(crate) struct Objects {
+    store: Arc<dyn ObjectStore>,
+    /// Only for a directory: the configured one, and the organization's in it.
+    directories: Option<(PathBuf, PathBuf)>,
+}
+
+/// The content of an object, read in order to replace it.
+pub(crate) struct ObjectEdit {
+    pub bytes: Vec<u8>,
+    mode: PutMode,
+    _lock: Option<File>,
+}
+
+impl Objects {
+    /// Makes no request. Every name is below `organization`.
+    pub fn open(location: &ArchiveLocation, organization: &str) -> Result<Self> {
+        Ok(match location {
+            ArchiveLocation::Directory(root) => {
+                let root = std::path::absolute(root).map_err(describe_failure)?;
+                let directory = root.join(organization);
+                let prefix = Path::from_absolute_path(&directory).map_err(describe_failure)?;
+                let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
+                Self { store: Arc::new(store), directories: Some((root, directory)) }
+            }
+            ArchiveLocation::S3(location) => {
+                let store = location.configure_client().build().map_err(describe_failure)?;
+                let prefix = format!("{}/{organization}", location.prefix);
+                Self { store: Arc::new(PrefixStore::new(store, prefix)), directories: None }
+            }
+        })
+    }
+
+    /// Fails unless the directory or the bucket exists and the credentials are accepted.
+    pub async fn check_access(&self) -> Result<()> {
+        self.require_directory().await?;
+        run_request("listing", READ_TIMEOUT, self.store.list_with_delimiter(None)).await.map(drop)
+    }
+
+    pub async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let length = range.end - range.start;
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let timeout = READ_TIMEOUT + Duration::from_secs(length / MIN_READ_BYTES_PER_SECOND);
+        let bytes = run_request(name, timeout, self.store.get_range(&name.into(), range)).await?;
+        match bytes.len() as u64 == length {
+            true => Ok(bytes),
+            false => Err(ArchiveError::damaged(name, "is truncated")),
+        }
+    }
+
+    pub async fn read_object(&self, name: &str) -> Result<Bytes> {
+        let read = async { self.store.get(&name.into()).await?.bytes().await };
+        run_request(name, TRANSFER_TIMEOUT, read).await
+    }
+
+    pub async fn read_length(&self, name: &str) -> Result<u64> {
+        Ok(run_request(name, READ_TIMEOUT, self.store.head(&name.into())).await?.size)
+    }
+
+    /// Durably stores an object, and reads it back.
+    pub async fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.write_with_mode(name, bytes, PutMode::Overwrite).await
+    }
+
+    /// [`Self::finish_edit`] fails if another node replaces the object meanwhile.
+    pub async fn begin_edit(&self, name: &str) -> Result<ObjectEdit> {
+        // A directory has no conditional write.
+        let lock = self.run_in_directory(|directory| {
+            let file = File::create(directory.join(LOCK_FILE_NAME))?;
+            file.try_lock().map_err(|_| io::Error::other("another node is erasing bodies"))?;
+            Ok(file)
+        });
+        let lock = lock.await?;
+        let read = async {
+            let response = self.store.get(&name.into()).await?;
+            let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
+            Ok((version, response.bytes().await?))
+        };
+        let (version, bytes) = run_request(name, TRANSFER_TIMEOUT, read).await?;
+        let mode = if lock.is_some() { PutMode::Overwrite } else { PutMode::Update(version) };
+        Ok(ObjectEdit { bytes: bytes.into(), mode, _lock: lock })
+    }
+
+    pub async fn finish_edit(&self, name: &str, edit: ObjectEdit) -> Result<()> {
+        self.remove_partial_files(name).await?;
+        self.write_with_mode(name, edit.bytes.into(), edit.mode).await
+    }
+
+    /// Starts an object that is written in parts of at least 5 MiB.
+    pub async fn begin_upload(&self, name: &str) -> Result<Upload> {
+        self.require_directory().await?;
+        let parts =
+            run_request(name, TRANSFER_TIMEOUT, self.store.put_multipart(&name.into())).await?;
+        Ok(Upload { name: name.to_owned(), parts })
+    }
+
+    /// Succeeds if the object is absent.
+    pub async fn delete_object(&self, name: &str) -> Result<()> {
+        self.remove_partial_files(name).await?;
+        match run_request(name, TRANSFER_TIMEOUT, self.store.delete(&name.into())).await {
+            Err(ArchiveError::Damaged { .. }) => self.require_directory().await,
+            result => result,
+        }
+    }
+
+    /// Lists the objects whose name starts with the path segments of `prefix`.
+    pub async fn list_objects(&self, prefix: &str) -> Result<Vec<String>> {
+        let names = self.store.list(Some(&prefix.into())).map_ok(|object| object.location.into());
+        run_request(prefix, TRANSFER_TIMEOUT, names.try_collect()).await
+    }
+
+    /// Removes what interrupted writes have left in a directory, beside the object `name`. Such
+    /// files hold bodies too, and no listing shows them.
+    pub async fn remove_partial_files(&self, name: &str) -> Result<()> {
+        let name = name.to_owned();
+        let remove_files = move |directory: PathBuf| {
+            for entry in fs::read_dir(directory.join(name).with_file_name(""))? {
+                let entry = entry?;
+                if entry.file_name().as_encoded_bytes().contains(&b'#') {
+                    fs::remove_file(entry.path())?;
+                }
+            }
+            Ok(())
+        };
+        self.run_in_directory(remove_files).await.map(drop)
+    }
+
+    async fn write_with_mode(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<()> {
+        self.require_directory().await?;
+        let path = name.into();
+        let write = self.store.put_opts(&path, bytes.clone().into(), mode.into());
+        run_request(name, TRANSFER_TIMEOUT, write).await?;
+        match self.read_object(name).await? == bytes {
+            true => Ok(()),
+            false => Err(ArchiveError::damaged(name, "differs from what was just written")),
+        }
+    }
+
+    /// The directory is never created, so that nothing is written below an unmounted path.
+    async fn require_directory(&self) -> Result<()> {
+        let Some((root, _)) = self.directories.clone() else { return Ok(()) };
+        let check = move |_| match root.is_dir() {
+            true => Ok(()),
+            false => Err(io::Error::other(format!("{} is not a directory", root.display()))),
+        };
+        self.run_in_directory(check).await.map(drop)
+    }
+
+    /// Returns `None` for S3.
+    async fn run_in_directory<T: Send + 'static>(
+        &self,
+        run: impl FnOnce(PathBuf) -> io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let Some((_, directory)) = self.directories.clone() else { return Ok(None) };
+        let task =
+            tokio::time::timeout(TRANSFER_TIMEOUT, tokio::task::spawn_blocking(|| run(directory)));
+        let result = task.await.map_err(describe_failure)?.map_err(describe_failure)?;
+        result.map(Some).map_err(describe_failure)
+    }
+}
+
+pub(crate) struct Upload {
+    name: String,
+    parts: Box<dyn MultipartUpload>,
+}
+
+impl Upload {
+    pub async fn write_part(&mut self, bytes: Vec<u8>) -> Result<()> {
+        run_request(&self.name, TRANSFER_TIMEOUT, self.parts.put_part(bytes.into())).await
+    }
+
+    pub async fn complete(&mut self) -> Result<()> {
+        run_request(&self.name, TRANSFER_TIMEOUT, self.parts.complete()).await.map(drop)
+    }
+
+    pub async fn abort(&mut self) {
+        drop(run_request(&self.name, READ_TIMEOUT, self.parts.abort()).await);
+    }
+}
+
+impl S3Location {
+    fn configure_client(&self) -> AmazonS3Builder {
+        // Without a key, the library would ask the instance metadata service for one.
+        let mut builder = match &self.credentials {
+            S3Credentials::AccessKey { id, secret } => {
+                AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret)
+            }
+            S3Credentials::Platform => AmazonS3Builder::from_env(),
+        };
+        if let Some(endpoint) = &self.endpoint {
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
+        let is_http = self.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
+        let options = ClientOptions::new().with_allow_http(is_http).with_timeout(TRANSFER_TIMEOUT);
+        builder
+            .with_bucket_name(&self.bucket)
+            .with_client_options(options)
+            .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
+    }
+}
+
+async fn run_request<T>(
+    name: &str,
+    timeout: Duration,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T> {
+    match tokio::time::timeout(timeout, request).await {
+        Ok(Err(object_store::Error::NotFound { .. })) => {
+            Err(ArchiveError::damaged(name, "is missing"))
+        }
+        Ok(result) => result.map_err(describe_failure),
+        Err(_) => Err(describe_failure(format!("no answer for {name} within {timeout:?}"))),
+    }
+}
+
+fn describe_failure(error: impl ToString) -> ArchiveError {
+    ArchiveError::Unreachable(error.to_string())
+}

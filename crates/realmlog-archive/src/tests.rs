@@ -1,0 +1,171 @@
+//! Archives the log of one realm in a directory, and compares what the archive returns with it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
+use realmlog_core::{EvidenceCache, SignaturePolicy, Verifier};
+use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions, RemoteHistory, RemoteKey};
+use realmlog_protocol::{Action, Body, Entry, KeyEpoch, OrganizationId, RealmId, Signable};
+use realmlog_store::disk::Disk;
+use tempfile::TempDir;
+
+use crate::reading::ArchiveSource;
+use crate::{Archive, ArchiveLocation, ArchiveOptions, Catalog, CatalogUpdate, Round};
+
+const KEY_EPOCH: KeyEpoch = KeyEpoch { root_generation: 0, counter: 0 };
+
+pub fn open_archive(round_bytes: u64) -> (TempDir, Arc<Archive>, Arc<Ledger>) {
+    let directory = TempDir::new().unwrap();
+    let (path, options) = (directory.path().join("ledger"), LedgerOptions::default());
+    let ledger =
+        Ledger::open(&path, LedgerKind::Governed, Arc::default(), Disk::new(), options).unwrap();
+    let (min_local_history, interval) = (Duration::ZERO, Duration::ZERO);
+    let options =
+        ArchiveOptions { min_local_history, interval, round_bytes, message_retention: None };
+    let location = ArchiveLocation::Directory(directory.path().to_owned());
+    let archive = Archive::open(&location, OrganizationId::ZERO, options, &ledger).unwrap();
+    (directory, archive, ledger)
+}
+
+struct Fixture {
+    archive: Arc<Archive>,
+    ledger: Arc<Ledger>,
+    cache: Arc<EvidenceCache>,
+    station: TestOrganization,
+    owner: TestSigner,
+    realm: TestRealm,
+    _directory: TempDir,
+}
+
+impl Fixture {
+    fn new(round_bytes: u64) -> Self {
+        let ((_directory, archive, ledger), cache) = (open_archive(round_bytes), Arc::default());
+        let mut station = TestOrganization::new(1, &cache);
+        let owner = station.add_person();
+        let genesis = TestRealm::build_genesis(station.id, &owner);
+        let realm = TestRealm::new(RealmId(genesis.compute_hash()), &station);
+        let mut batch = ledger.begin_batch();
+        batch.put_evidence(&station.evidence).unwrap();
+        batch.finish().unwrap();
+        let entry = station.admit_event(genesis.sign(&owner.key));
+        let mut fixture = Self { archive, ledger, cache, station, owner, realm, _directory };
+        fixture.commit_entry(entry, TestRealm::build_default_body());
+        fixture
+    }
+
+    fn commit_entry(&mut self, entry: Entry, body: Body) {
+        self.realm.commit_entries(vec![entry.clone()]).remove(0).unwrap();
+        let verified = Verifier::new(&self.cache, SignaturePolicy::Trusted)
+            .verify_entries(vec![entry])
+            .remove(0)
+            .unwrap();
+        let mut batch = self.ledger.begin_batch();
+        let entries = vec![(verified, Some(body))];
+        batch
+            .build_commit(&self.realm.id, &self.station.id, self.realm.time, None, entries)
+            .unwrap();
+        batch.finish().unwrap();
+    }
+
+    fn commit_posts(&mut self, count: usize, body_length: usize) {
+        for index in 0..count {
+            let body = Body::new(vec![index as u8; body_length]);
+            let mut event = self.realm.build_event(
+                &self.owner,
+                self.realm.get_root_circle(),
+                Action::MessagePost,
+            );
+            event.body = Some(body.compute_digest());
+            self.commit_entry(self.station.admit_event(event.sign(&self.owner.key)), body);
+        }
+    }
+
+    fn apply_update(&self, update: &CatalogUpdate, key_epoch: KeyEpoch) -> bool {
+        let mut batch = self.ledger.begin_batch();
+        let is_applied = update.apply(&self.ledger, &mut batch, Some(key_epoch)).unwrap();
+        batch.finish().unwrap();
+        is_applied
+    }
+
+    async fn write_round(&self) {
+        let mut round = Round::new(self.realm.time, KEY_EPOCH);
+        while let Some(update) = self.archive.prepare_update(&mut round).await.unwrap() {
+            assert!(self.apply_update(&update, KEY_EPOCH));
+        }
+    }
+
+    /// Reads every block, in order or backwards, and finds the first event of each.
+    fn assert_archived_log(&self, is_descending: bool) {
+        let (source, realm, mut expected) =
+            (ArchiveSource(self.archive.clone()), &self.realm.id, Vec::new());
+        let collect_commit = |commit| {
+            expected.push(commit);
+            true
+        };
+        self.ledger.visit_commits(realm, 0, collect_commit).unwrap();
+        let mut unread = 0..expected.len();
+        while !unread.is_empty() {
+            let number = if is_descending { unread.end - 1 } else { unread.start };
+            let commits = source.read_commits(realm, number as u64).unwrap();
+            let block = commits[0].number as usize..commits[0].number as usize + commits.len();
+            assert!(
+                block.contains(&number) && commits == expected[block.clone()],
+                "commit {number}"
+            );
+            let key = RemoteKey::Event(commits[0].entries[0].0.event.compute_id());
+            assert_eq!(source.find_commits(realm, key).unwrap(), [block.start as u64]);
+            unread = if is_descending { unread.start..block.start } else { block.end..unread.end };
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_commit_is_found_across_merged_indexes() {
+    let mut fixture = Fixture::new(1);
+    fixture.commit_posts(35, 10);
+
+    fixture.write_round().await;
+
+    assert_eq!(Catalog::read(&fixture.ledger).volume_count, 36);
+    fixture.assert_archived_log(false);
+    assert_eq!(fixture.archive.verify_volumes(false).await.unwrap().event_count, 36);
+}
+
+#[tokio::test]
+async fn every_commit_is_found_in_volumes_of_many_blocks_and_groups() {
+    for is_descending in [false, true] {
+        let mut fixture = Fixture::new(u64::MAX);
+        fixture.commit_posts(1000, 10);
+        fixture.write_round().await;
+        fixture.commit_posts(70, 300_000);
+        fixture.commit_posts(1100, 10);
+
+        fixture.write_round().await;
+
+        assert_eq!(Catalog::read(&fixture.ledger).volume_count, 3);
+        fixture.assert_archived_log(is_descending);
+    }
+}
+
+#[tokio::test]
+async fn volumes_of_deposed_leaders_are_refused_and_deleted() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.commit_posts(3, 10);
+    let mut updates = Vec::new();
+    for _ in 0..2 {
+        let mut round = Round::new(fixture.realm.time, KEY_EPOCH);
+        updates.push(fixture.archive.prepare_update(&mut round).await.unwrap().unwrap());
+    }
+
+    assert!(!fixture.apply_update(&updates[0], KeyEpoch { counter: 1, ..KEY_EPOCH }));
+    assert!(fixture.apply_update(&updates[1], KEY_EPOCH));
+    assert!(!fixture.apply_update(&updates[0], KEY_EPOCH));
+
+    let count_unlisted =
+        async || fixture.archive.verify_volumes(false).await.unwrap().unlisted_object_count;
+    assert_eq!(count_unlisted().await, 4);
+    fixture.write_round().await;
+    assert_eq!(count_unlisted().await, 0);
+    fixture.assert_archived_log(false);
+}

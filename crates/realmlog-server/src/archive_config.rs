@@ -1,0 +1,156 @@
+//! The `[archive]` table of a node's configuration.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use realmlog_archive::{Archive, ArchiveLocation, ArchiveOptions, S3Credentials, S3Location};
+use realmlog_ledger::{Ledger, LedgerOptions};
+use realmlog_protocol::OrganizationId;
+use serde::Deserialize;
+
+use crate::config::{NodeConfig, Period};
+
+const DEFAULT_INTERVAL: Duration = Duration::from_secs(600);
+
+/// Where the station keeps its old history: either `directory`, or `url` and its S3 settings.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    pub directory: Option<PathBuf>,
+    /// `s3://BUCKET` or `s3://BUCKET/PREFIX`.
+    pub url: Option<String>,
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub access_key_id: Option<String>,
+    pub secret_access_key_file: Option<PathBuf>,
+    /// Takes credentials from the environment or the instance metadata service. Off by default, so
+    /// that a node contacts no address that its operator has not named: see `journal/archive.md`.
+    #[serde(default)]
+    pub use_platform_credentials: bool,
+    pub interval: Option<Period>,
+}
+
+impl ArchiveConfig {
+    pub(crate) fn list_paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.directory.iter_mut().chain(&mut self.secret_access_key_file)
+    }
+
+    /// Makes the archive the source of what `governed` releases. It contacts nothing yet.
+    pub(crate) fn open_archive(
+        &self,
+        NodeConfig { storage, data_directory, .. }: &NodeConfig,
+        organization: OrganizationId,
+        governed: &Arc<Ledger>,
+    ) -> Result<Arc<Archive>> {
+        let mut ledger = LedgerOptions::default();
+        storage.fit_ledger_options(&mut ledger);
+        let options = ArchiveOptions {
+            min_local_history: ledger.min_local_history,
+            interval: self.interval.map_or(DEFAULT_INTERVAL, |period| period.0),
+            round_bytes: ledger.span_bytes,
+            message_retention: storage.message_retention.map(|period| period.0),
+        };
+        let open = || {
+            anyhow::Ok(Archive::open(
+                &self.load_location(data_directory)?,
+                organization,
+                options,
+                governed,
+            )?)
+        };
+        open().context("invalid [archive] table")
+    }
+
+    fn load_location(&self, data_directory: &Path) -> Result<ArchiveLocation> {
+        let url = match (&self.directory, &self.url) {
+            (None, Some(url)) => url,
+            (Some(directory), None) => {
+                let s3_texts = [&self.endpoint, &self.region, &self.access_key_id];
+                ensure!(
+                    s3_texts.iter().all(|text| text.is_none())
+                        && self.secret_access_key_file.is_none()
+                        && !self.use_platform_credentials,
+                    "directory takes none of the settings for S3"
+                );
+                ensure!(
+                    !std::path::absolute(directory)?
+                        .starts_with(std::path::absolute(data_directory)?),
+                    "directory {} is inside data_directory",
+                    directory.display()
+                );
+                return Ok(ArchiveLocation::Directory(directory.clone()));
+            }
+            _ => bail!("it needs either directory or url"),
+        };
+        let path =
+            url.strip_prefix("s3://").filter(|path| !path.is_empty() && !path.starts_with('/'));
+        let path = path.with_context(|| {
+            format!("url is {url:?}; expected \"s3://BUCKET\" or \"s3://BUCKET/PREFIX\"")
+        })?;
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        if let Some(endpoint) = &self.endpoint {
+            let is_valid = reqwest::Url::parse(endpoint)
+                .is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+            ensure!(
+                is_valid,
+                "endpoint is {endpoint:?}; expected a URL such as \"https://s3.example.org\""
+            );
+        }
+        Ok(ArchiveLocation::S3(S3Location {
+            bucket: bucket.to_owned(),
+            prefix: prefix.to_owned(),
+            endpoint: self.endpoint.clone(),
+            region: self.region.clone(),
+            credentials: self.load_credentials()?,
+        }))
+    }
+
+    fn load_credentials(&self) -> Result<S3Credentials> {
+        match (&self.access_key_id, &self.secret_access_key_file, self.use_platform_credentials) {
+            (None, None, true) => Ok(S3Credentials::Platform),
+            (Some(id), Some(path), false) => {
+                let secret = fs::read_to_string(path).with_context(|| {
+                    format!("cannot read secret_access_key_file {}", path.display())
+                })?;
+                let secret = secret.trim().to_owned();
+                let is_token = |text: &str| {
+                    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())
+                };
+                ensure!(
+                    is_token(id),
+                    "access_key_id is empty or has other characters than printable ASCII"
+                );
+                ensure!(!secret.is_empty(), "secret_access_key_file {} is empty", path.display());
+                Ok(S3Credentials::AccessKey { id: id.clone(), secret })
+            }
+            _ => bail!(
+                "url needs either access_key_id and secret_access_key_file, or use_platform_credentials = true"
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn incomplete_or_mixed_settings_are_refused_before_any_client_exists() {
+        for (text, expected) in [
+            ("", "either directory or url"),
+            ("url = \"s3://bucket\"", "use_platform_credentials = true"),
+            ("url = \"s3://bucket\"\naccess_key_id = \"id\"", "secret_access_key_file"),
+            ("url = \"https://bucket\"", "expected \"s3://BUCKET\""),
+            ("url = \"s3://bucket\"\nendpoint = \"minio:9000\"", "expected a URL"),
+            ("directory = \"/archive\"\nregion = \"eu\"", "none of the settings"),
+            ("directory = \"/data/archive\"", "inside data_directory"),
+        ] {
+            let config: ArchiveConfig = toml::from_str(text).unwrap();
+            let message = config.load_location(Path::new("/data")).unwrap_err().to_string();
+            assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The state of the station's archive, and its verification.
+
+use axum::Json;
+use axum::extract::State;
+use realmlog_archive::{ArchiveReport, Catalog};
+use realmlog_protocol::reject;
+use serde::{Deserialize, Serialize};
+
+use super::routes::{NodeState, RouteResult};
+use super::{Finding, Severity};
+use crate::node::Node;
+
+/// The body of `POST /operator/archive/verification`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VerificationRequest {
+    /// Whether to delete the objects that the catalog does not list.
+    pub removes_unlisted: bool,
+}
+
+pub(super) async fn verify_archive(
+    State(node): NodeState,
+    Json(request): Json<VerificationRequest>,
+) -> RouteResult<ArchiveReport> {
+    let archive = node.archive.as_ref();
+    let archive =
+        archive.ok_or_else(|| reject!(InvalidRequest, "node.toml has no [archive] table"))?;
+    // A catalog that is behind would not list the newest volumes.
+    node.station.read_authority().await?;
+    let report = archive.verify_volumes(request.removes_unlisted).await;
+    Ok(Json(report.map_err(|error| reject!(StorageUnavailable, "{error}"))?))
+}
+
+/// Reports nothing for a station without an archive.
+pub(super) fn check_archive(node: &Node) -> Option<Finding> {
+    let Catalog { volume_count, byte_count, .. } = Catalog::read(&node.ledgers.governed);
+    let (severity, message) = match node.archive.as_ref().map(|archive| archive.get_error()) {
+        None if volume_count == 0 => return None,
+        None => (
+            Severity::Failure,
+            format!(
+                "the station has archived {volume_count} volumes, but node.toml has no [archive] table"
+            ),
+        ),
+        Some(Some(error)) => (Severity::Failure, error),
+        Some(None) => {
+            (Severity::Ok, format!("{volume_count} volumes hold {} MiB", byte_count >> 20))
+        }
+    };
+    Some(Finding::new("archive", severity, message))
+}

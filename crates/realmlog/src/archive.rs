@@ -1,0 +1,45 @@
+//! `realmlog archive`: checks the station's archive against its catalog.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use realmlog_server::operator::{ArchiveReport, VerificationRequest};
+
+use crate::output::{Output, format_fields};
+use crate::setup::ConfigArgument;
+
+/// A verification reads the whole archive.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Read and verify every archived object
+    Verify {
+        /// Then delete the objects that this station does not list. Backups that are newer than the
+        /// one it was restored from need them
+        #[arg(long)]
+        remove_unlisted: bool,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
+}
+
+pub async fn run(Command::Verify { remove_unlisted, config }: Command, json: bool) -> Result<()> {
+    let (operator, request) =
+        (config.connect()?, VerificationRequest { removes_unlisted: remove_unlisted });
+    let operator = operator.with_timeout(VERIFICATION_TIMEOUT);
+    let report: ArchiveReport = operator.post("/operator/archive/verification", &request).await?;
+    let is_intact = report.damaged_volume_count == 0;
+    let unlisted_name =
+        if remove_unlisted && is_intact { "removed objects" } else { "unlisted objects" };
+    let fields = format_fields([
+        ("volumes", report.volume_count.to_string()),
+        ("verified events", report.event_count.to_string()),
+        ("damaged volumes", report.damaged_volume_count.to_string()),
+        (unlisted_name, report.unlisted_object_count.to_string()),
+    ]);
+    Output { json }.print(&report, [&[fields][..], &report.errors].concat().join("\n"))?;
+    ensure!(is_intact, "the archive is damaged; see \"Damage\" in archive.md");
+    Ok(())
+}

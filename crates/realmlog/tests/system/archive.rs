@@ -1,0 +1,419 @@
+//! The disk budget, and a station's history in a directory or in MinIO.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use realmlog_client::{BodyStatus, Client, Committed, EventQuery};
+use realmlog_protocol::{
+    ErrorCode, EventId, ExpectedVersion, MessageReference, Outcome, RealmId, Role,
+};
+use realmlog_testkit::{
+    FederationOptions, LocalFederation, Node, OrganizationSpec, S3Server, retry_until_ok,
+};
+use tempfile::TempDir;
+
+use crate::disk::find_files_with_text;
+use crate::partners::*;
+use crate::support::*;
+use crate::transfer::transfer_realm;
+
+/// Returns the tables of a node that archives everything within seconds, to the store of `settings`.
+pub fn format_archive_config(settings: &str) -> String {
+    format!(
+        "[archive]\n{settings}\ninterval = \"200ms\"\n[storage]\ncheckpoint_interval_seconds = 1\nmin_local_history = \"1s\"\n"
+    )
+}
+
+async fn wait_for_text(path: &Path, text: &str, is_expected: bool) {
+    let search = retry_until_ok(TIMEOUT, || async {
+        let files = find_files_with_text(path, text);
+        ensure!(files.is_empty() != is_expected, "{} has {text:?} in {files:?}", path.display());
+        Ok(())
+    });
+    search.await.unwrap();
+}
+
+/// Makes `nodes` short of disk, and waits until each has released a span and has `text` in no ledger file.
+pub async fn wait_for_release(nodes: &[Arc<Node>], text: &str) {
+    for node in nodes {
+        node.update_faults(|faults| faults.disk.is_short = true).await.unwrap();
+    }
+    for node in nodes {
+        let ledger_directory = node.data_directory().join("governed");
+        // A body is in no file either while it is in a write buffer.
+        let check_checkpoint = |applied_index| async move {
+            ensure!(
+                node.get_status().await?.consensus.checkpoint_index >= applied_index,
+                "{node} has no new checkpoint"
+            );
+            Ok(())
+        };
+        node.wait_until_ready().await.unwrap();
+        let applied_index = node.get_status().await.unwrap().consensus.applied_index;
+        retry_until_ok(TIMEOUT, || check_checkpoint(applied_index)).await.unwrap();
+        wait_for_text(&ledger_directory, text, false).await;
+    }
+}
+
+/// Only the first of three organizations has an archive, and `node_count` nodes.
+async fn start_partners(node_count: usize, config: &str) -> Partners {
+    let mut specs = OrganizationSpec::list_uniform(3, 1);
+    specs[0] = OrganizationSpec::new("alpha", node_count);
+    specs[0].nodes.iter_mut().for_each(|node| node.extra_config = config.to_owned());
+    let federation = LocalFederation::provision(FederationOptions::new(BINARY), specs).unwrap();
+    federation.start_organizations(0..3).await.unwrap();
+    let partners = Partners::from_federation(federation).await;
+    partners.persons[0].credential().save(partners.cli.directory().join("owner.json")).unwrap();
+    partners
+}
+
+fn create_archive_directory() -> (TempDir, String) {
+    let directory = TempDir::new().unwrap();
+    let config = format_archive_config(&format!("directory = {:?}", directory.path()));
+    (directory, config)
+}
+
+async fn post_text(author: &Client, realm: RealmId, text: &str) -> Committed {
+    author.post_message(realm, realm.get_root_circle(), text.to_owned()).await.unwrap()
+}
+
+async fn read_text(
+    reader: &Client,
+    realm: RealmId,
+    event_id: EventId,
+) -> Result<String, BodyStatus> {
+    let event = reader.get_event(realm, event_id).await.unwrap().event;
+    event.content.and_then(|content| content.as_text().map(str::to_owned)).ok_or(event.body_status)
+}
+
+async fn redact_event(
+    author: &Client,
+    realm: RealmId,
+    post: EventId,
+) -> realmlog_client::Result<Committed> {
+    let message = MessageReference { author: author.credential().identity(), post };
+    author.redact_message(realm, realm.get_root_circle(), message).await
+}
+
+fn format_verification(node: &Node, flags: &str) -> String {
+    format!("archive verify {flags} --config {}", node.directory().display())
+}
+
+/// Kills the leader and cuts the power of all nodes while they archive, and then uses the history.
+async fn check_archived_history(settings: &str, store_directory: &Path) {
+    let partners = start_partners(3, &format_archive_config(settings)).await;
+    let Partners { organizations, persons, realm, cli, federation } = &partners;
+    let (station, owner, realm) = (&organizations[0], &persons[0], *realm);
+    let retried_event = [partners.sign_post(owner).await];
+    let first_outcome = owner.connection().submit(&retried_event).await.remove(0);
+    let old_post = post_text(owner, realm, "an old post").await;
+    let secret_post = post_text(owner, realm, "classified post").await;
+    let root = realm.get_root_circle();
+    owner.put_record(realm, root, "key", "an old value", ExpectedVersion::Any).await.unwrap();
+    let busy_realm = create_shared_realm(owner, &persons[1]).await;
+    let mut writer = BackgroundWriter::start(&persons[1], busy_realm);
+    wait_for_release(station.nodes(), "an old post").await;
+    for round in 0..3 {
+        writer.wait_for_progress().await;
+        let leader = station.wait_for_leader().await.unwrap();
+        let victims = if round == 1 { station.nodes().to_vec() } else { vec![leader] };
+        for node in victims {
+            if round == 0 { node.kill().unwrap() } else { node.cut_power().await.unwrap() }
+        }
+        station.start().await.unwrap();
+    }
+    // This replica's files come from a snapshot.
+    station.node(2).wipe_disk().unwrap();
+    station.start().await.unwrap();
+    writer.finish_and_verify(owner).await;
+    let last_post = post_text(owner, busy_realm, "the last post").await;
+    wait_for_release(station.nodes(), "the last post").await;
+
+    let report = cli.run_json(&format_verification(station.node(1), "")).await;
+    let heads = station.node(0).operator().list_heads().await.unwrap();
+    assert_eq!(report["event_count"], heads.iter().map(|head| head.event_count).sum::<u64>());
+    assert_eq!(find_files_with_text(store_directory, "an old post").len(), 1);
+    for node in station.nodes() {
+        let reader = create_reader(owner, node);
+        assert_eq!(read_text(&reader, realm, old_post.event_id).await.unwrap(), "an old post");
+        let page = reader.list_events(busy_realm, &EventQuery::default()).await.unwrap();
+        assert_eq!(page.events[0].cursor.commit_number, 0);
+        let record = reader.get_record(realm, root, "key").await.unwrap().unwrap();
+        assert_eq!(record.value.unwrap().as_text(), Some("an old value"));
+    }
+    let mut subscription = owner.subscribe(busy_realm, EventQuery::default());
+    for expected_number in 0..=last_post.commit_number {
+        assert_eq!(subscription.next_event().await.unwrap().cursor.commit_number, expected_number);
+    }
+    match (first_outcome, owner.connection().submit(&retried_event).await.remove(0)) {
+        (Outcome::Committed(first), Outcome::Committed(second)) => {
+            assert_eq!(first.header, second.header)
+        }
+        outcomes => panic!("{outcomes:?}"),
+    }
+    let session = format!("--credential owner.json --endpoint {}", station.node(2).client_url());
+    cli.run_json(&format!("audit export --realm {busy_realm} --bodies -o busy.audit {session}"))
+        .await;
+    cli.run_json(&format!("audit verify busy.audit --realm {busy_realm}")).await;
+    cli.run_json(&format!(
+        "audit prove --realm {realm} {} --body -o old.proof {session}",
+        old_post.event_id
+    ))
+    .await;
+    cli.run_json(&format!("audit verify old.proof --realm {realm}")).await;
+
+    // The only other member is down, so the joiner gets everything from the archive.
+    organizations[1].node(0).kill().unwrap();
+    let joiner = persons[2].credential().identity();
+    let added = owner
+        .add_member(busy_realm, busy_realm.get_root_circle(), joiner, Role::Reader)
+        .await
+        .unwrap();
+    persons[2].wait_for_commit(busy_realm, added.commit_number).await.unwrap();
+    assert_eq!(
+        read_text(&persons[2], busy_realm, last_post.event_id).await.unwrap(),
+        "the last post"
+    );
+    organizations[1].start().await.unwrap();
+
+    partners.run_station_command(0, "backup backup.bin").await;
+    redact_event(owner, realm, secret_post.event_id).await.unwrap();
+    assert_eq!(read_text(owner, realm, secret_post.event_id).await, Err(BodyStatus::Redacted));
+    wait_for_text(store_directory, "classified", false).await;
+    let later_post = post_text(owner, realm, "after the backup").await;
+    wait_for_release(station.nodes(), "after the backup").await;
+
+    station.nodes().iter().for_each(|node| node.wipe_disk().unwrap());
+    partners.run_station_command(0, "restore backup.bin").await;
+    station.nodes().iter().for_each(|node| node.start().unwrap());
+    for node in federation.list_local_nodes() {
+        retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+    }
+    partners.certify_key(0, "key.json").await;
+    partners.run_station_command(0, "recover key.json").await;
+    post_text(owner, realm, "after the restore").await;
+    wait_for_release(station.nodes(), "after the restore").await;
+    let report = cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
+    assert!(report["unlisted_object_count"].as_u64() > Some(0), "{report}");
+    assert_eq!(
+        cli.run_json(&format_verification(station.node(0), "")).await["unlisted_object_count"],
+        0
+    );
+    assert_eq!(read_text(owner, realm, old_post.event_id).await.unwrap(), "an old post");
+    assert_eq!(read_text(owner, realm, later_post.event_id).await.unwrap(), "after the backup");
+    assert_eq!(read_text(owner, realm, secret_post.event_id).await, Err(BodyStatus::Redacted));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_in_a_directory_survives_crashes_and_serves_every_kind_of_read() {
+    let directory = TempDir::new().unwrap();
+    check_archived_history(&format!("directory = {:?}", directory.path()), directory.path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs minio"]
+async fn history_in_s3_survives_crashes_and_serves_every_kind_of_read() {
+    let server = S3Server::start().await.unwrap();
+    check_archived_history(&server.format_archive_settings(), &server.get_bucket_directory()).await;
+}
+
+/// Asserts that `post` cannot be read from a node that has just started, and that events still commit.
+async fn assert_only_old_reads_fail(partners: &Partners, post: EventId, expected_text: &str) {
+    let (node, owner, realm) =
+        (partners.organizations[0].node(0), &partners.persons[0], partners.realm);
+    node.restart().unwrap();
+    node.wait_until_ready().await.unwrap();
+    let error = create_reader(owner, node).get_event(realm, post).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::StorageUnavailable);
+    assert!(error.to_string().contains(expected_text), "{error}");
+    post_text(owner, realm, "written during the failure").await;
+    owner
+        .put_record(realm, realm.get_root_circle(), "key", "value", ExpectedVersion::Any)
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs minio"]
+async fn frozen_s3_server_fails_old_reads_and_stalls_no_commit() {
+    let server = S3Server::start().await.unwrap();
+    let partners =
+        start_partners(1, &format_archive_config(&server.format_archive_settings())).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let post = post_text(owner, realm, "an old post").await.event_id;
+    wait_for_release(partners.organizations[0].nodes(), "an old post").await;
+
+    server.set_paused(true).unwrap();
+    assert_only_old_reads_fail(&partners, post, "does not answer").await;
+
+    server.set_paused(false).unwrap();
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "an old post");
+    wait_for_release(partners.organizations[0].nodes(), "during the failure").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_or_absent_directory_fails_old_reads_and_releases_nothing_more() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (node, owner, realm) =
+        (partners.organizations[0].node(0), &partners.persons[0], partners.realm);
+    let post = post_text(owner, realm, "an old post").await.event_id;
+    wait_for_release(std::slice::from_ref(node), "an old post").await;
+    let path = find_files_with_text(directory.path(), "an old post").remove(0);
+
+    for extension in ["messages", "commits", "index"] {
+        let path: PathBuf = path.with_extension(extension);
+        let original = fs::read(&path).unwrap();
+        fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
+        assert_only_old_reads_fail(&partners, post, "is damaged").await;
+        partners.cli.assert_failure(&format_verification(node, ""), extension).await;
+        fs::write(&path, original).unwrap();
+    }
+    wait_for_release(std::slice::from_ref(node), "during the failure").await;
+    let moved_directory = partners.cli.directory().join("moved");
+    fs::rename(directory.path(), &moved_directory).unwrap();
+    assert_only_old_reads_fail(&partners, post, "is missing").await;
+    let doctor = format!("doctor --config {}", node.directory().display());
+    partners.cli.assert_failure(&doctor, "archive").await;
+    wait_for_text(&node.data_directory().join("governed"), "during the failure", true).await;
+    assert!(!directory.path().exists());
+
+    fs::rename(&moved_directory, directory.path()).unwrap();
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "an old post");
+    wait_for_release(std::slice::from_ref(node), "during the failure").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_cannot_see_the_volumes_keeps_its_history() {
+    let (directories, mut specs) =
+        ([(); 2].map(|()| create_archive_directory()), OrganizationSpec::list_uniform(1, 3));
+    for (index, node) in specs[0].nodes.iter_mut().enumerate() {
+        node.extra_config = directories[index / 2].1.clone();
+    }
+    let federation = LocalFederation::provision(FederationOptions::new(BINARY), specs).unwrap();
+    let station = federation.organization(0);
+    station.start().await.unwrap();
+    station.node(2).stop().await.unwrap();
+    let owner = station.enroll_person("alice").await.unwrap();
+    let realm = owner.create_realm("notes", station.id()).await.unwrap();
+    station.node(2).update_faults(|faults| faults.disk.is_short = true).await.unwrap();
+    station.start().await.unwrap();
+
+    for text in ["first post", "second post"] {
+        post_text(&owner, realm, text).await;
+        wait_for_release(&station.nodes()[..2], text).await;
+    }
+
+    assert_eq!(
+        find_files_with_text(&station.node(2).data_directory().join("governed"), "first post")
+            .len(),
+        1
+    );
+    assert_eq!(station.node(2).operator().get_counters().await.unwrap()["archive_is_failing"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_budget_refuses_content_until_an_archive_is_configured() {
+    const BUDGET_BYTES: u64 = 32 << 20;
+    let partners =
+        start_partners(1, "[storage]\ndisk_budget = \"32 MiB\"\nmin_local_history = \"1s\"\n")
+            .await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let (node, realm) = (station.node(0), owner.create_realm("large", station.id()).await.unwrap());
+    let (writer, leaver) =
+        (create_reader(owner, node), station.enroll_person("leaver").await.unwrap());
+    let mut posts = Vec::new();
+    let error = loop {
+        let text = format!("{:010}", posts.len()).repeat(20_000);
+        match writer.post_message(realm, realm.get_root_circle(), text.clone()).await {
+            Ok(post) => posts.push((post.event_id, text)),
+            Err(error) => break error,
+        }
+        assert!((posts.len() as u64) * 200_000 < 2 * BUDGET_BYTES, "nothing is refused");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    };
+    assert!(error.to_string().contains("disk"), "{error}");
+    assert!(
+        fs::read_to_string(node.log_path()).unwrap().contains("the disk budget is nearly used up")
+    );
+    leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+
+    let directory = TempDir::new().unwrap();
+    node.stop().await.unwrap();
+    node.append_config(&format!(
+        "[archive]\ndirectory = {:?}\ninterval = \"1s\"\n",
+        directory.path()
+    ))
+    .unwrap();
+    station.start().await.unwrap();
+
+    // A new client, because the basis that `owner` remembers is older than `min_local_history`.
+    let owner = &Client::new(station.connect().unwrap(), owner.credential());
+    for _ in 0..100 {
+        let text = format!("{:010}", posts.len()).repeat(20_000);
+        posts.push((post_text(owner, realm, &text).await.event_id, text));
+    }
+    for (event_id, text) in posts {
+        assert!(read_text(owner, realm, event_id).await == Ok(text));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfer_moves_archived_history_and_erases_the_former_archive() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
+    let post = owner.post_message(realm, circle, "a private post").await.unwrap().event_id;
+    wait_for_release(partners.organizations[0].nodes(), "a private post").await;
+
+    for station in [1, 0] {
+        transfer_realm(&partners, station).await;
+        post_text(owner, realm, &format!("at station {station}")).await;
+        wait_for_text(directory.path(), "a private post", station == 0).await;
+        assert_eq!(read_text(owner, realm, post).await.unwrap(), "a private post");
+    }
+
+    wait_for_release(partners.organizations[0].nodes(), "at station 0").await;
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "a private post");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn record_values_closed_realms_and_retention_reach_the_archive() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (station, owner, realm) =
+        (&partners.organizations[0], &partners.persons[0], partners.realm);
+    let put_value = async |value: &'static str| {
+        owner
+            .put_record(realm, realm.get_root_circle(), "key", value, ExpectedVersion::Any)
+            .await
+            .unwrap()
+    };
+    let (replaced, current) = (put_value("replaced value").await, put_value("current value").await);
+    let closed_post = post_text(owner, realm, "erased after the close").await.event_id;
+    let expired_post = post_text(owner, realm, "expired post").await.event_id;
+    wait_for_release(station.nodes(), "expired post").await;
+
+    let refusal = redact_event(owner, realm, current.event_id).await.unwrap_err();
+    assert_eq!(refusal.code(), ErrorCode::InvalidRequest);
+    redact_event(owner, realm, replaced.event_id).await.unwrap();
+    wait_for_text(directory.path(), "replaced value", false).await;
+    let session = format!("--credential owner.json --endpoint {}", station.node(0).client_url());
+    partners.cli.run_json(&format!("realm close {realm} {session}")).await;
+    drop(redact_event(owner, realm, closed_post).await);
+    wait_for_text(directory.path(), "erased after the close", false).await;
+    assert_eq!(read_text(owner, realm, expired_post).await.unwrap(), "expired post");
+
+    station.node(0).stop().await.unwrap();
+    station.node(0).append_config("message_retention = \"1s\"\n").unwrap();
+    station.start().await.unwrap();
+    wait_for_text(directory.path(), "expired post", false).await;
+    assert_eq!(read_text(owner, realm, expired_post).await, Err(BodyStatus::Gone));
+    let record = owner.get_record(realm, realm.get_root_circle(), "key").await.unwrap().unwrap();
+    assert_eq!(record.value.unwrap().as_text(), Some("current value"));
+    partners.cli.run_json(&format_verification(station.node(0), "")).await;
+}
