@@ -39,7 +39,7 @@ To its peers, a station that dies looks the same as one that is cut off, commits
 | Peers testify that their connections ended cleanly | Unsound: the station can restart in isolation, and a receipt can leave before the commit is published |
 | Other tokens for commits made during a partition | Changes the tokens of realms that never lose anything |
 | A flag with which the operator asserts that nothing was lost | The operator cannot know |
-| **Each node logs its heads outside the data directory** | Chosen as the only exemption. It costs one unsynced `write` per applied batch and 16 bytes per run; its CPU time was not measured |
+| **Each node logs its heads outside the data directory** | Chosen as the only exemption. It costs one unsynced `write` per applied batch (about 1 µs of CPU in a loop) and 16 bytes per run. The effect on the main job was not measured |
 
 The log must cover whatever any node has shown to a client, so the recovery needs that of every node. It is void after a reboot, since it is never synced. It is void as a copy, since operators restore `identity/`.
 It is void if the loss was noticed only by a running station, since it may then have been rebuilt from an old state. On new machines, the usual disaster, every realm therefore gets a generation.

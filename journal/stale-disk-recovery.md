@@ -62,7 +62,7 @@ modification times are exactly those of an intact old disk. The evidence must be
 | Compare the modification time with one in the content | `cp -a` and `rsync -a` restore both |
 | A new inode at each shutdown, or every 5 s | Misses a copy from the last run, or from the last 5 s, after a SIGKILL |
 | Ask every sibling for its counter | Nothing for one node, or for a station that is restored whole |
-| **Rename an empty file after each fsync** | Chosen. One `rename` per Raft round. Tools that walk a running node's directory can see it vanish |
+| **Rename an empty file after each fsync** | Chosen. One `rename` per Raft round, about 9 µs of CPU in a loop on a loaded machine. Tools that walk a running node's directory can see it vanish |
 
 The marker only excuses changed times, so files that nobody has touched are judged as before, and no stored format changes. It is not synced, since that would double a round's fsyncs.
 That is the one loss of strictness: after a power loss it can have the name that it had when a copy was taken seconds before.

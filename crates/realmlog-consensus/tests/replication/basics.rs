@@ -7,6 +7,7 @@ use futures::future::join_all;
 use realmlog_consensus::{Clock, ConsensusError, MAX_PROPOSAL_BYTES, Priority};
 
 use crate::machine::{APPLY_GATE, GATED_PAYLOAD};
+use crate::snapshots::outdate_follower;
 use crate::station::Station;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -206,14 +207,7 @@ async fn station_time_does_not_decrease_across_a_restart() {
 #[tokio::test]
 async fn follower_behind_the_log_receives_a_snapshot_of_many_chunks() {
     let station = Station::start(3).await;
-    let [leader, second, third] = station.wait_for_roles().await;
-    station.kill_node(third).await;
-    for byte in 1..=6 {
-        station.commit_payload(vec![byte; 1 << 20]).await;
-    }
-    for index in [leader, second] {
-        station.get_node(index).consensus.compact_log().await.unwrap();
-    }
+    let third = outdate_follower(&station, 6).await;
 
     station.start_node(third).await;
 

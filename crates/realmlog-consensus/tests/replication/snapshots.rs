@@ -7,11 +7,11 @@ use realmlog_store::disk::DiskFaults;
 
 use crate::station::Station;
 
-/// Returns a stopped follower that only a snapshot of several chunks can bring up to date.
-async fn outdate_follower(station: &Station) -> NodeIndex {
+/// Returns a stopped follower that only a snapshot of `mebibyte_count` MiB can bring up to date.
+pub async fn outdate_follower(station: &Station, mebibyte_count: u8) -> NodeIndex {
     let [leader, second, third] = station.wait_for_roles().await;
     station.kill_node(third).await;
-    for byte in 1..=2 {
+    for byte in 1..=mebibyte_count {
         station.commit_payload(vec![byte; 1 << 20]).await;
     }
     for index in [leader, second] {
@@ -23,7 +23,7 @@ async fn outdate_follower(station: &Station) -> NodeIndex {
 #[tokio::test]
 async fn files_of_an_abandoned_transfer_are_removed() {
     let station = Station::start(3).await;
-    let follower = outdate_follower(&station).await;
+    let follower = outdate_follower(&station, 2).await;
     let directory = station.get_directory(follower).join("raft/incoming");
     let has_files = || station.read_disk(follower).keys().any(|path| path.starts_with(&directory));
     station.links.lock().snapshot_message_limit = Some(3);
@@ -41,7 +41,7 @@ async fn files_of_an_abandoned_transfer_are_removed() {
 #[tokio::test]
 async fn log_end_is_never_below_the_applied_index_during_an_installation() {
     let station = Station::start(3).await;
-    let follower = outdate_follower(&station).await;
+    let follower = outdate_follower(&station, 2).await;
     let snapshot_index = station.list_statuses()[0].checkpoint_index;
 
     // Slow fsyncs separate the steps of the installation.
