@@ -32,18 +32,22 @@ The cost is that a subscriber with labels cannot share rendered events with othe
 
 ## Display names
 
-Labels need one step per reader, so a person should also be able to declare a name.
+Labels need one step per reader, so a person should also be able to share a name with a realm. The only action that the role `reader` may sign is `member.leave`.
 
 | Option | Result |
 |---|---|
-| A record in the root circle, valid in the whole realm | Rejected. A guest cannot write there, and an agent whose scope omits the root circle must not see it, so renderings could not be shared |
 | A new action that a reader may sign | Rejected. It changes verdicts, and released peers would refuse it |
-| **A record in the circle where the name appears** | Chosen. The read's own access check covers it, and it is the same for every reader |
+| A record in the root circle | Rejected. A guest is a reader there |
+| A record in each circle where the name appears | Built first, and removed. A person named themselves once per circle, a reader could not, and the record showed in listings |
+| Readers' nodes ask each author's organization | Rejected. Each subscribed realm would poll up to 300 organizations, and a name would vanish with its organization |
+| A signed name kept by the realm's station | Rejected. A reader's evidence is in no log, so it would need its own transfer and revocation check, and names would have to move with the realm |
+| **The person's organization sends it to the realm's other organizations, which store it** | Chosen |
 
-The costs: a person names themselves once per circle, a mere reader cannot, and the record shows in listings.
-A rendered chunk takes the realm's lock once, and hashes one key per distinct author only if one of its circles has records.
+The connection authenticates the name. That is as strong as a signature by the person, because an organization can enrol any key for its own people.
+Nothing is sent or stored until somebody shares a name. A build without the call answers "no response", and is asked again every 10 minutes.
+With one organization on `747dab0` and two on this build, the two showed the name and the third kept working.
 
-A name that is newer than the commit at which access was judged is left out, because the reader may have been removed in between.
-A shared rendering has no single such commit, so a stream uses each event's own.
+The first version kept one log per organization and loaded it whole to name an author. A dishonest organization could have filled its quota of 100,000 changes and made every rendering reload or
+copy them on the node's loop. A read now searches one person's log in that realm, and the organization's log only counts and drives delivery.
 
-In one profile of a scaled-down consortium workload with 50 subscriptions per organization, the lookup took 227 of 48,753 server samples (0.5%). Without subscriptions it took none.
+The cost: names are not in exports, and reach other organizations about half a second after they are stored.

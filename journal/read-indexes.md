@@ -17,11 +17,29 @@ A search still visits each block's table, 732 of them at 3 million events. That 
 
 A row holds its chunk's location and not a position. Finding a position walks the chunks of its commit, up to 256 of them.
 
-A page without filters still scans the log, because at a random position it would have to build a block first.
+A page without filters scans the log first, because at a random position it would have to build a block first.
 
-**What a page may reveal.** The first design ended a page where its time filter ended. A reader could then have found the time of a hidden event by binary search.
-A page now ends at its last event, at the end of the requested cursors, or at a block boundary, and `skipped_count` is computed from its cursors alone.
-A page that stops at a block boundary because it ran out of time still shows in which block of 4,096 a time falls.
+Each block also has a mask of actions per circle. Without it a rare action visited all 3 million rows: p99 17.7 ms.
+
+## What a page may reveal
+
+The first design ended a page where its time filter ended, so a reader could find the time of a hidden event by binary search. The second ended it at a block boundary
+when time ran out, which still showed in which 4,096 events a time falls. Looking for the whole kind found two more: a scan counted the body of a hidden `circle.create`
+toward its size, and a stream's progress could stop where a shared rendering of hidden bodies had reached 64 KiB.
+
+| Option | Result |
+|---|---|
+| Never stop early | Rejected. A large realm exceeds the client's timeout, and one beyond the cache never finishes |
+| An encrypted continuation token | Rejected. Cursors are `COMMIT.INDEX` and valid on every node |
+| Start a time filter at the last readable event before it | Rejected. Finding that event can time out too |
+| **A page ends at its last event or where it began, and the node remembers where an empty search stopped** | Chosen |
+
+The search no longer returns a position at all, so the cursor cannot depend on one. The memory of stopped searches is needed because repeating a request would otherwise
+advance only while every passed block stays cached. The fault check's rule `revealing_cursor` holds for every page. An unfiltered page whose scan finds mostly hidden events
+now uses the index, since it may no longer advance by empty pages.
+
+What remains is timing: the duration of a search, and so the number of empty pages, grows with the blocks that it has to build. The number and positions of hidden events,
+and the time of the head, were always public.
 
 ## Records
 

@@ -37,7 +37,8 @@ const PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(5);
 /// A release costs a barrier, an fsync and a write to each socket, whatever it holds. So a node that applies
 /// more than one realm's commits per this time collects them for up to [`MAX_RELEASE_INTERVAL`].
 const COST_PER_CHANGED_REALM: Duration = Duration::from_millis(2);
-const MAX_RELEASE_INTERVAL: Duration = Duration::from_millis(20);
+/// Just under a busy leader's tick, so that each tick's commits share one release. See `journal/subscriber-cost.md`.
+const MAX_RELEASE_INTERVAL: Duration = Duration::from_millis(28);
 
 /// A stream that misses more changes of membership lists its reader's realms again.
 const MAX_QUEUED_MEMBERSHIP_CHANGES: usize = 4_096;
