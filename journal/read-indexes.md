@@ -53,12 +53,15 @@ While the index is incomplete a page is empty and repeats its token. A retryable
 
 ## Figures
 
-`bench reads` on 8 AMD EPYC cores, 3 nodes and the client on one machine, without link-time optimization. Each cell is the range of p99 over the runs, in ms.
+`docs/performance.md` has the current ones. These are from `bench reads` on 8 AMD EPYC cores whose speed varied by a factor of two within the hour, so only alternating runs count.
 
-| Events (runs) | Newest | Circle | Author | Prefix | Indexing all events, all keys |
-|---|---|---|---|---|---|
-| 30,000 (3) | 6.0 to 6.2 | 6.0 to 7.4 | 5.0 to 6.6 | 4.7 to 6.4 | 43 ms, 68 ms |
-| 3,000,000 (2) | 4.8 to 5.3 | 5.3 to 6.8 | 5.2 to 6.5 | 4.4 to 4.5 | 3.2 s, 4.5 s |
+| Change | Before | After |
+|---|---|---|
+| A second read barrier only if a commit or body has arrived, a table for hexadecimal digits, and a cheaper check in the benchmark: plain page p50; p99 in ms | 3.3, 3.4, 3.1; 5.5, 6.3, 6.1 | 2.9, 2.6, 2.7; 5.0, 4.7, 5.6 |
+| Four threads build blocks: first search through 3 million events (not alternating) | 4.2 s | 1.4, 1.4, 1.2 s |
+| Four threads read keys: first listing of a million records (not alternating) | 5.4 s | 2.6, 2.6, 2.5 s |
 
-**What it cost.** Pages moved off the node's loop, which takes a second read barrier. The median of a plain page of 100 events rose from 2.0 to 2.6 ms on the previous release to 3.0 to 3.5 ms,
-in alternating runs on slightly different data. Not measured: the effect of a running index build on commit latency, and realms whose commits hold one event each.
+The three changes of the first row were not timed apart. In a profile, parsing hashes was 9% of the client's samples and the benchmark's check 11%, so part of that gain is a cheaper benchmark.
+The rest of a page is spread over decoding, JSON on both sides and copies. Keys are still inserted by one thread. Only an index on disk would remove the first use.
+
+Not measured: the effect of a running index build on commit latency, and realms whose commits hold one event each.
