@@ -142,6 +142,15 @@ impl Consensus {
             })
     }
 
+    /// Returns whether this node leads, and `node_index` is a member neither in its log nor in its
+    /// applied state. A removal that is only in the log can still be lost.
+    pub fn is_removal_committed(&self, node_index: NodeIndex) -> bool {
+        let (status, applied) = (self.get_status(), self.node.machine.get_applied());
+        status.health.is_leader()
+            && !status.has_member(node_index)
+            && applied.membership.list_ids_of_node(node_index).next().is_none()
+    }
+
     /// Returns the replica's state for operators and metrics.
     pub fn get_status(&self) -> Status {
         let node = &self.node;

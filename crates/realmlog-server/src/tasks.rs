@@ -63,7 +63,7 @@ async fn save_directory_changes(node: Arc<Node>) {
 
 /// On the leader, removes each node that is not in the Raft group from the own directory entry. A
 /// sibling with an outdated entry can publish a removed node again. The node must be missing twice
-/// in a row, so that its removal has time to commit.
+/// in a row, so that a deposed leader has time to learn of a node that its successor added.
 async fn unpublish_removed_nodes(node: Arc<Node>) {
     let mut previously_removed = Vec::new();
     loop {
@@ -81,8 +81,7 @@ async fn unpublish_removed_nodes(node: Arc<Node>) {
 }
 
 fn list_removed_nodes(node: &Node) -> Vec<NodeIndex> {
-    let status = node.station.get_consensus().get_status();
-    let is_removed = |index: &NodeIndex| status.health.is_leader() && !status.has_member(*index);
+    let is_removed = |index: &NodeIndex| node.station.get_consensus().is_removal_committed(*index);
     let record = node.transport.directory().get_own_organization();
     record.nodes.iter().map(|address| address.index).filter(is_removed).collect()
 }

@@ -1,6 +1,7 @@
 //! Initialization, growth, replacement and leadership transfer.
 
 use realmlog_consensus::{ConsensusError, RecoveryReason, Role};
+use realmlog_store::disk::DiskFaults;
 
 use crate::basics::start_stable_station;
 use crate::station::Station;
@@ -47,6 +48,33 @@ async fn removed_leader_is_replaced_and_stays_out() {
     assert_eq!(station.get_status(leader).health.role, Role::Recovering);
     station.kill_node(leader).await;
     station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn removal_that_is_only_in_the_log_is_not_committed() {
+    let station = start_stable_station().await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    let consensus = station.get_node(leader).consensus;
+    station.commit_payload("before").await;
+    let set_sync_delay = |sync_delay_ms| {
+        station
+            .get_node(second)
+            .disk
+            .set_faults(DiskFaults { sync_delay_ms, ..DiskFaults::default() })
+    };
+    set_sync_delay(2_000);
+
+    let check_once_logged = async {
+        station
+            .wait_until("the removal's entry", || !consensus.get_status().has_member(third))
+            .await;
+        assert!(consensus.get_health().is_leader());
+        assert!(!consensus.is_removal_committed(third));
+        set_sync_delay(0);
+    };
+    tokio::join!(consensus.remove_node(third), check_once_logged).0.unwrap();
+
+    station.wait_until("the committed removal", || consensus.is_removal_committed(third)).await;
 }
 
 #[tokio::test]
