@@ -14,7 +14,7 @@ use crate::deployment::{
 use crate::faults::ScheduleArguments;
 use crate::history::{Record, load_history, save_history};
 use crate::run::{LoadArguments, record_history};
-use crate::simulation::{SimulationSummary, choose_run_size};
+use crate::simulation::{SimulationSummary, SizeArguments};
 
 const HISTORY_FILE_NAME: &str = "history.jsonl";
 
@@ -56,9 +56,8 @@ pub enum Command {
     Simulate {
         #[command(flatten)]
         run: RunArguments,
-        /// Three organizations have 3 or 5 nodes, and the others 1 [default: 3 to 9, by seed]
-        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(3..=100))]
-        organizations: Option<u16>,
+        #[command(flatten)]
+        size: SizeArguments,
     },
     /// Check a saved history again
     History {
@@ -107,9 +106,9 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
             run.schedule.refuse_simulated_kinds()?;
             (run.record_history(RunSize::REAL_PROCESSES).await?, run.output_directory)
         }
-        Command::Simulate { run, organizations } => {
+        Command::Simulate { run, size } => {
             ensure!(realmlog_simulator::is_active(), "no simulation is active");
-            let size = choose_run_size(run.load.seed, organizations.map(usize::from));
+            let size = size.choose_run_size(run.load.seed);
             let records = run.record_history(size).await?;
             simulation = Some(SimulationSummary::collect(size, &records)?);
             (records, run.output_directory)

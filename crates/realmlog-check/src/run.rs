@@ -21,7 +21,7 @@ pub struct LoadArguments {
     /// How long new faults start. Recovery and the final reads follow
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     duration: u32,
-    /// New write requests per second, with 4 events on average. A simulation scales it down
+    /// New write requests per second, with 4 events on average. A simulation scales it by --load
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     write_rate: u32,
 }

@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::Args;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use realmlog_testkit::LocalFederation;
@@ -38,15 +39,29 @@ impl SimulationSummary {
     }
 }
 
-/// Most seeds have a light load, because CPU time is better spent on more fault schedules.
-pub fn choose_run_size(seed: u64, organization_count: Option<usize>) -> RunSize {
-    let mut rng = StdRng::seed_from_u64(seed.rotate_left(32));
-    let drawn_count = rng.random_range(CORE_ORGANIZATION_COUNT..=MAX_DEFAULT_ORGANIZATION_COUNT);
-    RunSize {
-        organization_count: organization_count.unwrap_or(drawn_count),
-        load_factor: if rng.random_ratio(1, 10) { 0.6 } else { 0.12 },
-        has_large_history: rng.random_ratio(1, 8),
-        has_lying_member: true,
+#[derive(Args)]
+pub struct SizeArguments {
+    /// Three organizations have 3 or 5 nodes, and the others 1 [default: 3 to 9, by seed]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(3..=100))]
+    organizations: Option<u16>,
+    /// Scales the rate of every kind of operation [default: 12 or 60, by seed]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    load: Option<u16>,
+}
+
+impl SizeArguments {
+    /// Most seeds have a light load, which leaves CPU time for more fault schedules.
+    pub fn choose_run_size(&self, seed: u64) -> RunSize {
+        let mut rng = StdRng::seed_from_u64(seed.rotate_left(32));
+        let drawn_count =
+            rng.random_range(CORE_ORGANIZATION_COUNT..=MAX_DEFAULT_ORGANIZATION_COUNT);
+        let drawn_load = if rng.random_ratio(1, 10) { 60 } else { 12 };
+        RunSize {
+            organization_count: self.organizations.map_or(drawn_count, usize::from),
+            load_factor: f64::from(self.load.unwrap_or(drawn_load)) / 100.0,
+            has_large_history: rng.random_ratio(1, 8),
+            has_lying_member: true,
+        }
     }
 }
 
