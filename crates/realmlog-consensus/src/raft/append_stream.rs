@@ -137,9 +137,6 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
         let mut may_wait =
             self.policy.record_commit(get_index_or_zero(request.committed), is_acknowledged, now);
         if let Some(entry) = request.entries.last() {
-            if self.replica.deferred_appends.has_frequent_barriers(self.target, now) {
-                self.policy.end_standby();
-            }
             may_wait = self.policy.record_entries(entry.log_id.index, now);
         }
         let is_accepted = self.replica.deferred_appends.merge_request(

@@ -4,9 +4,7 @@
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
-use super::send_policy::MAX_BUSY_INTERVAL;
 use crate::NodeIndex;
 use crate::message::{AppendRequest, Body, NO_RESPONSE, RaftRequest};
 use crate::records::{RaftId, get_index_or_zero, get_node_index};
@@ -29,20 +27,9 @@ struct Follower {
     sent_index: u64,
     /// The commit index that a read barrier on the follower waits for.
     awaited_index: u64,
-    /// When the last two read barriers on the follower began, the earlier one first.
-    barrier_times: [Option<Instant>; 2],
 }
 
 impl Follower {
-    fn record_barrier(&mut self, commit_index: u64, now: Instant) {
-        self.awaited_index = self.awaited_index.max(commit_index);
-        self.barrier_times = [self.barrier_times[1], Some(now)];
-    }
-
-    fn has_frequent_barriers(&self, now: Instant) -> bool {
-        self.barrier_times[0].is_some_and(|time| now - time < 2 * MAX_BUSY_INTERVAL)
-    }
-
     fn is_due(&self) -> bool {
         let is_large = |Deferred { request, .. }: &Deferred| {
             request.entries.len() >= MAX_DEFERRED_ENTRIES
@@ -98,31 +85,11 @@ impl DeferredAppends {
         self.update_follower(target, |follower| follower.send_deferred(replica))
     }
 
-    pub(super) fn has_frequent_barriers(&self, target: RaftId, now: Instant) -> bool {
-        self.update_follower(target, |follower| follower.has_frequent_barriers(now))
-    }
-
     /// Defers nothing more until `target` has been told that `commit_index` is committed.
     pub fn expedite_through(&self, replica: &Replica, target: RaftId, commit_index: u64) -> bool {
         self.update_follower(target, |follower| {
-            follower.record_barrier(commit_index, Instant::now());
+            follower.awaited_index = follower.awaited_index.max(commit_index);
             !follower.is_due() || follower.send_deferred(replica)
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn occasional_barriers_are_not_frequent() {
-        let (mut follower, mut now) = (Follower::default(), Instant::now());
-        for (interval_count, expected) in [(0, false), (3, false), (1, true), (1, true), (3, false)]
-        {
-            now += interval_count * MAX_BUSY_INTERVAL;
-            follower.record_barrier(1, now);
-            assert_eq!(follower.has_frequent_barriers(now), expected, "{interval_count}");
-        }
     }
 }

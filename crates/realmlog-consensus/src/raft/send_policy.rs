@@ -2,8 +2,7 @@
 //!
 //! A message costs the follower a wake-up, and entries also an fsync, whatever their size. So under
 //! load a commit index waits for the next entries, and a follower that the quorum does not need, a
-//! standby, gets its entries in batches. An idle leader defers nothing. A follower with frequent read
-//! barriers needs each entry soon anyway, so it stays in the quorum and the others can be standbys.
+//! standby, gets its entries in batches. An idle leader defers nothing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Entries that follow one another within this time count as load.
-pub(super) const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(80);
+const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(80);
 /// The longest deferral.
 const MAX_DELAY: Duration = Duration::from_millis(200);
 /// A standby gets its entries at once if one stays uncommitted for this many mean commit latencies.
@@ -56,11 +55,6 @@ impl SendPolicy {
             self.is_standby |= !is_acknowledged;
         }
         self.is_busy
-    }
-
-    /// Returns a standby to the quorum.
-    pub fn end_standby(&mut self) {
-        self.is_standby = false;
     }
 
     pub fn record_deferral(&mut self, now: Instant) {
