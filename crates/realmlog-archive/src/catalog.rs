@@ -37,11 +37,20 @@ pub struct Sweep {
     pub(crate) volume_count: u64,
 }
 
+/// The commits of one realm in a volume.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedCommits {
+    pub(crate) realm: RealmId,
+    pub(crate) numbers: Range<u64>,
+    /// The last of them before which no basis is accepted any more, if there is one.
+    pub(crate) oldest_basis: Option<u64>,
+}
+
 /// A change of the catalog, for the Raft log.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatalogUpdate {
     /// Lists a volume whose objects have been verified, with the commits that it holds.
-    AddVolume { volume: Volume, index_seed: Hash, commits: Vec<(RealmId, Range<u64>)> },
+    AddVolume { volume: Volume, index_seed: Hash, commits: Vec<ArchivedCommits> },
     /// The message bodies of the volumes in `numbers`, `byte_count` bytes, have been deleted.
     ExpireMessages { numbers: Range<u64>, byte_count: u64 },
     /// The bodies of this sweep have been erased.
@@ -90,7 +99,7 @@ impl CatalogUpdate {
         let mut catalog = Catalog::read(governed);
         match self {
             Self::AddVolume { volume, index_seed, commits } => {
-                let extends_prefix = |(realm, numbers): &(RealmId, Range<u64>)| {
+                let extends_prefix = |ArchivedCommits { realm, numbers, .. }: &ArchivedCommits| {
                     governed.get_head(realm).is_some_and(|head| numbers.end <= head.number + 1)
                         && governed.count_remote_commits(realm) == numbers.start
                 };
@@ -105,8 +114,8 @@ impl CatalogUpdate {
                 catalog.index_seed = *index_seed;
                 // A reader that sees a longer prefix must find its volume.
                 catalog.write(batch)?;
-                for (realm, numbers) in commits {
-                    batch.extend_remote_prefix(realm, numbers.end)?;
+                for ArchivedCommits { realm, numbers, oldest_basis } in commits {
+                    batch.extend_remote_prefix(realm, numbers.end, *oldest_basis)?;
                 }
                 return Ok(true);
             }

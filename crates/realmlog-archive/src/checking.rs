@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_ledger::PrefixMark;
+use realmlog_protocol::KeyEpoch;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Session};
@@ -62,7 +63,12 @@ impl Archive {
 
     /// Reads and verifies every object. With `removes_unlisted`, it then deletes the objects that
     /// the catalog does not list, if no volume is damaged and they are not being written now.
-    pub async fn verify_volumes(self: &Arc<Self>, removes_unlisted: bool) -> Result<ArchiveReport> {
+    /// `key_epoch` is the one that the station has committed.
+    pub async fn verify_volumes(
+        self: &Arc<Self>,
+        key_epoch: KeyEpoch,
+        removes_unlisted: bool,
+    ) -> Result<ArchiveReport> {
         self.run_job(async move |session| {
             let mut report = ArchiveReport {
                 volume_count: session.catalog.volume_count,
@@ -81,7 +87,8 @@ impl Archive {
                 }
             }
             let is_removed = removes_unlisted && report.damaged_volume_count == 0;
-            report.unlisted_object_count = session.visit_unlisted_objects(is_removed).await?;
+            report.unlisted_object_count =
+                session.visit_unlisted_objects(key_epoch, is_removed).await?;
             Ok(report)
         })
         .await
@@ -180,13 +187,12 @@ impl Session {
 
     /// Counts the objects of earlier key epochs, or of listed volume numbers, that the catalog does
     /// not list. The catalog can gain none of them later.
-    async fn visit_unlisted_objects(&self, is_removed: bool) -> Result<u64> {
-        let Some(last_number) = self.catalog.volume_count.checked_sub(1) else { return Ok(0) };
-        let (last_epoch, mut count) = (self.read_volume(last_number)?.key_epoch, 0);
+    async fn visit_unlisted_objects(&self, key_epoch: KeyEpoch, is_removed: bool) -> Result<u64> {
+        let (volume_count, mut count) = (self.catalog.volume_count, 0);
         for first_number in (0..).step_by(VOLUMES_PER_GROUP as usize) {
             let names =
                 self.archive.objects.list_objects(&Volume::format_group_name(first_number)).await?;
-            if names.is_empty() && first_number > last_number {
+            if names.is_empty() && first_number >= volume_count {
                 break;
             }
             let mut listed_names = HashSet::new();
@@ -198,7 +204,7 @@ impl Session {
             }
             for name in names.iter().filter(|name| !listed_names.contains(*name)) {
                 if Volume::parse_name(name)
-                    .is_some_and(|(number, epoch)| number <= last_number || epoch < last_epoch)
+                    .is_some_and(|(number, epoch)| number < volume_count || epoch < key_epoch)
                 {
                     count += 1;
                     if is_removed {

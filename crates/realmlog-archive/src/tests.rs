@@ -129,7 +129,7 @@ async fn every_commit_is_found_across_merged_indexes() {
 
     assert_eq!(Catalog::read(&fixture.ledger).volume_count, 36);
     fixture.assert_archived_log(false);
-    assert_eq!(fixture.archive.verify_volumes(false).await.unwrap().event_count, 36);
+    assert_eq!(fixture.archive.verify_volumes(KEY_EPOCH, false).await.unwrap().event_count, 36);
 }
 
 #[tokio::test]
@@ -162,8 +162,9 @@ async fn volumes_of_deposed_leaders_are_refused_and_deleted() {
     assert!(fixture.apply_update(&updates[1], KEY_EPOCH));
     assert!(!fixture.apply_update(&updates[0], KEY_EPOCH));
 
-    let count_unlisted =
-        async || fixture.archive.verify_volumes(false).await.unwrap().unlisted_object_count;
+    let count_unlisted = async || {
+        fixture.archive.verify_volumes(KEY_EPOCH, false).await.unwrap().unlisted_object_count
+    };
     assert_eq!(count_unlisted().await, 4);
     fixture.write_round().await;
     assert_eq!(count_unlisted().await, 0);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use realmlog_ledger::{BodyStatus, RemoteCommit};
+use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
 use realmlog_protocol::{Hash, KeyEpoch, RealmId, Timestamp};
 
 use crate::archive::{Archive, Session};
 use crate::block::{BlockDescriptor, BlockEncoder};
-use crate::catalog::CatalogUpdate;
+use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::erasure::Redaction;
 use crate::error::Result;
 use crate::index::{BlockPointer, GROUP_COMMITS, IndexEntry, IndexKey};
@@ -99,10 +100,11 @@ struct VolumeBuilder<'a> {
     session: &'a Session,
     volume: Volume,
     index_seed: Hash,
+    keeps_basis_window: bool,
     objects: [Vec<u8>; 3],
     blocks: Vec<BlockDescriptor>,
     index_entries: Vec<IndexEntry>,
-    commits: Vec<(RealmId, Range<u64>)>,
+    commits: Vec<ArchivedCommits>,
     redactions: Vec<Redaction>,
 }
 
@@ -113,7 +115,17 @@ impl<'a> VolumeBuilder<'a> {
         let volume = Volume::new(catalog.volume_count, round.key_epoch, round.time, cutoff_time);
         let index_seed = if volume.number == 0 { Hash(rand::random()) } else { catalog.index_seed };
         let (objects, blocks, index_entries, commits, redactions) = Default::default();
-        Self { session, volume, index_seed, objects, blocks, index_entries, commits, redactions }
+        Self {
+            keeps_basis_window: session.governed.can_keep_basis_window(),
+            session,
+            volume,
+            index_seed,
+            objects,
+            blocks,
+            index_entries,
+            commits,
+            redactions,
+        }
     }
 
     fn is_full(&self) -> bool {
@@ -135,7 +147,9 @@ impl<'a> VolumeBuilder<'a> {
         };
         let (first_number, first_block) =
             (governed.count_remote_commits(&realm), self.blocks.len());
-        let mut open_block = None;
+        // No later commit is older than this.
+        let next_time = if is_unsettled { head.timestamp } else { self.volume.write_time };
+        let (mut open_block, mut oldest_basis) = (None, None);
         governed.visit_commits(&realm, first_number, |commit| {
             // An import can still supply a missing body.
             let lacks_body = || commit.entries.iter().any(|(_, body)| *body == BodyStatus::Gone);
@@ -146,6 +160,11 @@ impl<'a> VolumeBuilder<'a> {
                 .get_or_insert_with(|| BlockEncoder::new(realm, commit.number, &self.objects));
             block.append_commit(&commit, &mut self.objects);
             self.index_commit(realm, &commit);
+            if !self.keeps_basis_window
+                || next_time.saturating_sub(commit.summary.timestamp) > BASIS_WINDOW_MILLISECONDS
+            {
+                oldest_basis = Some(commit.number);
+            }
             if let Some(block) = open_block.take_if(|block| block.count_bytes() >= BLOCK_BYTES) {
                 self.blocks.push(block.finish(&self.volume, &mut self.objects));
             }
@@ -153,7 +172,11 @@ impl<'a> VolumeBuilder<'a> {
         })?;
         self.blocks.extend(open_block.map(|block| block.finish(&self.volume, &mut self.objects)));
         if let Some(last) = self.blocks[first_block..].last() {
-            self.commits.push((realm, first_number..last.numbers.end));
+            self.commits.push(ArchivedCommits {
+                realm,
+                numbers: first_number..last.numbers.end,
+                oldest_basis,
+            });
             self.index_blocks(realm, first_block);
         }
         Ok(())

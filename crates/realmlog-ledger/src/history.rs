@@ -61,7 +61,14 @@ impl<'a> LedgerHistory<'a> {
         if basis_number.saturating_add(1) >= self.view.remote_commit_count {
             return self.find_local_event(id, basis_number);
         }
-        Ok(self.create_reader().find_event(id, 0)?.map(|entry| entry.position))
+        let mut reader = self.create_reader();
+        if basis_number + 1 >= self.view.first_local_ids {
+            let position = self.find_local_event(id, basis_number)?;
+            if position.is_some() || !reader.has_event_stub(id)? {
+                return Ok(position);
+            }
+        }
+        Ok(reader.find_event(id, 0)?.map(|entry| entry.position))
     }
 
     fn create_reader(&self) -> RealmReader<'a> {
@@ -109,6 +116,12 @@ impl<'a> LedgerHistory<'a> {
     }
 }
 
+impl RealmReader<'_> {
+    fn has_event_stub(&self, id: &EventId) -> Result<bool> {
+        Ok(self.find_stub(Key::Event(id), |stub| stub.event_ids.contains(id))?.is_some())
+    }
+}
+
 impl History for LedgerHistory<'_> {
     fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
         if commit_number > self.view.head.number {
@@ -125,11 +138,10 @@ impl History for LedgerHistory<'_> {
                 return Ok(position.is_some());
             }
             let mut reader = self.create_reader();
-            let stub =
-                reader.find_stub(Key::Event(event_id), |stub| stub.event_ids.contains(event_id))?;
             // A verdict cannot rest on a source's claim that it has no such event.
             let remote_numbers = basis_number + 1..self.view.first_local_ids;
-            Ok(stub.is_some() || reader.find_event_in(remote_numbers, event_id)?.is_some())
+            Ok(reader.has_event_stub(event_id)?
+                || reader.find_event_in(remote_numbers, event_id)?.is_some())
         });
         is_found.map_err(|error| self.record_error(error))
     }

@@ -74,6 +74,12 @@ impl Ledger {
         released.last().map_or(0, |span| span.get_seal_time())
     }
 
+    /// Returns whether the budget has room for what rules V6 and V7 need of the whole basis window.
+    /// Blocks during a checkpoint.
+    pub fn can_keep_basis_window(&self) -> bool {
+        self.shared.can_keep_basis_window(&self.shared.lock_content())
+    }
+
     /// Returns the bytes ever appended to the ledger, including those that it has released.
     pub fn count_appended_bytes(&self) -> u64 {
         self.shared.lock_content().store.get_ends().get_total_bytes()

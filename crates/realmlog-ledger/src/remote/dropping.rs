@@ -57,16 +57,9 @@ impl Shared {
         now: u64,
     ) -> Result<bool> {
         let is_short = self.disk.get_budget().get_level() >= BudgetLevel::Short;
-        let claim_turn = |last_time: &mut Option<Instant>| {
-            let is_due =
-                last_time.is_none_or(|time| time.elapsed() >= self.options.maintenance_interval);
-            if is_due {
-                *last_time = Some(Instant::now());
-            }
-            is_due
-        };
         let sweeps = &mut progress.sweeps;
-        if sweeps.abandoned_location.is_none() && claim_turn(&mut sweeps.last_abandoned_check) {
+        if sweeps.abandoned_location.is_none() && self.claim_turn(&mut sweeps.last_abandoned_check)
+        {
             sweeps.abandoned_location = content.find_abandoned_start()?;
             if sweeps.abandoned_location.is_some() {
                 content.store.seal_span(now, 0)?;
@@ -85,7 +78,33 @@ impl Shared {
         if !is_short {
             return Ok(false);
         }
-        if claim_turn(&mut sweeps.last_pack_sweep) {
+        if spans.iter().all(Span::is_compacted)
+            && content.count_unsaved_bytes() >= self.get_span_bytes()
+        {
+            content.write_checkpoint(content.plan_checkpoint(None))?;
+        }
+        self.free_space(content, progress, now)
+    }
+
+    fn claim_turn(&self, last_time: &mut Option<Instant>) -> bool {
+        let is_due =
+            last_time.is_none_or(|time| time.elapsed() >= self.options.maintenance_interval);
+        if is_due {
+            *last_time = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Sweeps the next pack or releases the oldest span, and returns whether it did either.
+    pub(super) fn free_space(
+        &self,
+        content: &Content,
+        progress: &mut ReleaseProgress,
+        now: u64,
+    ) -> Result<bool> {
+        let sweeps = &mut progress.sweeps;
+        if self.claim_turn(&mut sweeps.last_pack_sweep) {
+            let spans = content.store.list_spans();
             let mut packs = spans.iter().filter(|span| span.is_compacted());
             let next =
                 packs.clone().find(|span| span.get_record_locations().end > sweeps.pack_location);
@@ -95,18 +114,13 @@ impl Shared {
                 return Ok(true);
             }
         }
-        if spans.iter().all(Span::is_compacted)
-            && content.count_unsaved_bytes() >= self.get_span_bytes()
-        {
-            content.write_checkpoint(content.plan_checkpoint(None))?;
-        }
         let has_released = self.release_oldest_span(content, progress, now)?;
         progress.sweeps.last_pack_sweep.take_if(|_| has_released);
         Ok(has_released)
     }
 
     /// An operator who sets `min_local_history` below the window puts the budget first. A commit with
-    /// an older basis may then wait for a source.
+    /// an older basis may then wait for a source in a mirror, and is refused by a station.
     pub(super) fn can_keep_basis_window(&self, content: &Content) -> bool {
         let packs = content.store.list_spans().into_iter().filter(Span::is_compacted);
         self.options.min_local_history.as_millis() >= BASIS_WINDOW_MILLISECONDS.into()

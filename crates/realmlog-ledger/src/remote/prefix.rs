@@ -21,8 +21,8 @@ pub(crate) struct RemotePrefix {
     /// Identifies the copy of the realm.
     pub start_location: u64,
     pub commit_count: u64,
-    /// The number of the oldest basis that a new commit may have, and its commit. At a station it is
-    /// the last of the prefix. In a mirror no earlier basis passes rule V6.
+    /// The number of the oldest basis that a new commit may have, and its commit. No earlier one
+    /// passes rule V6, unless a station's `min_local_history` is shorter than the basis window.
     pub oldest_basis: Option<(u64, RecentCommit)>,
     /// From this commit on, the local files have the summary and the event ids of each.
     pub first_local_ids: u64,
@@ -38,18 +38,30 @@ impl LedgerState {
 
 impl LedgerBatch<'_> {
     /// Records that the [`super::RemoteHistory`] has the first `commit_count` commits of `realm`,
-    /// which are more than before. The last of them is then the oldest basis that a new commit of
-    /// this ledger accepts.
+    /// which are more than before. `oldest_basis`, one of the added commits, becomes the oldest basis
+    /// that this ledger accepts in a new commit. It keeps what rules V6 and V7 need of later ones.
     pub fn extend_remote_prefix(
         &mut self,
         realm: &RealmId,
         commit_count: u64,
+        oldest_basis: Option<u64>,
     ) -> crate::Result<()> {
         self.ledger.shared.write(|content| {
             let shared = content.get_realm(realm).ok_or(LedgerError::UnknownRealm(*realm))?;
-            let (mut realm, number) = (shared.write(), commit_count - 1);
-            let last = RealmReader::new(content, &realm.summary.view).locate_commit(number)?;
-            content.set_remote_prefix(&mut realm, commit_count, Some((number, last)), commit_count);
+            let mut realm = shared.write();
+            let view = &realm.summary.view;
+            let basis = match oldest_basis {
+                Some(number) => {
+                    Some((number, RealmReader::new(content, view).locate_commit(number)?))
+                }
+                None => content
+                    .state
+                    .lock()
+                    .get_remote_prefix(view)
+                    .and_then(|prefix| prefix.oldest_basis),
+            };
+            let first_local_ids = basis.map_or(0, |(number, _)| number + 1);
+            content.set_remote_prefix(&mut realm, commit_count, basis, first_local_ids);
             content.remote.prefixes.record_change(content.store.get_ends().get_record_end());
             Ok(())
         })

@@ -31,6 +31,8 @@ pub(super) struct RealmPlan {
     pub policy: ReleasePolicy,
     /// The length of the remote prefix in the last checkpoint.
     saved_commit_count: u64,
+    /// The first commit whose ids a governed ledger needs, by the same checkpoint.
+    saved_first_ids: u64,
     /// Whether a governed ledger keeps the commits of the last `min_local_history` before the head.
     keeps_tail: bool,
     /// How far the span extends a mirror's [`super::prefix::RemotePrefix`].
@@ -73,7 +75,7 @@ impl Shared {
             _ if content.remote.source.get().is_none() => Ok(false),
             LedgerKind::Mirror => self.drop_history(content, progress, now),
             _ if self.disk.get_budget().get_level() < BudgetLevel::Release => Ok(false),
-            LedgerKind::Governed => self.release_oldest_span(content, progress, now),
+            LedgerKind::Governed => self.free_space(content, progress, now),
         }
     }
 
@@ -91,10 +93,7 @@ impl Shared {
         let spans = content.store.list_spans();
         let Some(span) = spans.iter().find(|span| !span.is_compacted()) else { return Ok(false) };
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
-        // After the plan has read the saved prefixes.
-        if (self.kind == LedgerKind::Governed && !content.are_saved_prefixes_confirmed())
-            || progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header))
-        {
+        if progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header)) {
             return Ok(false);
         }
         progress.blocking_commit = plan.scan_span(span)?;
@@ -104,7 +103,7 @@ impl Shared {
         self.compact_span(plan, span).map(|()| true)
     }
 
-    /// Returns `None` while a restart can bring a dropped realm back.
+    /// Returns `None` while a restart can bring a dropped realm back, or the archive is unconfirmed.
     pub(super) fn create_plan<'a>(
         &self,
         content: &'a Content,
@@ -123,7 +122,10 @@ impl Shared {
             keeps_basis_window: self.can_keep_basis_window(content),
             kept: KeptItems::default(),
         };
-        Ok((!content.is_erasure_awaiting_checkpoint()).then_some(plan))
+        // After the plan has read the saved prefixes.
+        let is_confirmed =
+            self.kind == LedgerKind::Mirror || content.are_saved_prefixes_confirmed();
+        Ok((is_confirmed && !content.is_erasure_awaiting_checkpoint()).then_some(plan))
     }
 
     pub(super) fn compact_span(&self, plan: SpanPlan, span: &Span) -> Result<()> {
@@ -155,7 +157,9 @@ impl Content {
             let policy = self.get_release_policy(&view.head.realm);
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
             let policy = if keeps_tail { ReleasePolicy::ReleaseWhenShort } else { policy };
-            let saved_commit_count = saved.get_remote_prefix(&view).map_or(0, |p| p.commit_count);
+            let (saved_commit_count, saved_first_ids) = saved
+                .get_remote_prefix(&view)
+                .map_or((0, 0), |prefix| (prefix.commit_count, prefix.first_local_ids));
             (
                 view.start_location,
                 RealmPlan {
@@ -163,6 +167,7 @@ impl Content {
                     view,
                     policy,
                     saved_commit_count,
+                    saved_first_ids,
                     keeps_tail,
                     commit_count: 0,
                     oldest_basis: None,
@@ -222,17 +227,29 @@ impl SpanPlan<'_> {
         if header.commit_number >= realm.saved_commit_count {
             return self.keep_commit(id, records);
         }
-        let mut redacting_records = Vec::new();
+        let is_in_window = header.commit_number >= realm.saved_first_ids;
+        let mut stubs = Vec::new();
         for record in records {
             let entries = self.peek_entries(id, record)?;
-            if entries.iter().any(|entry| is_circle_creation(&entry.event.action)) {
+            let has_redaction =
+                entries.iter().any(|entry| matches!(entry.event.action, Action::MessageRedact(_)));
+            // A post can follow its redaction.
+            if (has_redaction && is_in_window)
+                || entries.iter().any(|entry| is_circle_creation(&entry.event.action))
+            {
                 return self.keep_commit(id, records);
             }
-            if entries.iter().any(|entry| matches!(entry.event.action, Action::MessageRedact(_))) {
-                redacting_records.push(record);
+            if has_redaction || is_in_window {
+                stubs.extend(
+                    self.build_stub(id, record, is_in_window)?.map(|payload| (record, payload)),
+                );
             }
         }
-        redacting_records.into_iter().try_for_each(|record| self.keep_redactions(id, record))
+        if stubs.iter().any(|(record, payload)| payload.len() > record.payload.len()) {
+            return self.keep_commit(id, records);
+        }
+        stubs.iter().for_each(|(record, payload)| self.kept.substitute_record(record, payload));
+        Ok(())
     }
 
     /// Reads no dictionary value, so only the kinds of the actions and the body digests are valid.
@@ -279,13 +296,25 @@ impl SpanPlan<'_> {
     }
 
     /// A redaction also covers later edits, and hides what a remote source has not erased yet.
-    fn keep_redactions(&mut self, realm: RealmId, record: &Record) -> Result<()> {
+    fn build_stub(
+        &mut self,
+        realm: RealmId,
+        record: &Record,
+        is_in_window: bool,
+    ) -> Result<Option<Vec<u8>>> {
         let chunk = self.decode_chunk(realm, record)?;
-        let (realm_start, redactions) = (chunk.header.realm_start, chunk.list_redactions(realm));
-        let payload =
-            ChunkStub { realm_start, redactions, ..ChunkStub::default() }.encode_unless_empty();
-        payload.iter().for_each(|payload| self.kept.substitute_record(record, payload));
-        Ok(())
+        let ChunkHeader { realm_start, commit_number, summary, .. } = chunk.header;
+        let mut stub = ChunkStub {
+            realm_start,
+            redactions: chunk.list_redactions(realm),
+            ..ChunkStub::default()
+        };
+        if is_in_window {
+            stub.commit = Some((commit_number, summary));
+            stub.event_ids
+                .extend(chunk.entries.iter().map(|stored| stored.entry.event.compute_id()));
+        }
+        Ok(stub.encode_unless_empty())
     }
 
     fn plan_side_record(&mut self, record: &Record, starts: &HashMap<RealmId, u64>) -> Result<()> {
@@ -304,6 +333,10 @@ impl SpanPlan<'_> {
             ) => false,
             Some(SideRecord::CommitHashes { realm, .. }) => find_realm(&realm).is_some(),
             Some(SideRecord::Stub(stub)) => match self.realms.get(&stub.realm_start) {
+                // A stub with a commit lists no redaction.
+                Some(realm) if self.content.kind == LedgerKind::Governed => {
+                    stub.commit.is_none_or(|(number, _)| number >= realm.saved_first_ids)
+                }
                 Some(realm) if realm.policy != ReleasePolicy::Keep => {
                     self.plan_dropped_stub(record, stub);
                     false

@@ -86,7 +86,9 @@ pub fn wait_for_release(ledger: &TestLedger) {
 fn release_governed(fixture: &mut Fixture, source: &Arc<MemorySource>) {
     let realm = fixture.realm.id;
     let commit_count = source.copy_commits(&fixture.governed, &realm);
-    fixture.governed.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count));
+    fixture.governed.write_batch(|batch| {
+        batch.extend_remote_prefix(&realm, commit_count, Some(commit_count - 1))
+    });
     reopen_over_budget(&mut fixture.governed, source);
     wait_for_release(&fixture.governed);
 }
@@ -142,7 +144,6 @@ fn every_kind_of_read_gives_the_same_answer_after_a_release() {
 
     assert!(!fixture.governed.has_text_on_disk("post 17"));
     assert!(sum_file_lengths(&fixture.governed, ".index") < index_bytes / 4);
-    assert!(fixture.governed.list_files(".pack.records").len() < 3, "small packs are merged");
     fixture.governed.scrub_files(drop).unwrap();
 }
 
@@ -268,11 +269,16 @@ fn power_loss_during_releases_loses_nothing() {
     for round in 0..30 {
         fixture.commit_posts(4, 2);
         let commit_count = source.copy_commits(&fixture.governed, &realm);
-        fixture.governed.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count));
+        fixture.governed.write_batch(|batch| {
+            batch.extend_remote_prefix(&realm, commit_count, Some(commit_count - 1))
+        });
         reopen_over_budget(&mut fixture.governed, &source);
         std::thread::sleep(Duration::from_millis(2));
         fixture.governed.confirm_remote_prefixes(fixture.governed.mark_remote_prefixes());
         fixture.governed.write_checkpoint("");
+        if round % 10 == 5 {
+            wait_for_release(&fixture.governed);
+        }
         std::thread::sleep(Duration::from_micros(round * 400));
         fixture.governed.disk.simulate_power_loss().unwrap();
 
@@ -281,4 +287,32 @@ fn power_loss_during_releases_loses_nothing() {
         allow_remote_wait((), || fixture.assert_all_entries(&fixture.governed));
     }
     assert!(source.call_count.load(Ordering::Relaxed) > 0, "nothing was released");
+}
+
+#[test]
+fn station_judges_bases_in_released_history_without_a_source_while_they_are_in_the_window() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let (realm, owner) = (fixture.realm.id, fixture.owner.clone());
+    let [committed, late, withdrawn] = ["committed", "late", "withdrawn"]
+        .map(|text| fixture.build_entry(&owner, Action::MessagePost, text));
+    fixture.commit_posts(2, 1);
+    fixture.commit_entries(vec![committed.clone()]);
+    let message =
+        MessageReference { author: owner.get_identity(), post: withdrawn.0.event.compute_id() };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    fixture.commit_posts(2, 1);
+    let commit_count = source.copy_commits(&fixture.governed, &realm);
+    fixture.governed.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count, None));
+    reopen_over_budget(&mut fixture.governed, &source);
+    wait_for_release(&fixture.governed);
+
+    let verdicts = fixture.commit_entries(vec![committed, late, withdrawn]);
+
+    assert_eq!(verdicts, [Some(ErrorCode::DuplicateEvent), None, None]);
+    assert_eq!(
+        fixture.governed.read_body(fixture.expected_entries.last().unwrap()),
+        BodyStatus::Redacted
+    );
+    assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
+    assert!(!fixture.governed.has_text_on_disk("committed"));
 }

@@ -26,7 +26,11 @@ pub(super) async fn verify_archive(
         archive.ok_or_else(|| reject!(InvalidRequest, "node.toml has no [archive] table"))?;
     // A catalog that is behind would not list the newest volumes.
     node.station.read_authority().await?;
-    let report = archive.verify_volumes(request.removes_unlisted).await;
+    let key_epoch = node.station.read_control_state(|control| {
+        control.get_identity().map(|identity| identity.certificate.key_epoch)
+    });
+    let report =
+        archive.verify_volumes(key_epoch.unwrap_or_default(), request.removes_unlisted).await;
     Ok(Json(report.map_err(|error| reject!(StorageUnavailable, "{error}"))?))
 }
 

@@ -4,3 +4,4 @@ mod checkpoints;
 mod codec;
 mod disk;
 mod index;
+mod spans;

@@ -350,8 +350,6 @@ async fn full_budget_refuses_content_until_an_archive_is_configured() {
     .unwrap();
     station.start().await.unwrap();
 
-    // A new client, because the basis that `owner` remembers is older than `min_local_history`.
-    let owner = &Client::new(station.connect().unwrap(), owner.credential());
     for _ in 0..100 {
         let text = format!("{:010}", posts.len()).repeat(20_000);
         posts.push((post_text(owner, realm, &text).await.event_id, text));

@@ -1,0 +1,47 @@
+//! Compacting and merging spans.
+
+use realmlog_store::disk::Disk;
+use realmlog_store::{BodyLog, KeptItems, Store, StoreError};
+
+#[test]
+fn merged_packs_have_exactly_the_kept_items() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(directory.path(), Disk::new(), 4096).unwrap();
+    let (store, mut items) = (open_store(), Vec::new());
+    for _ in 0..8 {
+        let first_index = items.len();
+        for value in 0..200u8 {
+            let mut writer = store.lock_writer();
+            let body = writer.append_body(BodyLog::Messages, &[&[value; 40]]);
+            items.push((value, writer.append_record(|_, output| output.extend([value; 40])), body));
+        }
+        store.seal_span(0, 0).unwrap();
+        store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+        let mut kept = KeptItems::default();
+        for (_, location, body) in items[first_index..].iter().step_by(2) {
+            kept.keep_record(&store.create_reader().read_record(*location).unwrap());
+            kept.keep_body(body);
+        }
+        store.compact_span(store.list_spans().last().unwrap(), kept).unwrap();
+    }
+
+    while store.merge_compacted_spans(u64::MAX).unwrap() {}
+
+    drop(store);
+    let store = open_store();
+    // Merging goes from the oldest pair on, and leaves each pack over twice the size of the next.
+    assert!(store.list_spans().len() <= 3, "{:?}", store.list_spans());
+    let mut reader = store.create_reader();
+    for (value, location, body) in items {
+        match (reader.read_record(location), reader.read_body(&body)) {
+            (Ok(record), Ok(Some(content))) if value % 2 == 0 => {
+                assert_eq!(
+                    (&record.payload[..], &content[..]),
+                    (&[value; 40][..], &[value; 40][..])
+                )
+            }
+            (Err(StoreError::NotLocal), Err(StoreError::NotLocal)) if value % 2 == 1 => {}
+            other => panic!("item {value}: {other:?}"),
+        }
+    }
+}
