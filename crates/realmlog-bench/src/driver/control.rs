@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use realmlog_client::{ControlSubmission, Credential};
+use realmlog_client::{Connection, ControlSubmission, Credential};
 use realmlog_protocol::{
     Basis, ControlAction, ControlEvent, ErrorCode, Grant, GrantKind, GrantTerms, Signable,
     SigningKey,
@@ -74,35 +74,44 @@ impl Worker {
         let Some(organization) = subjects.first().map(|subject| subject.organization) else {
             return Ok(());
         };
-        let connection = &self.connections[organization];
+        let connection = self.administrators.connections[organization].clone();
         let administrator = self.driver.lock_population(organization).administrator.clone();
-        let basis = connection.get_control_head().await?;
-        let sign_revocation = |subject: &Arc<Signer>| {
-            sign_action(&administrator, basis, ControlAction::Revoke(subject.credential.grant_id()))
-        };
-        let submissions: Vec<_> = subjects.iter().map(sign_revocation).collect();
-        let submit_time = get_time();
-        subjects.iter().for_each(|subject| subject.mark_revocation_submitted(submit_time));
-        let outcomes = connection.submit_control(&submissions).await?;
-        for (subject, outcome) in subjects.iter().zip(outcomes) {
-            // A concurrent revocation of an agent's person removes the agent's grant.
-            let may_be_removed =
-                subject.is_agent() && subject.get_person().get_revocation_submit_time().is_some();
-            match outcome.into_result() {
-                Err(error) if may_be_removed && error.code() == ErrorCode::UnknownGrant => {}
-                result => drop(result?),
-            }
-            subject.mark_revocation_committed();
-        }
-        let sample = RevocationSample {
-            organization,
-            station: organization,
-            submit_time,
-            commit_time: get_time(),
-        };
+        let revocation = submit_revocations(connection, administrator, subjects.to_vec());
+        let sample = self.administrators.runtime.spawn(revocation).await??;
         self.tally.lock().revocations.push(sample);
         Ok(())
     }
+}
+
+async fn submit_revocations(
+    connection: Connection,
+    administrator: Arc<Signer>,
+    subjects: Vec<Arc<Signer>>,
+) -> Result<RevocationSample> {
+    let (organization, basis) = (administrator.organization, connection.get_control_head().await?);
+    let sign_revocation = |subject: &Arc<Signer>| {
+        sign_action(&administrator, basis, ControlAction::Revoke(subject.credential.grant_id()))
+    };
+    let submissions: Vec<_> = subjects.iter().map(sign_revocation).collect();
+    let submit_time = get_time();
+    subjects.iter().for_each(|subject| subject.mark_revocation_submitted(submit_time));
+    let outcomes = connection.submit_control(&submissions).await?;
+    for (subject, outcome) in subjects.iter().zip(outcomes) {
+        // A concurrent revocation of an agent's person removes the agent's grant.
+        let may_be_removed =
+            subject.is_agent() && subject.get_person().get_revocation_submit_time().is_some();
+        match outcome.into_result() {
+            Err(error) if may_be_removed && error.code() == ErrorCode::UnknownGrant => {}
+            result => drop(result?),
+        }
+        subject.mark_revocation_committed();
+    }
+    Ok(RevocationSample {
+        organization,
+        station: organization,
+        submit_time,
+        commit_time: get_time(),
+    })
 }
 
 fn sign_action(signer: &Signer, basis: Basis, action: ControlAction) -> ControlSubmission {

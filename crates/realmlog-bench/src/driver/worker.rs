@@ -37,7 +37,16 @@ pub struct Worker {
     pub(super) body_samples: Mutex<BodyReservoir>,
     pub(super) presigned_events: Mutex<Vec<ContentEvent>>,
     pub(super) setup_permits: Semaphore,
+    pub(super) administrators: Arc<Administrators>,
     runtime: Handle,
+}
+
+/// The thread and the connections that revocations use. An administrator is another client than the
+/// agents, so the generator's own backlog does not count as the time that a revocation takes.
+pub(super) struct Administrators {
+    pub runtime: Handle,
+    /// One connection per organization.
+    pub connections: Vec<Connection>,
 }
 
 /// A driver and its threads, which end when it is dropped.
@@ -63,30 +72,32 @@ impl Generator {
             })
         };
         let (mut workers, mut shutdown_senders) = (Vec::new(), Vec::new());
-        for index in 0..thread_count {
+        let mut start_thread = |name: String| {
             // A current-thread runtime runs tasks in order, so one tick's requests share a socket write.
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let handle = runtime.handle().clone();
-            let (sender, receiver) = oneshot::channel();
-            std::thread::Builder::new()
-                .name(format!("generator-{index}"))
-                .spawn(move || runtime.block_on(receiver))?;
+            let (handle, (sender, receiver)) = (runtime.handle().clone(), oneshot::channel());
+            std::thread::Builder::new().name(name).spawn(move || runtime.block_on(receiver))?;
             shutdown_senders.push(sender);
+            anyhow::Ok(handle)
+        };
+        let connect_all = || driver.organizations.iter().map(connect).collect::<Result<_, _>>();
+        let administrators = Arc::new(Administrators {
+            runtime: start_thread("administrators".to_owned())?,
+            connections: connect_all()?,
+        });
+        for index in 0..thread_count {
             workers.push(Arc::new(Worker {
                 driver: driver.clone(),
-                connections: driver.organizations.iter().map(connect).collect::<Result<_, _>>()?,
-                backlog_connections: driver
-                    .organizations
-                    .iter()
-                    .map(connect)
-                    .collect::<Result<_, _>>()?,
+                connections: connect_all()?,
+                backlog_connections: connect_all()?,
                 index,
                 tally: Mutex::default(),
                 verifier: Mutex::default(),
                 body_samples: Mutex::default(),
                 presigned_events: Mutex::default(),
                 setup_permits: Semaphore::new(SETUP_CONCURRENCY),
-                runtime: handle,
+                administrators: administrators.clone(),
+                runtime: start_thread(format!("generator-{index}"))?,
             }));
         }
         let shard_workers = Arc::new(assign_shards(&driver, thread_count));

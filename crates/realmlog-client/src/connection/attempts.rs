@@ -56,7 +56,8 @@ impl Attempts<'_> {
                 .await
             }
         };
-        self.send_request(reservation, submissions).await
+        // Boxed too, because under overload a million tasks wait for their retry.
+        Box::pin(self.send_request(reservation, submissions)).await
     }
 
     pub(super) fn has_failed(&self) -> bool {
