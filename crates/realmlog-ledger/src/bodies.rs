@@ -44,6 +44,10 @@ impl RealmReader<'_> {
     /// Returns `None` if the local files have no body for `entry`, and no source is asked for it.
     fn read_stored_body(&mut self, entry: &LocatedEntry) -> Result<Option<BodyStatus>> {
         let event = &entry.stored.entry.event;
+        // The bodies of a redacted message's edits are queued for erasure only later.
+        if matches!(event.action, Action::MessageEdit(_)) && self.is_redacted(event)? {
+            return Ok(Some(BodyStatus::Redacted));
+        }
         if let Some(location) = self.locate_body(entry)? {
             if self.view.has_redactions && self.content.state.lock().erasures.hides_body(&location)
             {

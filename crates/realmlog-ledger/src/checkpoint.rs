@@ -3,6 +3,7 @@
 //! A checkpoint fixes its content when it begins and takes the realms' snapshots later. A writer
 //! that reaches a realm first takes it for the checkpoint. No lock is held while a state is encoded.
 
+use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -199,9 +200,11 @@ impl Content {
         drop((capture, realm));
         writer.put_value((REALM_SUMMARY_NAMESPACE, id), &snapshot.summary)?;
         let Some(state) = snapshot.state else { return Ok(()) };
-        let mut encoding = Vec::new();
-        state.write_encoding(&mut encoding)?;
-        writer.put_value((REALM_STATE_NAMESPACE, id), &encoding)
+        writer.stream_value((REALM_STATE_NAMESPACE, id), |output| {
+            let mut output = BufWriter::new(output);
+            state.write_encoding(&mut output)?;
+            output.flush()
+        })
     }
 
     fn apply_state_delta(&self, realm: &mut Realm) -> Result<(), StoreError> {

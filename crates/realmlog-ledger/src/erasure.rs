@@ -80,6 +80,7 @@ impl Content {
     /// Erases all redacted bodies and a bounded part of those of dropped realms. One thread at a
     /// time may call it.
     pub fn erase_queued_bodies(&self) -> Result<()> {
+        self.expand_queued_edits()?;
         let mut bodies = self.state.lock().erasures.redacted_bodies.clone();
         for postponed_body in self.store.erase_bodies(bodies.iter().copied().collect())? {
             bodies.remove(&postponed_body);

@@ -37,6 +37,7 @@ mod realm_queries;
 mod realm_reader;
 mod realm_writer;
 mod recovery;
+mod redacted_edits;
 mod redactions;
 mod remote;
 mod revocation_archive;

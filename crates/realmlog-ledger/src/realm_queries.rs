@@ -134,12 +134,14 @@ impl Ledger {
     pub fn list_realms_of_person(&self, identity: &Identity) -> Vec<RealmId> {
         let hasher = self.shared.lock_content().store.get_key_hasher();
         let fingerprint = hash_identity(hasher, identity);
-        self.filter_realms(|realm| match &realm.state {
-            ResidentState::Loaded(state) => {
-                state.get_root_circle().is_some_and(|circle| circle.members.contains_key(identity))
-            }
-            ResidentState::Unloaded(members) => members.binary_search(&fingerprint).is_ok(),
-        })
+        self.filter_realms(|realm| has_member(realm, identity, fingerprint))
+    }
+
+    /// Returns whether [`Self::list_realms_of_person`] includes `realm`.
+    pub fn has_member(&self, realm: &RealmId, identity: &Identity) -> bool {
+        let content = self.shared.lock_content();
+        let fingerprint = hash_identity(content.store.get_key_hasher(), identity);
+        content.inspect_realm(realm, |realm| has_member(realm, identity, fingerprint)) == Some(true)
     }
 
     /// Returns the last commit of `realm` that `organization` may receive: the head for a member
@@ -214,5 +216,15 @@ impl Ledger {
             guards.filter(|realm| is_match(realm)).map(|realm| realm.get_head().realm).collect();
         ids.sort_unstable();
         ids
+    }
+}
+
+/// Does not load the realm's state. `fingerprint` is that of `identity`.
+fn has_member(realm: &Realm, identity: &Identity, fingerprint: u64) -> bool {
+    match &realm.state {
+        ResidentState::Loaded(state) => {
+            state.get_root_circle().is_some_and(|circle| circle.members.contains_key(identity))
+        }
+        ResidentState::Unloaded(members) => members.binary_search(&fingerprint).is_ok(),
     }
 }

@@ -188,7 +188,7 @@ impl<'a> RealmReader<'a> {
     }
 
     /// Returns `None` if `chunk` is remote, or has been released since its record was read.
-    fn decode_local_chunk(&mut self, chunk: &ChunkRecord) -> Result<Option<Chunk>> {
+    pub fn decode_local_chunk(&mut self, chunk: &ChunkRecord) -> Result<Option<Chunk>> {
         let Some(record) = chunk.get_local_record() else { return Ok(None) };
         let realm = self.view.head.realm;
         filter_local(self.reader.decode_record(record, |input, dictionary| {

@@ -60,7 +60,7 @@ impl Ledger {
                 && event.circle == circle
                 && reader.content.identify_message(event)? == Some(*message);
             target = is_target.then_some(found);
-            Ok(Some(!is_target && reader.list_edits(circle, message)?.is_empty()))
+            Ok(Some(!is_target && !reader.has_edit(circle, message)?))
         })?;
         let is_current = target.filter(is_record_put).and_then(|put| {
             self.read_state(realm, |state| !state.is_closed() && is_current_value(state, &put))
@@ -203,17 +203,11 @@ impl RealmReader<'_> {
         }
     }
 
-    fn list_edits(
-        &mut self,
-        circle: CircleId,
-        message: &MessageReference,
-    ) -> Result<Vec<LocatedEntry>> {
-        self.list_matching_entries(
-            Key::Edit(&message.compute_message_id(self.view.head.realm, circle)),
-            0,
-            |stored| stored.entry.event.action == Action::MessageEdit(*message),
-            |event| event.circle == circle,
-        )
+    /// Also counts an edit of another message whose index key is the same.
+    pub fn has_edit(&self, circle: CircleId, message: &MessageReference) -> Result<bool> {
+        let id = message.compute_message_id(self.view.head.realm, circle);
+        let (key, start) = (self.content.hash_key(Key::Edit(&id)), self.view.start_location);
+        Ok(self.content.store.find_by_key(key, start, |_| Ok(Some(())))?.is_some())
     }
 }
 
@@ -305,9 +299,7 @@ impl Content {
         if !reader.is_message_redacted(circle, message)? {
             let message_id = message.compute_message_id(realm.get_head().realm, circle);
             self.insert_key(Key::Redaction(&message_id), location);
-            for edit in reader.list_edits(circle, message)? {
-                self.erase_body(realm, &edit)?;
-            }
+            self.queue_edits(realm, circle, message)?;
         }
         Ok(())
     }
@@ -366,9 +358,10 @@ impl Content {
         message: &MessageReference,
     ) -> Result<()> {
         let mut reader = RealmReader::new(self, &realm.summary.view);
-        let (post, edits) =
-            (reader.find_post(circle, message)?, reader.list_edits(circle, message)?);
-        post.iter().chain(&edits).try_for_each(|entry| self.erase_body(realm, entry))
+        if let Some(post) = reader.find_post(circle, message)? {
+            self.erase_body(realm, &post)?;
+        }
+        self.queue_edits(realm, circle, message)
     }
 
     /// Returns the reference by which a redaction names `event`, or which `event` itself holds.
@@ -385,7 +378,7 @@ impl Content {
         })
     }
 
-    fn erase_body(&self, realm: &mut Realm, entry: &LocatedEntry) -> Result<()> {
+    pub fn erase_body(&self, realm: &mut Realm, entry: &LocatedEntry) -> Result<()> {
         if let Some(body) = RealmReader::new(self, &realm.summary.view).locate_body(entry)?
             && self.state.lock().erasures.queue_body(body)
         {

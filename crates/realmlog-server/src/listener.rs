@@ -52,13 +52,15 @@ impl ClientListener {
     }
 
     pub async fn serve(mut self, api: Api) {
-        // Clients must leave file descriptors for storage and peers.
-        let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let permits =
-            Arc::new(Semaphore::new((file_limit / 4 * 3).min(MAX_CLIENT_CONNECTIONS) as usize));
+        let (permits, mut permit_count) = (Arc::new(Semaphore::new(0)), 0);
         loop {
             match self.listener.accept().await {
                 Ok((socket, _)) => {
+                    // The limit of a running process can be changed.
+                    let max_count = compute_max_connections();
+                    permits.add_permits(max_count.saturating_sub(permit_count));
+                    permit_count = permit_count.max(max_count);
+                    permit_count -= permits.forget_permits(permit_count - max_count);
                     if permits.available_permits() == 0 {
                         api.close_idlest_connection();
                     }
@@ -85,6 +87,12 @@ impl ClientListener {
             }
         }
     }
+}
+
+/// Clients must leave file descriptors for storage and peers.
+fn compute_max_connections() -> usize {
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (file_limit / 4 * 3).min(MAX_CLIENT_CONNECTIONS) as usize
 }
 
 async fn serve_client(

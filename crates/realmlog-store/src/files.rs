@@ -74,9 +74,15 @@ pub(crate) fn read_required(file: &DiskFile, offset: u64, length: usize) -> Resu
 
 /// Computes a CRC-32 that also depends on `position`, so that misplaced bytes fail the check.
 pub(crate) fn compute_checksum(position: u64, bytes: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(!((position ^ (position >> 32)) as u32));
+    let mut hasher = start_checksum(position);
     hasher.update(bytes);
     hasher.finalize()
+}
+
+/// Starts [`compute_checksum`] of bytes that come in pieces.
+#[inline]
+pub(crate) fn start_checksum(position: u64) -> crc32fast::Hasher {
+    crc32fast::Hasher::new_with_initial(!((position ^ (position >> 32)) as u32))
 }
 
 /// Decodes up to eight little-endian bytes.
@@ -105,7 +111,7 @@ impl RegionWriter {
         self.buffer_offset + self.buffer.len() as u64
     }
 
-    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         for chunk in bytes.chunks(WRITE_BUFFER_BYTES) {
             self.buffer.extend_from_slice(chunk);
             if self.buffer.len() >= WRITE_BUFFER_BYTES {
@@ -115,7 +121,7 @@ impl RegionWriter {
         Ok(())
     }
 
-    pub fn flush(&mut self) -> Result<()> {
+    pub fn flush(&mut self) -> io::Result<()> {
         self.file.write_all_at(&self.buffer, self.buffer_offset)?;
         self.buffer_offset = self.get_offset();
         self.buffer.clear();

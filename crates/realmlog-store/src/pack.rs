@@ -148,7 +148,7 @@ impl PackWriter {
             Some(last) if let Some(sum) = last.length.checked_add(length) => last.length = sum,
             _ => self.ranges.push(PackedRange { location, offset, length, kind }),
         }
-        self.writer.write(bytes)
+        Ok(self.writer.write(bytes)?)
     }
 
     /// Writes the table and syncs the file.
@@ -170,7 +170,7 @@ impl PackWriter {
 fn write_list(writer: &mut RegionWriter, items: &[impl BorshSerialize]) -> Result<()> {
     let mut bytes = borsh::to_vec(items)?;
     bytes.extend(compute_checksum(writer.get_offset(), &bytes).to_le_bytes());
-    writer.write(&bytes)
+    Ok(writer.write(&bytes)?)
 }
 
 fn read_list<T: BorshDeserialize>(file: &DiskFile, offsets: Range<u64>) -> Result<Vec<T>> {

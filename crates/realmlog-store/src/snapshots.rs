@@ -4,17 +4,22 @@
 //! files that are mostly superseded, which bounds both wasted space and the file count.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::disk::DiskFile;
+use crate::disk::{Disk, DiskFile};
 use crate::error::{Result, StoreError};
 use crate::files::{
-    RegionWriter, StoreDirectory, compute_checksum, format_file_name, read_required,
+    RegionWriter, StoreDirectory, compute_checksum, format_file_name, read_required, start_checksum,
 };
 
 const MAX_SNAPSHOT_FILES: usize = 16;
+/// With the pause, this limits a large value to about 100 MB/s.
+const WRITE_BACK_BYTES: u64 = 1 << 20;
+const WRITE_BACK_PAUSE: Duration = Duration::from_millis(8);
 
 /// A caller-defined namespace and an id within it.
 pub type SnapshotKey = (u8, [u8; 32]);
@@ -95,6 +100,38 @@ pub struct SnapshotWriter {
     snapshots: Snapshots,
     file_number: u64,
     writer: RegionWriter,
+    disk: Disk,
+}
+
+/// Appends one value to a checkpoint's file. A large value goes to the device in steps, because
+/// one fsync of all of it would delay the Raft commits there.
+pub struct ValueWriter<'a> {
+    snapshot: &'a mut SnapshotWriter,
+    hasher: crc32fast::Hasher,
+    written_back_end: u64,
+}
+
+impl Write for ValueWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let SnapshotWriter { snapshots, file_number, writer, disk } = self.snapshot;
+        let bytes = &bytes[..bytes.len().min(WRITE_BACK_BYTES as usize)];
+        self.hasher.update(bytes);
+        writer.write(bytes)?;
+        let range = self.written_back_end..writer.get_offset();
+        if range.end - range.start >= WRITE_BACK_BYTES {
+            writer.flush()?;
+            self.written_back_end = range.end;
+            snapshots.files[file_number].start_write_back(range);
+            if !disk.pacing.is_suspended() {
+                std::thread::sleep(WRITE_BACK_PAUSE);
+            }
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl SnapshotWriter {
@@ -106,20 +143,34 @@ impl SnapshotWriter {
         let file = directory.create_file(&get_snapshot_file_name(file_number))?;
         let writer = RegionWriter::new(&file, 0);
         snapshots.files.insert(file_number, file);
-        Ok(Self { snapshots, file_number, writer })
+        Ok(Self { snapshots, file_number, writer, disk: directory.disk.clone() })
     }
 
     /// Sets the value of `key`.
     pub fn put_value(&mut self, key: SnapshotKey, value: &[u8]) -> Result<()> {
+        self.stream_value(key, |output| output.write_all(value))
+    }
+
+    /// Sets the value of `key` to what `write` writes, without holding all of it in memory.
+    pub fn stream_value(
+        &mut self,
+        key: SnapshotKey,
+        write: impl FnOnce(&mut ValueWriter<'_>) -> io::Result<()>,
+    ) -> Result<()> {
         let offset = self.writer.get_offset();
-        let location = ValueLocation {
-            file_number: self.file_number,
-            offset,
-            length: value.len() as u64,
-            checksum: compute_checksum(offset, value),
+        let mut output = ValueWriter {
+            hasher: start_checksum(offset),
+            written_back_end: offset,
+            snapshot: self,
         };
-        self.snapshots.catalog.values.insert(key, location);
-        self.writer.write(value)
+        write(&mut output)?;
+        let checksum = output.hasher.finalize();
+        let (file_number, length) = (self.file_number, self.writer.get_offset() - offset);
+        self.snapshots
+            .catalog
+            .values
+            .insert(key, ValueLocation { file_number, offset, length, checksum });
+        Ok(())
     }
 
     /// Removes the value of `key`, if it has one.
@@ -166,7 +217,6 @@ impl SnapshotWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Disk;
 
     #[test]
     fn value_outside_the_catalog_files_is_corruption() {

@@ -1,7 +1,8 @@
 """Overloads a small node through one SDK. Usage: run.py BINARY BUSY_COUNT FACTORS COMMAND...
 
-The node has one core, which it shares with BUSY_COUNT busy loops. COMMAND gets a JSON list with
-the rate of each second; zeros mean 4,000 closed-loop writers, which measure the capacity.
+The node has the first of this process's cores, which it shares with BUSY_COUNT busy loops. COMMAND gets a JSON list with
+the rate of each second; zeros mean 4,000 closed-loop writers, which measure the capacity
+before and after the overload. Goodput is relative to the mean of the two.
 """
 
 import json
@@ -13,10 +14,11 @@ from collections import Counter
 
 OVERLOAD_SECONDS, NORMAL_SECONDS = 30, 12
 binary, busy_count, factors, *command = sys.argv[1:]
+node_cpu, *client_cpus = map(str, sorted(os.sched_getaffinity(0)))
 
 
 def run_load(rates: list[int]) -> tuple[list[list[float]], dict[str, int], int]:
-    arguments = ["taskset", "-c", "1-7", *command, json.dumps(rates)]
+    arguments = ["taskset", "-c", ",".join(client_cpus), *command, json.dumps(rates)]
     process = subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     process.stdout.readline()
     with open(f"/proc/{process.pid}/status") as status:
@@ -34,17 +36,22 @@ def compute_p99(samples: list[list[float]], second: int) -> int:
     return round(latencies[len(latencies) * 99 // 100] * 1000) if latencies else -1
 
 
+def measure_capacity() -> float:
+    return compute_rate(run_load([0] * 15)[0], 3, 15)
+
+
 def measure_overload(factor: float) -> None:
-    capacity = compute_rate(run_load([0] * 10)[0], 2, 10)
+    capacity = measure_capacity()
     normal, end = int(capacity * 0.3), 3 + OVERLOAD_SECONDS
     rates = [normal] * 3 + [int(capacity * factor)] * OVERLOAD_SECONDS + [normal] * NORMAL_SECONDS
     samples, failures, peak_mib = run_load(rates)
-    codes = Counter()
+    later_capacity, codes = measure_capacity(), Counter()
+    goodput = 2 * compute_rate(samples, 3, end) / (capacity + later_capacity)
     for key, count in failures.items():
         second, code = key.split()
         codes[code + ("" if int(second) < end else " afterwards")] += count
     print(
-        f"{factor}x of {capacity:.0f}/s: goodput {compute_rate(samples, 3, end) / capacity:.0%},",
+        f"{factor}x of {capacity:.0f}/s, later {later_capacity:.0f}/s: goodput {goodput:.0%},",
         f"peak {peak_mib} MiB, p99 ms before {compute_p99(samples, 2)},",
         f"during {compute_p99(samples, end - 5)},",
         f"after {[compute_p99(samples, end + second) for second in range(NORMAL_SECONDS)]},",
@@ -56,7 +63,7 @@ def measure_overload(factor: float) -> None:
 for factor in factors.split(","):
     with tempfile.TemporaryDirectory(dir="/var/tmp") as home:
         os.environ["REALMLOG_HOME"] = home
-        on_first_core = ["taskset", "-c", "0"]
+        on_first_core = ["taskset", "-c", node_cpu]
         start_command = [binary, "dev", "up", "--organizations", "1", "--nodes", "1"]
         subprocess.run(on_first_core + start_command, check=True, stdout=subprocess.DEVNULL)
         busy_command = [*on_first_core, "setsid", "sh", "-c", "while :; do :; done"]

@@ -37,7 +37,12 @@ async fn list_realms(
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
     let mut views = Vec::new();
-    for realm in state.ledgers.list_realms_of_person(&reader.bundle.get_identity()) {
+    let person = reader.bundle.get_identity();
+    let realms = match &query.reference {
+        Some(name) if !may_be_id_prefix(name) => state.list_realms_by_name(&person, name).await,
+        _ => state.ledgers.list_realms_of_person(&person),
+    };
+    for realm in realms {
         tokio::task::coop::consume_budget().await;
         match build_listed_view(&state, realm, &query, &reader.bundle) {
             Ok(view) => views.extend(view.map(|view| state.encode_response(&realm, view).0)),
@@ -61,6 +66,10 @@ async fn list_realms(
     }
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
     Ok(Json(views))
+}
+
+fn may_be_id_prefix(reference: &str) -> bool {
+    reference.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 /// Returns the realm's view if `query` selects it.

@@ -5,6 +5,7 @@ mod authors;
 mod bodies;
 mod labels;
 mod names;
+mod realm_names;
 mod record_pages;
 mod tokens;
 
@@ -23,6 +24,7 @@ pub(crate) use self::authors::RealmResponse;
 use self::labels::LabelCache;
 pub(crate) use self::labels::Labels;
 use self::names::NameCache;
+use self::realm_names::RealmNameIndex;
 use self::record_pages::RecordIndexes;
 pub(crate) use self::record_pages::RecordPageRequest;
 use crate::error::{ApiError, Result};
@@ -36,6 +38,7 @@ pub(crate) struct ViewCache {
     names: Mutex<Option<NameCache>>,
     descriptors: Mutex<HashMap<(RealmId, CircleId), Arc<CircleDescriptor>>>,
     labels: LabelCache,
+    realm_names: tokio::sync::Mutex<RealmNameIndex>,
     record_indexes: RecordIndexes,
 }
 

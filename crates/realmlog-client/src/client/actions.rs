@@ -14,7 +14,7 @@ use crate::{CircleView, Client, ClientError, Committed, Draft, Result};
 /// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
 const INITIAL_RULES_VERSION: u32 = 1;
 /// A station paces removals. It orders this many within the retry timeout, however many circles they reach.
-const REMOVAL_BATCH_EVENTS: usize = 64;
+const REMOVAL_BATCH_EVENTS: usize = 16;
 
 impl Client {
     /// Creates a realm that `station` orders, with this client's person as its owner.

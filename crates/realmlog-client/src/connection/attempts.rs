@@ -86,7 +86,7 @@ impl Attempts<'_> {
             false => Feedback::Refusal,
         });
         self.failed_at = has_failed.then(|| self.flow.window.get_success_count());
-        self.backoff.take_if(|_| !has_failed);
+        self.backoff.take_if(|_| !has_failed || has_receipt);
         self.probe = None;
         outcomes
     }

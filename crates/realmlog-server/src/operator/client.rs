@@ -119,8 +119,13 @@ impl OperatorClient {
 
     /// Calls a route that answers with JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        let request = self.http.get(format!("{}{path}", self.url));
-        Ok(self.send(request.timeout(self.timeout)).await?.json().await?)
+        let send = || self.send(self.http.get(format!("{}{path}", self.url)).timeout(self.timeout));
+        let response = match send().await {
+            // A node that is short of descriptors may have closed the idle connection just then.
+            Err(error) if error.downcast_ref().is_some_and(is_connection_lost) => send().await,
+            result => result,
+        };
+        Ok(response?.json().await?)
     }
 
     /// Calls a route that takes and answers with JSON.
@@ -142,6 +147,10 @@ impl OperatorClient {
             Err(_) => bail!("the node at {} answered {status}", self.url),
         }
     }
+}
+
+fn is_connection_lost(error: &reqwest::Error) -> bool {
+    error.is_request() && !error.is_connect() && !error.is_timeout()
 }
 
 /// An open stream of the commits that one node applies.

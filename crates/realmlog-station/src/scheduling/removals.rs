@@ -9,12 +9,14 @@ use realmlog_protocol::limits::MAX_CIRCLES;
 use realmlog_protocol::{RealmId, Rejection, require};
 use tokio::time::Instant;
 
-/// The memberships that a realm may end at once. Applying that takes about 20 ms.
-const MAX_BURST_MEMBERSHIPS: usize = 2 * MAX_CIRCLES;
-/// A realm may end one further membership in this time.
-const MEMBERSHIP_INTERVAL: Duration = Duration::from_micros(12);
+/// One member can be in every circle. Applying this many takes about 35 ms.
+const MAX_EVENT_MEMBERSHIPS: usize = MAX_CIRCLES;
+/// A removal waits while its realm is further ahead of the rate than this.
+const MAX_BURST_MEMBERSHIPS: u32 = 512;
+/// A realm may end one membership in this time, which is about three times what that takes.
+const MEMBERSHIP_INTERVAL: Duration = Duration::from_micros(25);
 
-/// For each realm, the time at which its whole burst is available again.
+/// For each realm, the time by which the rate allows all its removals so far.
 #[derive(Default)]
 pub(crate) struct RemovalPacer(Mutex<HashMap<RealmId, Instant>>);
 
@@ -27,21 +29,20 @@ impl RemovalPacer {
         now: Instant,
     ) -> Result<(), Rejection> {
         require!(
-            count <= MAX_BURST_MEMBERSHIPS,
+            count <= MAX_EVENT_MEMBERSHIPS,
             LimitExceeded,
-            "one event may end {MAX_BURST_MEMBERSHIPS} memberships, not {count}; first remove members \
+            "one event may end {MAX_EVENT_MEMBERSHIPS} memberships, not {count}; first remove members \
              one by one, as `realmlog realm remove-organization` does"
         );
         let mut refill_times = self.0.lock();
         refill_times.retain(|_, time| *time > now);
         let refill_time = refill_times.entry(realm).or_insert(now);
-        let next_time = *refill_time + MEMBERSHIP_INTERVAL * count as u32;
         require!(
-            next_time <= now + MEMBERSHIP_INTERVAL * MAX_BURST_MEMBERSHIPS as u32,
+            count == 0 || *refill_time <= now + MEMBERSHIP_INTERVAL * MAX_BURST_MEMBERSHIPS,
             Overloaded,
             "realm {realm} has just ended many memberships, so {count} more must wait"
         );
-        *refill_time = next_time;
+        *refill_time += MEMBERSHIP_INTERVAL * count as u32;
         Ok(())
     }
 }
@@ -62,13 +63,13 @@ mod tests {
                 .map(|error| error.code)
         };
         assert_eq!(
-            reserve(1, MAX_BURST_MEMBERSHIPS + 1, Duration::ZERO),
+            reserve(1, MAX_EVENT_MEMBERSHIPS + 1, Duration::ZERO),
             Some(ErrorCode::LimitExceeded)
         );
-        assert_eq!(reserve(1, MAX_BURST_MEMBERSHIPS, Duration::ZERO), None);
-        assert_eq!(reserve(1, 1, Duration::ZERO), Some(ErrorCode::Overloaded));
-        assert_eq!(reserve(2, MAX_BURST_MEMBERSHIPS, Duration::ZERO), None);
-        assert_eq!(reserve(1, 10, 10 * MEMBERSHIP_INTERVAL), None);
-        assert_eq!(reserve(1, 1, 10 * MEMBERSHIP_INTERVAL), Some(ErrorCode::Overloaded));
+        assert_eq!(reserve(1, MAX_BURST_MEMBERSHIPS as usize, Duration::ZERO), None);
+        assert_eq!(reserve(1, 10, Duration::ZERO), None);
+        assert_eq!(reserve(2, MAX_EVENT_MEMBERSHIPS, Duration::ZERO), None);
+        assert_eq!(reserve(1, 1, 9 * MEMBERSHIP_INTERVAL), Some(ErrorCode::Overloaded));
+        assert_eq!(reserve(1, 1, 10 * MEMBERSHIP_INTERVAL), None);
     }
 }

@@ -120,7 +120,8 @@ async fn parts_on_a_host_list_merge_into_one_report() {
 
 #[tokio::test]
 async fn isolation_cases_get_right_results() {
-    let command = "bench isolation --divisor 100 names removal redaction uploads idle-connections";
+    let command =
+        "bench isolation --divisor 100 names removal redaction follower-uploads idle-connections";
     let report = Cli::new().run_json(command).await;
     assert_eq!(report["violation_count"], 0);
     assert_eq!(report["cases"].as_array().unwrap().len(), 5);

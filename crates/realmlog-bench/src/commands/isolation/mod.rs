@@ -44,8 +44,10 @@ enum Case {
     Checkpoint,
     /// The redaction of a message with 200,000 edits
     Redaction,
-    /// 500 clients with three posts of 1 MiB each, at the leader and then at a follower
-    Uploads,
+    /// 500 clients with three posts of 1 MiB each, at the leader. It needs 12 GB of disk
+    LeaderUploads,
+    /// The same at a follower
+    FollowerUploads,
     /// 1,000 subscriptions and 1,000 pages of 1 MiB messages that nobody reads, on each node
     UnreadResponses,
     /// 2,000 idle connections and 256 stalled uploads on each node, which has 1,024 descriptors
@@ -90,7 +92,8 @@ pub async fn run(arguments: Arguments) -> Result<Report> {
             Case::Removal => fixture.remove_organization(probe).await,
             Case::Checkpoint => fixture.write_checkpoints(probe).await,
             Case::Redaction => fixture.redact_message(probe).await,
-            Case::Uploads => fixture.upload_posts(probe).await,
+            Case::LeaderUploads => fixture.upload_posts(probe, true).await,
+            Case::FollowerUploads => fixture.upload_posts(probe, false).await,
             Case::UnreadResponses => fixture.leave_responses_unread(probe).await,
             Case::IdleConnections => fixture.hold_connections(probe).await,
         }?;

@@ -26,7 +26,7 @@ const TRAILING_DURATION: Duration = Duration::from_secs(2);
 pub struct Probe {
     nodes: Vec<Arc<Node>>,
     trailing_duration: Duration,
-    /// One person and realm of each organization.
+    /// A person and a realm of each organization, and of the first again for large posts.
     writers: Vec<(Client, RealmId)>,
 }
 
@@ -48,7 +48,7 @@ pub struct Measurement {
 impl Probe {
     pub async fn create(federation: &LocalFederation, divisor: u32) -> Result<Self> {
         let mut writers = Vec::new();
-        for organization in federation.list_organizations() {
+        for organization in [0, 1, 0].map(|index| federation.organization(index)) {
             let credential = organization.enroll_person("probe").await?.credential();
             let writer = Client::new(organization.connect()?, credential);
             let realm = writer.create_realm("probe", organization.id()).await?;
@@ -97,7 +97,7 @@ impl Probe {
         let (writes, member_writes, large_posts, revocations, operator_reads) = tokio::try_join!(
             repeat_request(is_finished, WRITE_INTERVAL, async || post(0, 256).await),
             repeat_request(is_finished, WRITE_INTERVAL, async || post(1, 256).await),
-            repeat_request(is_finished, LARGE_POST_INTERVAL, async || post(0, LARGE_POST_BYTES)
+            repeat_request(is_finished, LARGE_POST_INTERVAL, async || post(2, LARGE_POST_BYTES)
                 .await),
             repeat_request(is_finished, CONTROL_INTERVAL, revoke),
             repeat_request(is_finished, CONTROL_INTERVAL, read_status),

@@ -7,7 +7,6 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use realmlog_client::{Client, Connection, ConnectionOptions};
 use realmlog_protocol::limits::MAX_BODY_BYTES;
-use realmlog_testkit::Node;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -24,14 +23,19 @@ const STALL_DURATION: Duration = Duration::from_secs(10);
 const FILE_LIMIT: u64 = 1_024;
 
 impl Fixture {
-    pub async fn upload_posts(self: Arc<Self>, probe: Probe) -> Result<(Measurement, bool)> {
+    pub async fn upload_posts(
+        self: Arc<Self>,
+        probe: Probe,
+        is_leader: bool,
+    ) -> Result<(Measurement, bool)> {
         raise_file_limit()?;
         let (organization, body) =
             (self.federation.organization(0), Bytes::from(vec![1; MAX_BODY_BYTES]));
         let leader = organization.wait_for_leader().await?;
-        let follower = organization.nodes().iter().find(|node| node.id() != leader.id());
+        let node = organization.nodes().iter().find(|node| (node.id() == leader.id()) == is_leader);
+        let node = node.context("the station has no such node")?;
         let (realm, client_count) = (self.realm, self.scale_count(500));
-        let upload = async |node: &Node| {
+        let upload = async |_| {
             let options = ConnectionOptions {
                 retry_timeout: UPLOAD_TIMEOUT,
                 ..ConnectionOptions::new([node.client_url()])
@@ -45,15 +49,13 @@ impl Fixture {
             };
             check_all((0..POSTS_PER_CLIENT).map(post)).await
         };
-        let upload_to_both = async {
+        let upload_all = async {
             let first_count = self.owner.get_head(realm).await?.event_count;
-            for node in [&leader, follower.context("the station has no follower")?] {
-                check_all((0..client_count).map(|_| upload(node))).await?;
-            }
+            check_all((0..client_count).map(upload)).await?;
             let added_count = self.owner.get_head(realm).await?.event_count - first_count;
-            Ok(added_count as usize == 2 * client_count * POSTS_PER_CLIENT)
+            Ok(added_count as usize == client_count * POSTS_PER_CLIENT)
         };
-        probe.measure(upload_to_both).await
+        probe.measure(upload_all).await
     }
 
     pub async fn leave_responses_unread(
