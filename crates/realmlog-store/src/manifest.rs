@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use crate::error::{Result, StoreError};
 use crate::files::{StoreDirectory, compute_checksum, decode_integer};
 use crate::index::RunDescriptor;
+use crate::pack::PackDescriptor;
 use crate::segment_log::LogExtent;
 use crate::snapshots::{SnapshotCatalog, get_snapshot_file_name};
 use crate::spans::Seal;
@@ -124,7 +125,11 @@ impl Manifest {
         if let Err(error) = next.write(directory) {
             // After any other error the rename may have happened.
             if error.is_disk_full() {
-                remove_files(next.list_immutable_files(), self, directory)?;
+                remove_files(
+                    next.list_immutable_files().chain(next.list_packs()),
+                    self,
+                    directory,
+                )?;
             }
             return Err(error);
         }
@@ -151,6 +156,15 @@ impl Manifest {
         numbers.chain(packs.map(|pack| pack.file_number)).fold(self.checkpoint_number, u64::max)
     }
 
+    fn list_packs(&self) -> impl Iterator<Item = ReferencedFile> {
+        self.logs.iter().zip(LOG_EXTENSIONS).flat_map(|(extent, extension)| {
+            extent.packs.values().map(move |pack| ReferencedFile {
+                name: PackDescriptor::format_name(pack.file_number, extension),
+                length: pack.get_file_length(),
+            })
+        })
+    }
+
     fn list_immutable_files(&self) -> impl Iterator<Item = ReferencedFile> {
         let runs = self.runs.iter().map(|run| (run.get_file_name(), run.get_file_length()));
         let snapshots = self.snapshots.file_lengths.iter();
@@ -169,4 +183,34 @@ fn remove_files(
     files
         .filter(|file| !kept_names.contains(&file.name))
         .try_for_each(|file| directory.remove_file(&file.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{Disk, DiskFaults};
+    use crate::pack::PackWriter;
+
+    #[test]
+    fn full_disk_removes_only_the_packs_of_the_manifest_that_it_refuses() {
+        let (path, disk) = (tempfile::tempdir().unwrap(), Disk::with_fault_injection());
+        let directory = StoreDirectory::new(path.path(), disk.clone());
+        let add_pack = |mut manifest: Manifest, number: u64| {
+            let writer = PackWriter::create(&directory, number, LOG_EXTENSIONS[0]).unwrap();
+            manifest.logs[0].segment_starts.push(number);
+            manifest.logs[0].end = number + 1;
+            manifest.logs[0].packs.insert(number, writer.finish(&directory).unwrap());
+            manifest
+        };
+        let mut current = add_pack(Manifest::default(), 1);
+        let next = add_pack(current.clone(), 2);
+        disk.set_faults(DiskFaults { is_full: true, ..DiskFaults::default() });
+
+        assert!(current.replace(&directory, next, || {}).unwrap_err().is_disk_full());
+
+        let has_pack = |number| {
+            path.path().join(PackDescriptor::format_name(number, LOG_EXTENSIONS[0])).exists()
+        };
+        assert_eq!([1, 2].map(has_pack), [true, false]);
+    }
 }
