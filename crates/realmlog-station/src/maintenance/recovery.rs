@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint};
-use realmlog_ledger::RealmHead;
+use realmlog_ledger::{Ledger, RealmHead};
 use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
     RealmId, Rejection, decode, encode, reject, require,
@@ -246,8 +246,12 @@ impl Node {
         let is_exempt = state.is_halted
             || state.incomplete_realms.contains_key(realm)
             || state.get_key_epoch() > Some(key_epoch);
-        !is_exempt
-            && self.ledgers.governed.get_head(realm).is_none_or(|head| head.number < commit_number)
+        let has_commit = |ledger: &Ledger| {
+            ledger.get_head(realm).is_some_and(|head| head.number >= commit_number)
+        };
+        // The station certifies its removals and transfers from the mirror, also before their import.
+        let awaits_import = state.recovery.is_some() && has_commit(&self.ledgers.mirror);
+        !(is_exempt || awaits_import || has_commit(&self.ledgers.governed))
     }
 
     /// Halts the station, after forming its Raft group again from `voters` if it has none.

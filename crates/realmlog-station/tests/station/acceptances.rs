@@ -18,7 +18,7 @@ fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
 }
 
 /// Moves the appended commits of `realm` to the mirror of `node`.
-fn mirror_commits(node: &TestNode, realm: &mut TestRealm, station: &TestOrganization) {
+pub fn mirror_commits(node: &TestNode, realm: &mut TestRealm, station: &TestOrganization) {
     store_evidence(node, &station.evidence);
     let verifier = Verifier::new(node.ledgers.mirror.get_evidence_cache(), SignaturePolicy::Verify);
     let run = verifier.verify_runs(vec![realm.take_run(station)]).remove(0).unwrap();

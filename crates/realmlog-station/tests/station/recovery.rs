@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use realmlog_core::testing::TestOrganization;
+use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_protocol::*;
 use realmlog_station::StationKeys;
 use realmlog_transport::{Channel, Frame, Priority, Session, Transport};
 
+use crate::acceptances::mirror_commits;
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 
@@ -126,4 +127,27 @@ async fn recovery_asks_for_the_commits_of_the_latest_key_before_those_of_the_bac
     };
     let min_key_epochs = wait_for("a request under the backup's key", list_requests).await;
     assert_eq!(min_key_epochs[0], lost_keys.identity.certificate.key_epoch);
+}
+
+#[tokio::test]
+async fn certificate_of_a_commit_that_a_recovery_has_yet_to_import_halts_nothing() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.wait_for_leader().await;
+    let mut signer = TestOrganization::new(1, &Arc::default());
+    let owner = signer.add_person();
+    let mut realm = TestRealm::create(&signer, &owner, &signer);
+    let key_epoch = commit_key(&cluster, 1, true).await.identity.certificate.key_epoch;
+    node.station.skip_unreachable_organizations().await.unwrap();
+    // A peer has returned commit 0, and withholds the rest of its report.
+    mirror_commits(node, &mut realm, &signer);
+
+    node.station.report_peer_ahead(realm.id, 0, key_epoch);
+
+    // Each grant takes a Raft round, as the report's barrier and a halt do.
+    for _ in 0..4 {
+        cluster.add_signer(None).await;
+    }
+    node.station.read_authority().await.unwrap();
+    node.station.report_peer_ahead(realm.id, 1, key_epoch);
+    wait_for("the halt", async || node.station.read_authority().await.err()).await;
 }
