@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use realmlog_core::{VerifiedRun, VerifiedStation};
+use realmlog_core::VerifiedStation;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{EvidenceId, KeyEpoch, KeyLineage, KeyStanding, OrganizationId};
 use realmlog_transport::{Directory, Link};
@@ -29,13 +29,6 @@ impl KeyEpochs {
     /// Returns whether certificates of `station` have never been its organization's.
     pub fn is_conflicting(&self, station: &VerifiedStation) -> bool {
         self.0.judge_key(station.get_lineage()) == KeyStanding::Conflicting
-    }
-
-    /// Returns whether a conflicting lineage has certified `run` or a tenure that ends in it.
-    pub fn has_conflicting_certifier(&self, run: &VerifiedRun) -> bool {
-        let tenure_ends = run.commits.windows(2).filter(|pair| pair[1].get_handoff().is_some());
-        let certifiers = tenure_ends.filter_map(|pair| pair[0].get_certifier());
-        certifiers.chain([&run.certifier]).any(|certifier| self.is_conflicting(certifier))
     }
 
     /// Judges the root that signed `station`, which is current while any key under it could be.

@@ -166,6 +166,25 @@ impl Context {
         Ok(outcome.failure.is_none())
     }
 
+    /// Pulls the shortest possible pages, because a page whose key is refused can begin with genuine
+    /// commits. This station has certified none of those that then remain, so it has not lost them.
+    async fn recover_page_prefix(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<()> {
+        // Keys that are refused may have certified the commits that this station still has.
+        self.copy_governed_commits(realm).await?;
+        while self.get_next_number(&realm) <= last_number {
+            match self.pull_commits(realm, origin, self.get_next_number(&realm)).await {
+                Err(FederationError::RetiredKey) => break,
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
     async fn recover_realm(
         self: Arc<Self>,
         link: Link,
@@ -190,8 +209,9 @@ impl Context {
                 result => break result?,
             }
             match self.pull_retired_commits(realm, origin, number).await {
-                // This station has certified none of the remaining commits, so it has not lost them.
-                Err(FederationError::RetiredKey) => break,
+                Err(FederationError::RetiredKey) => {
+                    break self.recover_page_prefix(realm, origin, number).await?;
+                }
                 result => result?,
             }
         }

@@ -15,15 +15,13 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_REFUSALS_PER_SOURCE: usize = 256;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum Refusal {
-    #[error("the page at commit {0} has a retired root's conflicting lineage")]
-    ConflictingLineage(u64),
-    #[error(
-        "a retired key certified the transfer in commit {}, and organization {} has not confirmed \
-         it; if it is genuine, add {} to federation.confirmed_transfers",
-        .0.number, .0.former_station, .0.hash
-    )]
-    UnconfirmedTransfer(TransferCommit),
+#[error(
+    "a retired key or a conflicting lineage certified the transfer in commit {}, and organization \
+     {} has not confirmed it; if it is genuine, add {} to federation.confirmed_transfers",
+    .transfer.number, .transfer.former_station, .transfer.hash
+)]
+pub struct Refusal {
+    pub(super) transfer: TransferCommit,
 }
 
 type RefusalsByRealm = BTreeMap<RealmId, (Refusal, Instant)>;
@@ -56,9 +54,7 @@ impl Refusals {
     /// Forgets that `transfer` was unconfirmed.
     pub(super) fn forget_transfer(&self, transfer: &TransferCommit) {
         for refusals in self.0.lock().values_mut() {
-            refusals.retain(|_, (refusal, _)| {
-                !matches!(refusal, Refusal::UnconfirmedTransfer(other) if other == transfer)
-            });
+            refusals.retain(|_, (refusal, _)| refusal.transfer != *transfer);
         }
     }
 

@@ -5,6 +5,9 @@
 //! memory, from the mirror's head, until it reaches a valid commit under a current key, which hashes
 //! all earlier ones. Each former station on the way must [confirm its transfer](super::transfer_certificates).
 //! Only then are the same pages fetched again and applied.
+//!
+//! A conflicting key counts as retired here. The log can hold its certificate for ever, as the
+//! handoff that a new station took before it knew the genuine lineage.
 
 use std::sync::Arc;
 
@@ -100,8 +103,7 @@ impl Context {
         let organization = self.get_link_organization(source.link);
         let pages = async {
             // The dry run would end at the same transfer, after downloading the history again.
-            if let Some(Refusal::UnconfirmedTransfer(transfer)) =
-                self.refusals.get_refusal(&organization, &realm)
+            if let Some(Refusal { transfer }) = self.refusals.get_refusal(&organization, &realm)
                 && transfer.number >= self.get_next_number(&realm)
                 && !source.route.is_recovery()
             {
@@ -128,7 +130,7 @@ impl Context {
     ) -> Result<()> {
         for transfer in transfers {
             if !self.confirm_transfer(transfer, source.link).await {
-                return Err(Refusal::UnconfirmedTransfer(*transfer).into());
+                return Err(Refusal { transfer: *transfer }.into());
             }
             self.refusals.forget_transfer(transfer);
         }
@@ -160,10 +162,6 @@ impl Context {
         let mut pages = Vec::new();
         while request.first_number <= last_number {
             let page = self.clone().fetch_page(source, request).await?;
-            if self.key_epochs.has_conflicting_certifier(&page.run) {
-                // Its transfer could name any organization as the one whose key covers the page.
-                return Err(Refusal::ConflictingLineage(request.first_number).into());
-            }
             let (end_number, commits) = (page.get_last_number(), page.run.commits);
             // The larger limit lets the page end at the same commit if it has gained bodies.
             let repeat =

@@ -2,9 +2,12 @@
 
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_core::{SignaturePolicy, Verifier};
-use realmlog_federation::wire::{CommitReference, Request, Response};
+use realmlog_federation::wire::{CommitReference, Request, Response, RunWithBodies, encode_page};
 use realmlog_ledger::EvidenceClosure;
-use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceId, GrantKind, Transfer};
+use realmlog_protocol::{
+    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, Signable, Transfer, decode,
+    encode,
+};
 
 use crate::support::{Consortium, Node, TIMEOUT, wait_until};
 use crate::tenures::{append_transfer, import_runs, rotate_key};
@@ -357,4 +360,96 @@ async fn recovery_extends_a_quarantined_realm_only_up_to_an_own_commit() {
     consortium.append_posts(&mut realm, STATION, 1);
     append_to_mirror(forger, realm.take_run(member_keys));
     assert_eq!(recover_head_hash().await, realm.get_head().hash);
+}
+
+#[tokio::test]
+async fn dry_run_finds_no_duplicate_in_commits_that_the_mirror_applies_meanwhile() {
+    let consortium = Consortium::start(&[1]);
+    let (owner, node) = (&consortium.organizations[STATION], consortium.get_gateway(STATION));
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    node.store_evidence(&owner.keys.evidence);
+    // Only an event whose basis precedes the head is looked up in the mirror.
+    let event = realm.build_event(&owner.person, realm.get_root_circle(), Action::MessagePost);
+    consortium.append_posts(&mut realm, STATION, 1);
+    append_to_mirror(node, realm.take_run(&owner.keys));
+    realm.commit_entry(owner.keys.admit_event(event.sign(&owner.person.key))).unwrap();
+    let page = RunWithBodies { certified: realm.take_run(&owner.keys), bodies: vec![None] };
+    let (peer, mut requests) = consortium.start_mock_peer();
+    let mut page_count = 0;
+    let answer_requests = async {
+        while let Some(frame) = requests.recv().await {
+            let response = match decode(&frame.payload).unwrap() {
+                Request::MirroredHeads => Response::MirroredHeads(vec![(realm.id, 2)]),
+                Request::History(_) => {
+                    page_count += 1;
+                    // The first page has shown a retired key, and the dry run has copied the state.
+                    if page_count == 2 {
+                        append_to_mirror(node, page.certified.clone());
+                    }
+                    Response::History(encode_page(&page))
+                }
+                _ => Response::NotFound,
+            };
+            frame.responder.unwrap().respond(&encode(&response));
+        }
+    };
+
+    let min_key_epoch = KeyEpoch { root_generation: 0, counter: 1 };
+    let recovery = node.federation.recover_from_peer(peer.local_node().organization, min_key_epoch);
+    tokio::select! {
+        result = recovery => result.unwrap(),
+        () = answer_requests => panic!("the mock peer has stopped"),
+    }
+
+    assert_eq!(page_count, 2);
+}
+
+#[tokio::test]
+async fn new_member_replays_a_genuine_transfer_whose_handoff_has_a_conflicting_key() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    append_transfer(&consortium, &mut realm, 1, 1);
+    consortium.block_links(0, &[1]);
+    let mut first_tenure = consortium.commit_at_station(&mut realm, 0);
+    // The new station gets this certificate before it learns of the genuine rotation.
+    let conflicting = consortium.get_keys(0).fork_lineage(9, 1);
+    first_tenure.certificate = conflicting.sign_leaf(realm.get_head().hash);
+    realm.handoff = Some(first_tenure.certificate.clone());
+    consortium.get_gateway(1).store_evidence(&conflicting.evidence);
+    import_runs(&consortium, 1, vec![first_tenure]);
+    consortium.organizations[0].keys.rotate_root_key();
+    rotate_key(&mut consortium, 0, 2).await;
+    let former = &consortium.organizations[0];
+    former.nodes[0].store_evidence(&former.keys.evidence);
+    *former.station.signer.lock() = former.keys.clone();
+
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 2);
+    consortium.commit_at_station(&mut realm, 1);
+
+    consortium.wait_for_head(&realm, &[2]).await;
+}
+
+#[tokio::test]
+async fn recovery_takes_the_genuine_commits_of_a_page_that_ends_with_a_forged_one() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let (keys, peer) = (consortium.get_keys(STATION), consortium.get_gateway(FORGER));
+    consortium.block_links(STATION, &[FORGER]);
+    consortium.block_links(MEMBER, &[FORGER]);
+    peer.store_evidence(&keys.evidence);
+    for _ in 0..2 {
+        consortium.append_posts(realm, STATION, 1);
+        append_to_mirror(peer, realm.take_run(keys));
+    }
+    forge_post(consortium, realm, retired_keys);
+    consortium.block_links(STATION, &[]);
+    consortium.connect_all(&[STATION, FORGER]).await;
+
+    let (station, peer) = (consortium.get_gateway(STATION), consortium.get_keys(FORGER).id);
+    station.federation.recover_from_peer(peer, keys.identity.certificate.key_epoch).await.unwrap();
+
+    assert_eq!(station.get_head_hash(realm), Some(realm.get_head().hash));
 }

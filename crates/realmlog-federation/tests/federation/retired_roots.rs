@@ -130,6 +130,7 @@ async fn recovery_takes_no_commit_of_a_conflicting_lineage() {
     let mut consortium = Consortium::start(&[1, 1]);
     let mut realm = consortium.create_realm(0, &[1]);
     consortium.wait_for_head(&realm, &[1]).await;
+    let genuine_hash = realm.get_head().hash;
     let conflicting = consortium.get_keys(0).fork_lineage(9, 1);
     consortium.append_posts(&mut realm, 0, 1);
     consortium.get_gateway(1).store_evidence(&conflicting.evidence);
@@ -140,17 +141,10 @@ async fn recovery_takes_no_commit_of_a_conflicting_lineage() {
     consortium.connect_all(&[0, 1]).await;
 
     let station = consortium.get_gateway(0);
-    let error = station
-        .federation
-        .recover_from_peer(consortium.get_keys(1).id, Default::default())
-        .await
-        .unwrap_err();
+    let peer = consortium.get_keys(1).id;
+    station.federation.recover_from_peer(peer, Default::default()).await.unwrap();
 
-    assert!(error.to_string().contains("retired"), "{error}");
-    assert_ne!(
-        station.ledgers.mirror.get_head(&realm.id).map(|head| head.commit_hash),
-        Some(realm.get_head().hash)
-    );
+    assert_eq!(station.get_head_hash(&realm), Some(genuine_hash));
 }
 
 #[tokio::test]

@@ -19,8 +19,9 @@ use realmlog_protocol::{
 };
 use realmlog_store::disk::Disk;
 use realmlog_transport::testing::TestNetwork;
-use realmlog_transport::{Link, LinkFaults, PeerSelector, Transport};
+use realmlog_transport::{Frame, Link, LinkFaults, PeerSelector, Session, Transport};
 use tempfile::TempDir;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -275,6 +276,22 @@ impl Consortium {
         node.transport.set_gateway(Some(organization.gateway.0), organization.gateway.1);
         organization.network.start(&node.transport);
         organization.nodes.insert(node_index, node);
+    }
+
+    /// Starts an organization without a federation layer, whose requests the test answers.
+    pub fn start_mock_peer(&self) -> (Transport, UnboundedReceiver<Frame>) {
+        let (network, seed) = (&self.organizations[0].network, self.organizations.len() as u64);
+        let TestOrganization { identity, station_key, .. } =
+            TestOrganization::new(seed, &Arc::default());
+        let transport = network.add_organization("mock", identity, station_key, 1).remove(0);
+        let (sender, requests) = unbounded_channel();
+        let forward_frames = move |_: &Session, frames: Vec<Frame>| {
+            frames.into_iter().for_each(|frame| _ = sender.send(frame));
+        };
+        transport.register(REQUEST_CHANNEL, Arc::new(forward_frames));
+        transport.set_gateway(Some(0), 1);
+        network.start(&transport);
+        (transport, requests)
     }
 
     /// Cuts organization `index` off from `peers`, and heals its other links.
