@@ -78,3 +78,56 @@ split verdicts, lose a confirmed commit or leak a body. The defects below were f
 | Format 1 | Two three-node organizations ran the build of `3646dd6`, were killed, and restarted with the new one. Event listings were equal, a newly joined circle's bodies arrived, and a scrub passed. In a second run, three sampled grants of 1,100 revoked ones stayed revoked, also after a checkpoint and the loss of one disk per station. |
 
 The SDKs, the console, the audit tool and most of the CLI were not read.
+
+## Third review: keys and transfers, compaction, and a proposal as the barrier
+
+A third model that wrote none of the code read the changes from `5583e43` to `445ce25`. No version of openraft, rustls or the curve
+libraries changed in that range, nor any `unsafe` block of a node, so those were not read against their sources again.
+Each defect below has a test that failed before its fix.
+
+| Defect | Consequence | Fix | Test |
+|---|---|---|---|
+| The dry run refused every page with a conflicting certificate. A new station hashes whichever certificate it had as the handoff. | The former station, or a relay with its retired root, locked every later member out of a genuine realm. `confirmed_transfers` did not help. An honest member that had applied a conflicting commit could also never report to a recovery. | A conflicting key counts as retired in the dry run. The refusal dated from the time when silence confirmed a transfer. | `new_member_replays_a_genuine_transfer_whose_handoff_has_a_conflicting_key` |
+| A recovery dropped a whole page whose last commit had a refused key, and counted the peer as having reported. | Genuine commits in that page were lost, and their positions reused. | It then pulls the shortest certified pages. | `recovery_takes_the_genuine_commits_of_a_page_that_ends_with_a_forged_one` |
+| After `--skip-unreachable`, a station certifies its transfers and removals from the mirror before it imports them. | A peer that withheld the end of its report could show that certificate, and halt the whole station after each recovery. | During a recovery, a commit in the mirror halts nothing. The test begins at the report; that a peer obtains the certificate was only read. | `certificate_of_a_commit_that_a_recovery_has_yet_to_import_halts_nothing` |
+| A manifest that a full disk refused left its new packs behind. | Each compaction on a full disk used more space until a restart. | They are removed like new runs. | `full_disk_removes_only_the_packs_of_the_manifest_that_it_refuses` |
+
+The first attempt at the second fix still lost the commits: the mirror starts at commit 0, where a refused key had certified what the
+backup held. The governed commits are now copied first. For the third, signing only recorded transfers was rejected, because the
+record can precede the import too.
+
+### The limits in `docs/keys.md`
+
+| Limit | Judgment |
+|---|---|
+| A node has not learned of a rotation | Inherent: no clock is trusted, and nothing undoes an applied commit. |
+| A station commits another organization's retired admission | Inherent: V4 may use only the log. |
+| A former station signs another history for a node before the transfer | Inherent: the design protects a node only once it has the successor's first commit. |
+| A former station never confirms under its new key | Inherent: retired certificates extend no log, and the successor can be the accomplice. |
+| A former station of version 0.1 answers no later member (added; read, not run) | Inherent in that version: it serves a commit only to its own view of the members. All parties can be honest. |
+| A key retired after the backup, and `install-key` after a rollback | Inherent: genuine and forged commits have the same signer, so the station can only choose between losing and taking both. |
+| The consortium confirms a wrong root | Inherent: it can withdraw a member anyway. |
+
+### Changes to tests
+
+| Change | Verdict |
+|---|---|
+| `check faults` obtains another acceptance when one is refused for its key | As strict: the new one must have another key, so a false refusal fails unless a rotation follows within the step's timeout. |
+| `after_a_transfer_only_the_new_station_counts` lets the former station sign with its new key | As strict: the member still reaches only the new station. |
+| The renamed tests of forged transfers | Stricter: they wait for the refusal and check its reason. |
+| `recovery_takes_no_commit_of_a_conflicting_lineage` (this review) | It expects a finished report and exactly the genuine head, instead of an error and any other head. |
+
+### Checked without findings
+
+| Area | Checked |
+|---|---|
+| A proposal as the barrier | It is created after the batch, and an entry that commits follows all that had committed before its creation, under any leader. Early results follow the apply. A failed or absent proposal falls back to ReadIndex. Carried entries meet the own revocation log again in the state machine. `docs/station.md` lacked the rule. |
+| Compaction | A pack and its name are synced before the manifest, and files are removed after it. No seal splits a commit from its bodies. Pack numbers are not reused. Exports keep their descriptors. Transfer commits survive dropping. |
+| Consensus | The order of append responses, the position marker's rename after the fsync, `syncfs` before a move ends, and the sync of a received snapshot. |
+| `unsafe` in the simulator | The system call stub, the initial stack frame, context switches, the vDSO patch and the seccomp filter. Only `check simulate` runs them. The replacement of `foldhash` seeds from the operating system. |
+
+### Open
+
+- A recovery still drops genuine commits that follow another station's retired tenure within a page that ends with a forged commit.
+- A relay can replace a covered page's certificate by a retired one in the second fetch. That changes no commit.
+- A dry run reports an unknown `rules_version` as a failed pull instead of `upgrade_required`.
