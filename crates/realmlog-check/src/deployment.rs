@@ -75,7 +75,10 @@ impl StorageSettings {
         let retention = self
             .get_retention(organization)
             .map(|duration| format!("message_retention = \"{}s\"\n", duration / SECOND));
-        format!("[storage]\n{checkpoints}{}", retention.unwrap_or_default())
+        format!(
+            "[storage]\nmin_local_history = \"1s\"\n{checkpoints}{}",
+            retention.unwrap_or_default()
+        )
     }
 }
 

@@ -1,6 +1,7 @@
 //! Faults of processes, links, clocks and disk speed. None of them destroys synced data.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::RngExt;
@@ -10,6 +11,8 @@ use realmlog_testkit::{LinkRule, Node, partition_nodes, partition_nodes_one_way}
 use super::{FaultInjector, FaultKind, Target, format_nodes, select_within_minority};
 use crate::history::Record;
 
+/// A span is sealed within 0.5 s, and must then be 1 s old.
+const DROPPING_TIME: Duration = Duration::from_secs(2);
 const CLOCK_OFFSETS_MS: [i64; 6] = [-1_800_000, -20_000, -700, 3_000, 60_000, 1_800_000];
 
 impl FaultInjector<'_> {
@@ -101,6 +104,25 @@ impl FaultInjector<'_> {
         }
         node.update_faults(|faults| faults.clock_offset_ms = offset_ms).await?;
         Ok(Some(format!("{node} by {offset_ms} ms")))
+    }
+
+    /// Makes some or all of a station's nodes drop history, and waits until they have had time to.
+    /// A restored station needs the commits after its backup, so nothing is dropped meanwhile.
+    pub(super) async fn shorten_disks(
+        &self,
+        target: &Target,
+        rng: &mut StdRng,
+    ) -> Result<Option<String>> {
+        if !self.protected_nodes.is_empty() {
+            return Ok(None);
+        }
+        let node_count =
+            if rng.random() { target.nodes.len() } else { rng.random_range(1..target.nodes.len()) };
+        for node in &target.nodes[..node_count] {
+            node.update_faults(|faults| faults.disk.is_short = true).await?;
+        }
+        tokio::time::sleep(DROPPING_TIME).await;
+        Ok(Some(format_nodes(&target.nodes[..node_count])))
     }
 
     /// Slows, fills or fails the disks of any number of a station's nodes.

@@ -19,6 +19,7 @@ pub enum FaultKind {
     ClockSkew,
     SlowDisk,
     FullDisk,
+    ShortDisk,
     FailedSync,
     WipedDisk,
     StaleDisk,

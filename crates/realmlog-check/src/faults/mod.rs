@@ -110,6 +110,7 @@ impl<'a> FaultInjector<'a> {
             WipedDisk | StaleDisk | TruncatedDisk | CorruptDisk => {
                 return self.damage_disk(kind, target, rng);
             }
+            ShortDisk => return self.shorten_disks(target, rng).await,
             NodePartition
             | OneWayNodePartition
             | PartialPartition

@@ -175,6 +175,8 @@ fn choose_kinds(arguments: &ScheduleArguments, rng: &mut StdRng) -> Vec<FaultKin
     let get_weight = |kind: &FaultKind| match kind {
         FaultKind::RealmTransfer | FaultKind::StationRestore => 2 * procedure_weight,
         _ if kind.is_procedure() => procedure_weight,
+        // Every later fault of the run then meets dropped history.
+        FaultKind::ShortDisk => 3,
         _ => 1,
     };
     let mut kinds = Vec::new();

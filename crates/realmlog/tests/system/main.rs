@@ -10,6 +10,7 @@ mod demo;
 mod dev;
 mod disk;
 mod disk_recovery;
+mod dropping;
 mod fault_check;
 mod format;
 mod former_station;

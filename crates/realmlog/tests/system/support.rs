@@ -167,3 +167,11 @@ pub async fn wait_for_equal_heads(nodes: &[OperatorClient], realm: RealmId) {
     });
     comparison.await.unwrap();
 }
+
+/// Returns whether a file in `directory` holds `text`.
+pub fn has_text(directory: &Path, text: &str) -> bool {
+    let mut contents = std::fs::read_dir(directory)
+        .unwrap()
+        .filter_map(|file| std::fs::read(file.ok()?.path()).ok());
+    contents.any(|bytes| bytes.windows(text.len()).any(|window| window == text.as_bytes()))
+}

@@ -1,8 +1,5 @@
 //! Erasing record values, erasing in closed realms, and bodies that their station has expired.
 
-use std::fs;
-use std::path::Path;
-
 use anyhow::ensure;
 use realmlog_client::{BodyStatus, Client};
 use realmlog_protocol::{
@@ -11,13 +8,7 @@ use realmlog_protocol::{
 use realmlog_testkit::{FederationOptions, LocalFederation, OrganizationSpec, retry_until_ok};
 
 use super::{Project, get_error_code};
-use crate::support::{BINARY, TIMEOUT, create_shared_realm};
-
-fn has_text(directory: &Path, text: &str) -> bool {
-    let mut contents =
-        fs::read_dir(directory).unwrap().filter_map(|file| fs::read(file.ok()?.path()).ok());
-    contents.any(|bytes| bytes.windows(text.len()).any(|window| window == text.as_bytes()))
-}
+use crate::support::{BINARY, TIMEOUT, create_shared_realm, has_text};
 
 async fn wait_for_status(reader: &Client, realm: RealmId, event_id: EventId, expected: BodyStatus) {
     let comparison = retry_until_ok(TIMEOUT, || async {
