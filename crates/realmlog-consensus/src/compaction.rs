@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use realmlog_store::disk::BudgetLevel;
+
 use crate::machine_host::MachineHost;
 use crate::raft::{Raft, get_matched_index};
 use crate::records::{RaftId, get_next_index};
@@ -56,6 +58,7 @@ fn find_expired_end(replica: &Replica, raft: &Raft) -> u64 {
     };
     let keeps_more = replica.node.get_health().is_leader()
         && !replica.node.is_disk_full()
+        && config.disk.get_budget().get_level() < BudgetLevel::Warning
         && replica.get_membership().members.iter().any(is_catching_up);
     if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index }
 }

@@ -139,7 +139,9 @@ impl Context {
             if !result.ok_or(FederationError::ShuttingDown)?? {
                 return Ok(has_copied);
             }
-            has_copied = true;
+            if !std::mem::replace(&mut has_copied, true) {
+                tracing::info!(%realm, "a peer lacks the first commits, so they are copied from the governed ledger");
+            }
         }
     }
 

@@ -163,6 +163,11 @@ impl Ledger {
         self.shared.lock_content().store.is_disk_full()
     }
 
+    /// Returns whether the disk budget has no room for more commits of other stations.
+    pub fn is_budget_used_up(&self) -> bool {
+        self.shared.disk.get_budget().is_used_up()
+    }
+
     /// Returns the bytes that the ledger's files occupy. Blocks for one `stat` per file.
     pub fn measure_disk_usage(&self) -> Result<u64> {
         self.shared.read(|content| content.store.measure_disk_usage())

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use realmlog_consensus::{Clock, ConsensusError, MAX_PROPOSAL_BYTES, Priority};
+use realmlog_store::disk::DiskFaults;
 
 use crate::machine::{APPLY_GATE, GATED_PAYLOAD};
 use crate::snapshots::outdate_follower;
@@ -251,6 +252,32 @@ async fn dead_follower_does_not_extend_the_log_and_catches_up_from_a_snapshot() 
     let is_short = || station.list_statuses().iter().all(|status| status.log_bytes <= 10 << 20);
     station.wait_until("short logs", is_short).await;
     station.start_node(follower).await;
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn slow_follower_does_not_extend_the_log_beyond_the_disk_budget() {
+    let station = Station::start_with(3, |config| config.checkpoint_log_bytes = 1 << 20).await;
+    let [leader, _, follower] = station.wait_for_roles().await;
+    let set_sync_delay = |sync_delay_ms| {
+        station
+            .get_node(follower)
+            .disk
+            .set_faults(DiskFaults { sync_delay_ms, ..DiskFaults::default() })
+    };
+    station.get_node(leader).disk.get_budget().set_usage(85, 100);
+    set_sync_delay(3_000);
+
+    // A leader may otherwise keep 32 MiB for a follower that is behind.
+    for _ in 0..120 {
+        station.commit_payload(vec![1; 200_000]).await;
+    }
+
+    station.wait_until("a short log", || station.get_status(leader).log_bytes <= 10 << 20).await;
+    assert!(
+        station.get_status(follower).last_log_index < station.get_status(leader).checkpoint_index
+    );
+    set_sync_delay(0);
     station.wait_until_converged().await;
 }
 

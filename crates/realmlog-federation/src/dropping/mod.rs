@@ -4,6 +4,7 @@ mod fetch;
 mod lookup;
 mod policy;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct Dropping {
     /// Held by the one lookup that may read a whole dropped history.
     scan_lock: tokio::sync::Mutex<()>,
+    /// Whether commits may have been refused for lack of space, and not been asked for again.
+    has_paused: AtomicBool,
 }
 
 struct PeerHistory(Weak<Context>);
@@ -67,6 +70,24 @@ impl Context {
         self.register_lookup_handler();
         self.ledgers.mirror.set_remote_history(Arc::new(PeerHistory(Arc::downgrade(self))));
         Ok(())
+    }
+
+    /// Returns whether the mirror takes no commits, because it cannot drop enough or fast enough.
+    pub fn is_paused_for_space(&self) -> bool {
+        let is_paused = self.ledgers.mirror.is_budget_used_up();
+        if is_paused && !self.dropping.has_paused.swap(true, Ordering::Relaxed) {
+            tracing::warn!("the disk budget is used up, so mirrored realms do not advance");
+        }
+        is_paused
+    }
+
+    /// Catches up once there is space again.
+    pub fn resume_after_pause(&self) {
+        if !self.ledgers.mirror.is_budget_used_up()
+            && self.dropping.has_paused.swap(false, Ordering::Relaxed)
+        {
+            self.resubscribe_to_all();
+        }
     }
 
     /// The mirror's listener. A fetched block has only the bodies to which the node was entitled.

@@ -39,13 +39,13 @@ impl DeliveryGroup {
 }
 
 impl Context {
-    /// Returns false for a stopped realm and for one that the own station governs. A sibling may
-    /// still supply the commits before a quarantine.
+    /// Returns false without disk space, for a stopped realm and for one that the own station governs.
+    /// A sibling may still supply the commits before a quarantine.
     pub fn is_accepting_commits(&self, realm: &RealmId, origin: Origin) -> bool {
         if origin.route.is_recovery()
             || self.get_link_organization(origin.link) == self.organization
         {
-            return self.policy.get_condition(realm).is_none();
+            return self.policy.get_condition(realm).is_none() && !self.is_paused_for_space();
         }
         self.is_accepting_peer_commits(realm)
     }
@@ -53,6 +53,7 @@ impl Context {
     /// Like [`Self::is_accepting_commits`], for the log of any other organization.
     pub fn is_accepting_peer_commits(&self, realm: &RealmId) -> bool {
         self.get_stop_condition(realm).is_none()
+            && !self.is_paused_for_space()
             && self
                 .ledgers
                 .governed

@@ -7,6 +7,7 @@ use realmlog_ledger::{
     BodyStatus, EntryAccess, EntryRequest, Ledger, StoredEntry, allow_remote_wait,
 };
 use realmlog_protocol::{Action, CircleId, Cursor, EventId, Hash, Role, Signable};
+use realmlog_store::disk::DiskFaults;
 
 use crate::support::{Consortium, Node, Organization, wait_until};
 
@@ -19,7 +20,7 @@ async fn enable_dropping(consortium: &mut Consortium, index: usize, is_short: bo
     for node_index in 0..consortium.organizations[index].nodes.len() {
         consortium.restart_node(index, node_index, true).await;
         let disk = &consortium.organizations[index].nodes[node_index].disk;
-        disk.get_budget().set_usage(if is_short { u64::MAX } else { 0 }, 1 << 40);
+        disk.get_budget().set_usage(if is_short { 7 << 40 } else { 0 }, 10 << 40);
     }
 }
 
@@ -218,7 +219,9 @@ async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
     let mut realm = consortium.create_realm(0, &[1]);
     consortium.wait_for_head(&realm, &[1]).await;
     enable_dropping(&mut consortium, 1, true).await;
-    consortium.get_gateway(1).disk.get_budget().set_usage(u64::MAX, 1);
+    let disk = &consortium.get_gateway(1).disk;
+    disk.set_faults(DiskFaults { is_short: true, ..DiskFaults::default() });
+    disk.get_budget().set_usage(0, 1);
     consortium
         .wait_for_nodes(&[1], "has a pack", |node| {
             node.ledgers.mirror.count_remote_commits(&realm.id) > 0
@@ -248,4 +251,23 @@ async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
 
     consortium.wait_for_head(&realm, &[1]).await;
     assert!(consortium.get_gateway(1).get_counters().dropped_blocks_fetched > 0);
+}
+
+#[tokio::test]
+async fn mirror_stops_at_the_budget_and_catches_up_when_there_is_space() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let nodes = &consortium.organizations[1].nodes;
+    nodes.iter().for_each(|node| node.disk.get_budget().set_usage(96, 100));
+
+    consortium.commit_posts(&mut realm, 0, 3);
+
+    wait_until("the run is discarded", || nodes[0].get_counters().runs_discarded > 0).await;
+    assert_eq!(nodes[0].get_head_number(&realm), Some(1));
+    nodes[0].disk.get_budget().set_usage(94, 100);
+    wait_until("the gateway has caught up", || nodes[0].get_head_number(&realm) == Some(4)).await;
+    assert_eq!(nodes[1].get_head_number(&realm), Some(1));
+    nodes[1].disk.get_budget().set_usage(94, 100);
+    consortium.wait_for_head(&realm, &[1]).await;
 }

@@ -80,7 +80,7 @@ impl Node {
         station: Arc<TestStation>,
         options: LedgerOptions,
     ) -> Self {
-        let disk = Disk::new();
+        let disk = Disk::with_fault_injection();
         let cache = Arc::<EvidenceCache>::default();
         let open_ledger = |name, kind| {
             Ledger::open(

@@ -146,6 +146,26 @@ impl RealmReader<'_> {
         })
     }
 
+    /// Returns the number of events before commit `number`, if the local files have that commit.
+    pub fn find_local_ordinal(&mut self, number: u64) -> Result<Option<u64>> {
+        let may_fetch = std::mem::take(&mut self.may_fetch);
+        let anchor = self.read_anchor(number, true);
+        self.may_fetch = may_fetch;
+        Ok(anchor?.map(|anchor| anchor.ordinal))
+    }
+
+    /// Returns the number and the first ordinal of the commit from which no read needs a source.
+    pub fn find_local_start(&mut self) -> Result<(u64, u64)> {
+        let commit_count = self.view.remote_commit_count;
+        if commit_count == 0 {
+            return Ok((0, 0));
+        }
+        // A mirror keeps its head.
+        let number = commit_count.min(self.view.head.number);
+        let ordinal = self.find_local_ordinal(number)?;
+        Ok(ordinal.map_or((0, 0), |ordinal| (number, ordinal)))
+    }
+
     fn locate_block(&mut self, number: u64) -> Result<Option<DroppedBlock>> {
         let commit_count = self.view.remote_commit_count;
         let (mut start, mut end) = (None, None);

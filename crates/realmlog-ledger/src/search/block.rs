@@ -11,7 +11,8 @@ use realmlog_store::StoreError;
 use super::{LogId, SearchIndex};
 use crate::realm_reader::RealmReader;
 
-/// Block `n` has the entries with the ordinals from `n` times this.
+/// A block ends at a multiple of this ordinal. It starts at the previous one, or where the local
+/// history starts, so that a search of that needs no remote source.
 pub(super) const BLOCK_ENTRIES: u64 = 4_096;
 
 /// One entry of a [`Block`].
@@ -57,25 +58,26 @@ impl SearchIndex {
     pub(super) fn get_block(
         &self,
         log_id: LogId,
-        number: u64,
+        first_ordinal: u64,
         row_count: usize,
     ) -> Option<Arc<Block>> {
-        self.blocks.get(&(log_id, number)).filter(|block| block.rows.len() >= row_count)
+        self.blocks.get(&(log_id, first_ordinal)).filter(|block| block.rows.len() >= row_count)
     }
 
-    /// Returns block `number` of the reader's log with at least `row_count` rows, which must exist.
+    /// Returns the block of the reader's log from `first_ordinal` with at least `row_count` rows, which must exist.
     pub(super) fn load_block(
         &self,
         reader: &mut RealmReader,
-        number: u64,
+        first_ordinal: u64,
         row_count: usize,
     ) -> Result<Arc<Block>, StoreError> {
-        let key = (reader.get_log_id(), number);
+        let key = (reader.get_log_id(), first_ordinal);
+        let max_rows = (BLOCK_ENTRIES - first_ordinal % BLOCK_ENTRIES) as usize;
         let block = match self.blocks.get(&key) {
             Some(block) if block.rows.len() >= row_count => return Ok(block),
-            Some(block) => block.extend_rows(reader)?,
+            Some(block) => block.extend_rows(reader, max_rows)?,
             None => {
-                Block::new(reader.find_position(number * BLOCK_ENTRIES)?).extend_rows(reader)?
+                Block::new(reader.find_position(first_ordinal)?).extend_rows(reader, max_rows)?
             }
         };
         let (heap_bytes, block) = (block.count_heap_bytes(), Arc::new(block));
@@ -91,10 +93,10 @@ impl Block {
     }
 
     /// Returns a copy that is full or reaches the reader's head.
-    fn extend_rows(&self, reader: &mut RealmReader) -> Result<Self, StoreError> {
+    fn extend_rows(&self, reader: &mut RealmReader, max_rows: usize) -> Result<Self, StoreError> {
         let (mut circles, mut signers) = (Table::new(&self.circles), Table::new(&self.signers));
         let (mut rows, mut end) = (self.rows.clone(), self.end);
-        let is_full = |rows: &[Row]| rows.len() as u64 == BLOCK_ENTRIES;
+        let is_full = |rows: &[Row]| rows.len() == max_rows;
         while !is_full(&rows) && end.commit_number <= reader.view.head.number {
             end = reader.scan_entries(end, |_, entry| {
                 if is_full(&rows) {

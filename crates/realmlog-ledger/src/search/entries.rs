@@ -143,8 +143,12 @@ impl SearchIndex {
         resolve_author: impl Fn(&EvidenceId) -> Result<Identity, E>,
     ) -> Result<SearchPage, E> {
         let end = range.positions.end;
-        let (log_id, mut ordinals) = ledger.search_log(realm, end, |reader| {
-            Ok((reader.get_log_id(), reader.select_ordinals(range, filter)?))
+        let (log_id, mut ordinals, local_ordinal) = ledger.search_log(realm, end, |reader| {
+            Ok((
+                reader.get_log_id(),
+                reader.select_ordinals(range, filter)?,
+                reader.find_local_start()?.1,
+            ))
         })?;
         let key = (log_id, range.get_origin(&ordinals), range.is_descending, filter.compute_hash());
         if let Some(boundary) = self.stopped_searches.get(&key) {
@@ -155,17 +159,23 @@ impl SearchIndex {
         while !ordinals.is_empty() {
             let numbers = ordinals.start / BLOCK_ENTRIES..ordinals.end.div_ceil(BLOCK_ENTRIES);
             let number = if range.is_descending { numbers.end - 1 } else { numbers.start };
+            let mut block_ordinals = number * BLOCK_ENTRIES..(number + 1) * BLOCK_ENTRIES;
+            let next_ordinal = if range.is_descending { ordinals.end - 1 } else { ordinals.start };
+            if (block_ordinals.start..=next_ordinal).contains(&local_ordinal) {
+                block_ordinals.start = local_ordinal;
+            }
+            let Range { start: first_ordinal, end: end_ordinal } = block_ordinals;
             let [first_row, end_row] = [ordinals.start, ordinals.end].map(|ordinal| {
-                ordinal.saturating_sub(number * BLOCK_ENTRIES).min(BLOCK_ENTRIES) as usize
+                (ordinal.clamp(first_ordinal, end_ordinal) - first_ordinal) as usize
             });
-            let block = match self.get_block(log_id, number, end_row) {
+            let block = match self.get_block(log_id, first_ordinal, end_row) {
                 Some(block) => block,
                 None => {
                     miss_count += 1;
                     if miss_count > MAX_SEQUENTIAL_MISSES {
                         self.prefetch_blocks(&log, range.order_items(numbers));
                     }
-                    log.read(|reader| self.load_block(reader, number, end_row))?
+                    log.read(|reader| self.load_block(reader, first_ordinal, end_row))?
                 }
             };
             let rows = select_rows(&block, first_row..end_row, filter, &resolve_author)?;
@@ -175,7 +185,7 @@ impl SearchIndex {
             {
                 break;
             }
-            let boundary = (number + u64::from(!range.is_descending)) * BLOCK_ENTRIES;
+            let boundary = if range.is_descending { first_ordinal } else { end_ordinal };
             range.advance_ordinals(&mut ordinals, boundary);
             if !ordinals.is_empty() && Instant::now() >= range.deadline {
                 builder.page.is_complete = false;
@@ -190,12 +200,12 @@ impl SearchIndex {
 
     /// Builds the first missing blocks of `numbers` on several threads.
     fn prefetch_blocks(&self, log: &SearchedLog, numbers: impl Iterator<Item = u64>) {
-        let numbers = numbers.take(PREFETCHED_BLOCKS);
-        let numbers =
-            Vec::from_iter(numbers.filter(|number| self.get_block(log.id, *number, 1).is_none()));
+        let starts = numbers.take(PREFETCHED_BLOCKS).map(|number| number * BLOCK_ENTRIES);
+        let starts =
+            Vec::from_iter(starts.filter(|start| self.get_block(log.id, *start, 1).is_none()));
         // The search reports an error when it reaches that block.
-        map_in_parallel(&numbers, |number| {
-            log.read(|reader| self.load_block(reader, *number, 1)).is_ok()
+        map_in_parallel(&starts, |start| {
+            log.read(|reader| self.load_block(reader, *start, 1)).is_ok()
         });
     }
 }

@@ -49,13 +49,16 @@ impl RealmReader<'_> {
 
     /// Returns the ordinal of the first entry whose commit time is at least `time`.
     pub(super) fn count_entries_before_time(&mut self, time: Timestamp) -> Result<u64, StoreError> {
-        let number = self.count_commits(|commit| commit.timestamp < time)?;
+        let number = self.count_commits(0, |commit| commit.timestamp < time)?;
         self.count_entries_before_commit(number)
     }
 
     /// Returns the position of the entry with `ordinal`, which must exist.
     pub(super) fn find_position(&mut self, ordinal: u64) -> Result<Cursor, StoreError> {
-        let commit_number = self.count_commits(|commit| commit.event_count <= ordinal)?;
+        let (local_number, local_ordinal) = self.find_local_start()?;
+        let min_count = if ordinal >= local_ordinal { local_number } else { 0 };
+        let commit_number =
+            self.count_commits(min_count, |commit| commit.event_count <= ordinal)?;
         let entry_index = (ordinal - self.count_entries_before_commit(commit_number)?) as u32;
         Ok(Cursor { commit_number, entry_index })
     }
@@ -64,6 +67,11 @@ impl RealmReader<'_> {
         Ok(match number {
             0 => 0,
             _ if number > self.view.head.number => self.view.head.event_count,
+            _ if number <= self.view.remote_commit_count
+                && let Some(ordinal) = self.find_local_ordinal(number)? =>
+            {
+                ordinal
+            }
             _ => self.read_commit_summary(number - 1)?.event_count,
         })
     }
@@ -71,9 +79,10 @@ impl RealmReader<'_> {
     /// Returns the length of the prefix of commits that satisfy `is_before`, by binary search.
     fn count_commits(
         &mut self,
+        min_count: u64,
         is_before: impl Fn(&CommitSummary) -> bool,
     ) -> Result<u64, StoreError> {
-        let mut numbers = 0..self.view.head.number + 1;
+        let mut numbers = min_count..self.view.head.number + 1;
         while !numbers.is_empty() {
             let mut middle = numbers.start.midpoint(numbers.end);
             if middle < self.view.remote_commit_count {

@@ -62,7 +62,7 @@ impl Machine {
             .shared
             .state
             .read()
-            .has_machine_version(&self.ledger, StationState::LINEAGE_VERSION)?
+            .has_machine_version(&self.ledger, StationState::GENERATION_VERSION)?
         {
             batch.store_closed_redaction(entry)?;
             rejection.message += ", so the redaction takes effect without a commit";

@@ -81,7 +81,8 @@ impl StationState {
     /// The version of the state machine in which kept checkpoints respect lineages, and refused
     /// entries change nothing. Logs begin in version 1, so that older ones replay to the same commits.
     pub const LINEAGE_VERSION: u32 = 2;
-    /// The version that has `Command::PutGenerations` and `RecoveryProgress::OrganizationLost`.
+    /// The version that has `Command::PutGenerations` and `RecoveryProgress::OrganizationLost`, and
+    /// that stores the redactions of closed realms.
     pub const GENERATION_VERSION: u32 = 3;
     /// The version that has `Command::UpdateArchive`.
     pub const ARCHIVE_VERSION: u32 = 4;

@@ -56,6 +56,12 @@ impl DiskBudget {
         self.used_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns whether half of what [`BudgetLevel::Exhausted`] leaves is used too. Mirrors then stop growing.
+    pub fn is_used_up(&self) -> bool {
+        let limit_bytes = self.get_limit_bytes();
+        self.get_used_bytes() > limit_bytes - (limit_bytes / 10).min(MAX_HEADROOM_BYTES) / 2
+    }
+
     /// Returns the highest level that the use has reached.
     pub fn get_level(&self) -> BudgetLevel {
         let (used_bytes, limit_bytes) = (self.get_used_bytes(), self.get_limit_bytes());

@@ -129,7 +129,7 @@ async fn station_recovers_from_and_transfers_to_members_that_have_dropped_histor
     partners.run_station_command(0, "backup backup.bin").await;
     owner.post_message(realm, realm.get_root_circle(), "after the backup").await.unwrap();
     partners.wait_for_equal_heads().await;
-    let expected = list_contents(owner, realm, EventOrder::Oldest).await;
+    let body_count = station.operator().count_bodies(realm).await.unwrap().present;
 
     station.kill().unwrap();
     station.wipe_disk().unwrap();
@@ -145,7 +145,7 @@ async fn station_recovers_from_and_transfers_to_members_that_have_dropped_histor
         .await
         .unwrap();
     let counts = node.operator().count_bodies(realm).await.unwrap();
-    assert!(counts.unavailable == 0 && counts.present >= expected.len() as u64, "{counts:?}");
+    assert_eq!((counts.present, counts.unavailable), (body_count + 1, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -57,6 +57,8 @@ async fn old_values_and_the_bodies_of_a_closed_realm_leave_every_ledger() {
         }
     }
     wait_for_status(bob, *realm, last, BodyStatus::Redacted).await;
+    let record = bob.get_record(*realm, *tasks, "key").await.unwrap().unwrap();
+    assert_eq!((record.body_status, record.value), (BodyStatus::Redacted, None));
     wait_for_status(bob, *realm, kept, BodyStatus::Available).await;
 }
 
