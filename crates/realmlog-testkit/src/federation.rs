@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -11,6 +12,7 @@ use realmlog_protocol::SigningKey;
 use realmlog_server::identity::DirectoryFile;
 use realmlog_server::operator::Faults;
 use realmlog_transport::{LinkRule, PeerSelector};
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::organization::KeySource;
@@ -19,6 +21,9 @@ use crate::{FederationOptions, Node, Organization, OrganizationSpec};
 const MAX_CONCURRENT_ORGANIZATION_STARTS: usize = 32;
 /// If this variable is set, the temporary directory with the nodes' logs and data is kept.
 const KEEP_DATA_VARIABLE: &str = "REALMLOG_KEEP_DATA";
+/// Names the output of an instrumented build, which writes it only on a normal exit.
+const PROFILE_VARIABLE: &str = "LLVM_PROFILE_FILE";
+const PROFILE_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Dropping it kills its nodes and removes its temporary directory. On Linux the nodes also end
 /// if this process is killed.
@@ -140,6 +145,13 @@ impl Drop for LocalFederation {
             return;
         }
         let nodes = self.list_local_nodes();
+        if std::env::var_os(PROFILE_VARIABLE).is_some() {
+            nodes.iter().for_each(|node| _ = node.send_signal(Signal::TERM));
+            let deadline = Instant::now() + PROFILE_EXIT_TIMEOUT;
+            while nodes.iter().any(|node| node.is_running()) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        }
         nodes.iter().for_each(|node| node.send_kill_signal());
         for node in nodes {
             let _ = node.kill();

@@ -232,7 +232,7 @@ impl Node {
         if self.options.fault_injection { self.update_faults(|_| {}).await } else { Ok(()) }
     }
 
-    fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub(crate) fn send_signal(&self, signal: Signal) -> Result<()> {
         let mut state = self.state.lock();
         let child = state.child.as_mut().with_context(|| format!("node {self} is not running"))?;
         // The lock keeps the child unreaped, so its id cannot belong to another process.
