@@ -65,6 +65,7 @@ modification times are exactly those of an intact old disk. The evidence must be
 | **Rename an empty file after each fsync** | Chosen. One `rename` per Raft round, about 9 µs of CPU in a loop on a loaded machine. Tools that walk a running node's directory can see it vanish |
 
 The marker only excuses changed times, so files that nobody has touched are judged as before, and no stored format changes. It is not synced, since that would double a round's fsyncs.
-That is the one loss of strictness: after a power loss it can have the name that it had when a copy was taken seconds before.
+After a power loss it can have the name that it had when a copy was taken seconds before, and the first version missed such a restore. So it excuses nothing if the machine rebooted
+while the log was open. A `chown` after a real power loss therefore still makes that node recover. The rename costs 1.5% of the main job's CPU time, far more than the loop suggested.
 
 A move to new disks cannot be told from a restore at all, so the operator declares it in two steps. A single `accept this copy` command would accept any old backup. The seal keeps the source from advancing, and the code names that seal.

@@ -69,9 +69,10 @@ impl LoadedLog {
             log.state.counter = saved.state.counter;
             log.state.peer_counters.clone_from(&saved.state.peer_counters);
         }
+        // A power loss can give the marker back the name that it had when a copy was taken.
+        let marker = PositionMarker::find(directory)?.filter(|_| saved.is_latest);
         log.is_copy = saved.is_changed
-            && !PositionMarker::find(directory)?
-                .is_some_and(|marker| marker.is_reached_by(log.state.counter));
+            && !marker.is_some_and(|marker| marker.is_reached_by(log.state.counter));
         let is_certain = saved.is_latest && saved.state.sequence >= log.state.sequence;
         log.acknowledged = match log.damage {
             _ if log.is_copy => None,

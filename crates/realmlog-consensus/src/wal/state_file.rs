@@ -41,7 +41,7 @@ pub(super) struct SavedState {
 pub(super) struct StateFile {
     file: DiskFile,
     file_identity: u32,
-    boot_id: u32,
+    pub(super) boot_id: u32,
     marker: Option<PositionMarker>,
 }
 
