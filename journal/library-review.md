@@ -104,7 +104,7 @@ record can precede the import too.
 | A station commits another organization's retired admission | Inherent: V4 may use only the log. |
 | A former station signs another history for a node before the transfer | Inherent: the design protects a node only once it has the successor's first commit. |
 | A former station never confirms under its new key | Inherent: retired certificates extend no log, and the successor can be the accomplice. |
-| A former station of version 0.1 answers no later member (added; read, not run) | Inherent in that version: it serves a commit only to its own view of the members. All parties can be honest. |
+| A former station up to version 0.2 answers no later member (added) | Inherent in those versions, with all parties honest: they serve a commit only to their own view of the members. With `747dab0` as the former station, a new member caught up if that station was still a member or had left before the transfer. It waited, with the cause in `doctor`, if the station left afterwards. Version 0.2 was only read; asking it for `TenureEnd` would be possible. |
 | A key retired after the backup, and `install-key` after a rollback | Inherent: genuine and forged commits have the same signer, so the station can only choose between losing and taking both. |
 | The consortium confirms a wrong root | Inherent: it can withdraw a member anyway. |
 
