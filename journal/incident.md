@@ -58,5 +58,4 @@ The 180 nodes have written about 10 GB to one disk by then, which is where [writ
 The live path is already near saturation in the burst, before the crash. Then all 300 members pull from the station's nodes, which sent 10 GB each, and 40% of the pages that were served
 were never received by a waiting request. Each caller had a memory limit, and the node had none.
 
-The budget bounds memory but does not remove the cause: a member asks other members only when the station fails, not when it is slow. Not tried: let a station serve a few members of a
-realm at a time, and refuse the rest, so that they pull from those.
+The budget bounds memory but does not remove the cause: a member asks other members only when the station fails, not when it is slow. [pull-storm.md](pull-storm.md) has the redesign.

@@ -50,3 +50,4 @@ Preferring nearby members as relays was calculated to gain 3 ms of the consortiu
 ## Slow relays
 
 One member's report no longer replaces a relay, and the station probes its relays itself. See [incident.md](incident.md).
+A third level, and the choice of relays by size, came later: see [pull-storm.md](pull-storm.md).

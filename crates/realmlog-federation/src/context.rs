@@ -7,7 +7,7 @@ use bytes::Bytes;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{CommitCertificate, Hash, OrganizationId, RealmId, decode, encode};
-use realmlog_transport::{Link, NodeId, Session, Transport, TransportError};
+use realmlog_transport::{Link, NodeId, Priority, Session, Transport, TransportError};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::{FederationError, Result};
@@ -169,12 +169,12 @@ impl Context {
         request: &Request,
         timeout: Duration,
     ) -> Result<Bytes> {
-        let channel = match request {
-            Request::History(_) | Request::Bodies { .. } => {
-                REQUEST_CHANNEL.with_priority(realmlog_transport::Priority::Low)
-            }
-            _ => REQUEST_CHANNEL,
-        };
+        let channel = REQUEST_CHANNEL.with_priority(match request {
+            Request::History(_) | Request::Bodies { .. } => Priority::Low,
+            // The runs that are queued on this link may all wait for the answer.
+            Request::Evidence(requests) if !evidence::is_large_request(requests) => Priority::High,
+            _ => Priority::Normal,
+        });
         let session = self.get_call_session(link, timeout).await?;
         Ok(session.call(channel, &encode(request), timeout).await?)
     }

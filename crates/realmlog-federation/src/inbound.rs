@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use page_admission::PageAdmission;
+use page_admission::{MAX_CALLERS_PER_REALM, PageAdmission};
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode, reject};
 use realmlog_transport::{Frame, Handler, Link, NodeId, Responder, Session};
@@ -309,7 +309,15 @@ impl Context {
         // one, and a whole group waits for a relay.
         let is_exempt = !self.is_current_receiver(&page.realm, &caller)
             || self.is_next_hop(&page.realm, &caller);
-        let admission = self.inbound.page_admission.admit_request(caller, &page, is_exempt);
+        let slot_count = match is_exempt {
+            true => None,
+            // This link carries the relays' runs, and the followers and members can serve instead.
+            false if self.is_tree_root(&page.realm) && !self.list_sibling_links().is_empty() => {
+                Some(0)
+            }
+            false => Some(MAX_CALLERS_PER_REALM),
+        };
+        let admission = self.inbound.page_admission.admit_request(caller, &page, slot_count);
         let Some(_admission) = admission.await else {
             self.counters.history_requests_refused.add(1);
             return responder.respond(&encode(&Response::Unavailable));
@@ -328,6 +336,9 @@ impl Context {
     ) -> Vec<u8> {
         self.intake_queue.apply_received_copies().await;
         if let Request::Evidence(requests) = &request {
+            if self.declines_probe(requests) {
+                return encode(&Response::Unavailable);
+            }
             self.wait_for_naming_commit(&caller, requests).await;
         }
         let (workers, context) = (self.select_workers(request.get_first_commit()), self.clone());

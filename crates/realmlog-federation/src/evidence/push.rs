@@ -24,15 +24,22 @@ pub(crate) enum Urgency {
 }
 
 impl Context {
-    /// Pushes the evidence of each use to every organization of its realm.
+    /// Pushes the evidence of each use to every organization of its realm. While the realm's station
+    /// is unreachable nothing is offered, so that the event's next admission pushes it to all.
     pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
         let mut ids_by_peer = BTreeMap::<(Urgency, OrganizationId), Vec<EvidenceId>>::new();
         let audiences = self.topology.find_shared_audiences(uses.iter().map(|(realm, _)| realm));
         for ((_, ids), audience) in uses.iter().zip(audiences) {
             let Some(audience) = audience else { continue };
+            let is_reachable = || {
+                audience.station == self.organization
+                    || self.transport.get_session(Link::Organization(audience.station)).is_some()
+            };
             let mut offers = self.evidence_source.offers.lock();
             for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
-                if !offers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes)) {
+                if !offers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes))
+                    && is_reachable()
+                {
                     for organization in &audience.organizations {
                         let urgency = if *organization == audience.station {
                             Urgency::Immediate

@@ -14,7 +14,7 @@ use realmlog_protocol::{OrganizationId, RealmId};
 use crate::history::PageBudgets;
 use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 
-const MAX_CALLERS_PER_REALM: usize = 3;
+pub(super) const MAX_CALLERS_PER_REALM: usize = 3;
 /// A request of at most this size needs no slot: a refusal would save less than it costs.
 const MAX_SMALL_PAGE_BYTES: u32 = 64 << 10;
 /// A caller keeps its slot for this long after requesting a full page, which is not its last.
@@ -58,6 +58,7 @@ impl Slots {
         &mut self,
         caller: OrganizationId,
         request: &PageRequest,
+        slot_count: usize,
         now: Instant,
     ) -> Option<Slot> {
         if self.callers.len() > self.sweep_length {
@@ -66,8 +67,7 @@ impl Slots {
         }
         let callers = self.callers.entry(request.realm).or_default();
         callers.retain(|_, other| other.is_current(now));
-        let is_full =
-            callers.values().filter(|other| other.has_slot(now)).count() >= MAX_CALLERS_PER_REALM;
+        let is_full = callers.values().filter(|other| other.has_slot(now)).count() >= slot_count;
         let (slot, retained_until) = match callers.get(&caller) {
             Some(Caller::Served { slot, retained_until }) => (slot.upgrade(), *retained_until),
             _ if !is_full => (None, now),
@@ -97,17 +97,19 @@ pub(super) struct PageAdmission {
 }
 
 impl PageAdmission {
-    /// Returns what to hold until the page is sent, or `None` if the request is refused. A caller
-    /// that `is_exempt` needs only memory.
+    /// Returns what to hold until the page is sent, or `None` if the request is refused. The realm
+    /// has `slot_count` slots. Without that the caller needs only memory.
     pub async fn admit_request(
         &self,
         caller: OrganizationId,
         request: &PageRequest,
-        is_exempt: bool,
+        slot_count: Option<usize>,
     ) -> Option<impl Send + use<>> {
-        let slot = match is_exempt || request.max_bytes <= MAX_SMALL_PAGE_BYTES {
-            true => None,
-            false => Some(self.slots.lock().acquire_slot(caller, request, Instant::now())?),
+        let slot = match slot_count.filter(|_| request.max_bytes > MAX_SMALL_PAGE_BYTES) {
+            None => None,
+            Some(count) => {
+                Some(self.slots.lock().acquire_slot(caller, request, count, Instant::now())?)
+            }
         };
         let byte_count = request.max_bytes.clamp(super::MIN_TASK_BYTES as u32, MAX_PAGE_BYTES);
         let memory = self.memory.reserve_served_bytes(caller, byte_count);
@@ -134,8 +136,9 @@ mod tests {
     fn a_realm_has_few_callers_and_each_keeps_its_slot_between_full_pages() {
         let (mut slots, start) = (Slots::default(), Instant::now());
         let request = build_request(0, MAX_PAGE_BYTES);
-        let mut acquire =
-            |index, request: &_, now| slots.acquire_slot(get_caller(index), request, now);
+        let mut acquire = |index, request: &_, now| {
+            slots.acquire_slot(get_caller(index), request, MAX_CALLERS_PER_REALM, now)
+        };
         let held = Vec::from_iter((0..10).filter_map(|index| acquire(index, &request, start)));
         assert_eq!(held.len(), MAX_CALLERS_PER_REALM);
         let other_realm = PageRequest { realm: RealmId(Hash([1; 32])), ..request };
@@ -151,7 +154,12 @@ mod tests {
     fn callers_that_never_leave_delay_only_a_caller_that_has_another_source() {
         let (mut slots, start) = (Slots::default(), Instant::now());
         let mut acquire = |index, first_number, now| {
-            slots.acquire_slot(get_caller(index), &build_request(first_number, 1 << 20), now)
+            slots.acquire_slot(
+                get_caller(index),
+                &build_request(first_number, 1 << 20),
+                MAX_CALLERS_PER_REALM,
+                now,
+            )
         };
         let _held = Vec::from_iter((0..10).map(|index| acquire(index, 5, start)));
 
@@ -163,7 +171,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn unsent_pages_are_bounded_per_caller_and_per_node() {
         let (admission, request) = (PageAdmission::default(), build_request(0, MAX_PAGE_BYTES));
-        let admit = |index| admission.admit_request(get_caller(index), &request, true);
+        let admit = |index| admission.admit_request(get_caller(index), &request, None);
         let mut pages = Vec::from_iter(std::iter::from_fn(|| admit(0).now_or_never().unwrap()));
         assert_eq!(pages.len(), 40);
         for (index, expected_count) in [(1, 26), (2, 1)] {

@@ -13,13 +13,13 @@ use tokio::time::sleep_until;
 use super::OutboundState;
 use super::fan_out::{OutgoingRun, Streams, count_events, estimate_bytes, is_too_large_to_push};
 use super::relay_duties::IntakePosition;
-use super::relay_plan::{Action, Input, RelayPlan, compute_fan_out, order_by_preference};
-use crate::context::Context;
+use super::relay_plan::{
+    Action, Bandwidth, Input, PLANNING_INTERVAL, RelayPlan, order_by_preference,
+};
+use crate::context::{Context, decode_response};
 use crate::topology::Audience;
 use crate::wire::{CommitReference, EvidenceRequest, HeadsKind, Message, REQUEST_CHANNEL, Request};
 
-/// How often the station measures wide realms, revises plans and announces relayed heads.
-const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the station probes the relays of a busy realm.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,8 +31,8 @@ const MAX_IDLE_INTERVALS: u32 = 10;
 /// A new gateway plans with members that have not connected yet for this long, so that their order
 /// of arrival does not decide the tree.
 const RECONNECTION_DURATION: Duration = Duration::from_secs(1);
-/// A realm's byte rate is limited once the relays have been late for this many intervals in a row.
-const MIN_CONGESTED_INTERVALS: u32 = 4;
+/// A relay that lacks more commits than this, about 15 s of a busy realm, asks to be replaced.
+const MAX_RELAY_LAG_COMMITS: u64 = 512;
 /// A follower plans only for realms with runs of this many events, which spares it a lookup per run.
 const MIN_STANDBY_RUN_EVENTS: usize = 8;
 
@@ -42,14 +42,7 @@ pub(super) struct WideRealm {
     /// The head at the last check of the relays.
     checked_number: u64,
     interval_event_count: u64,
-    interval_byte_count: usize,
-    /// The highest recent rate, which decays by a tenth per interval.
-    bytes_per_second: f64,
-    /// What the station's link has proved to carry of this realm. It grows by 1% per interval.
-    link_bytes_per_second: f64,
-    congested_interval_count: u32,
-    /// The hops from the station to the last members: 2 or 3.
-    level_count: u32,
+    bandwidth: Bandwidth,
     /// Planning intervals since the last one in which the realm was busy enough for relays.
     quiet_interval_count: u32,
     idle_interval_count: u32,
@@ -63,11 +56,7 @@ impl WideRealm {
             announced_number,
             checked_number: announced_number,
             interval_event_count: 0,
-            interval_byte_count: 0,
-            bytes_per_second: 0.0,
-            link_bytes_per_second: f64::INFINITY,
-            congested_interval_count: 0,
-            level_count: 2,
+            bandwidth: Bandwidth::default(),
             quiet_interval_count: 0,
             idle_interval_count: 0,
             plan: RelayPlan::default(),
@@ -77,26 +66,6 @@ impl WideRealm {
     /// Returns the relay of `receiver`, or `None` if it is served directly.
     pub fn find_relay(&self, receiver: &OrganizationId) -> Option<&OrganizationId> {
         self.plan.find_relay(receiver)
-    }
-
-    /// Returns the size of one copy of the realm's runs per second, the current interval included.
-    fn get_byte_rate(&self) -> f64 {
-        let interval_rate = self.interval_byte_count as f64 / PLANNING_INTERVAL.as_secs_f64();
-        self.bytes_per_second.max(interval_rate)
-    }
-
-    fn finish_interval(&mut self) {
-        self.bytes_per_second *= 0.9;
-        self.bytes_per_second = self.get_byte_rate();
-        (self.interval_event_count, self.interval_byte_count) = (0, 0);
-        self.link_bytes_per_second *= 1.01;
-        let is_congested = self.plan.is_congested(Instant::now());
-        self.congested_interval_count =
-            if is_congested { self.congested_interval_count + 1 } else { 0 };
-        if self.congested_interval_count >= MIN_CONGESTED_INTERVALS {
-            self.link_bytes_per_second =
-                0.9 * self.bytes_per_second * self.plan.get_fan_out() as f64;
-        }
     }
 }
 
@@ -127,6 +96,9 @@ impl Context {
         let context = self.clone();
         self.spawn_task(async move {
             let input = match OptionFuture::from(call).await {
+                Some(Ok(payload)) if decode_response(&payload).is_err() => {
+                    Input::ProbeDeclined(member)
+                }
                 Some(Ok(_)) => Input::ProbeAnswered(member),
                 _ => Input::ProbeFailed(member),
             };
@@ -134,6 +106,19 @@ impl Context {
                 context.send_plan_input(realm, input);
             }
         });
+    }
+
+    /// Returns whether `requests` are a probe, and this node lacks too many commits to relay soon.
+    pub fn declines_probe(&self, requests: &[EvidenceRequest]) -> bool {
+        matches!(requests, [EvidenceRequest { id: EvidenceId::ZERO, named_by: Some(head), .. }]
+            if head.number > self.get_next_number(&head.realm) + MAX_RELAY_LAG_COMMITS)
+    }
+
+    /// Returns whether this node sends `realm` to relays as its station's gateway.
+    pub fn is_tree_root(&self, realm: &RealmId) -> bool {
+        let has_relays = |wide: &WideRealm| !wide.plan.is_empty();
+        self.is_gateway()
+            && self.outbound.state.lock().wide_realms.get(realm).is_some_and(has_relays)
     }
 
     /// Repeats the assignments of `member`, whose session has started.
@@ -223,14 +208,11 @@ impl Context {
         let realm = realm.or_insert_with(|| WideRealm::new(*head, previous_number));
         (realm.head, realm.idle_interval_count) = (*head, 0);
         realm.interval_event_count += count_events(commits) as u64;
-        realm.interval_byte_count += estimate_bytes(commits);
-        // A burst must not fill the station's link before the interval ends.
-        let member_count = audience.organizations.len();
-        let is_outgrown = match realm.plan.is_empty() {
-            true => self.compute_relay_load(realm, member_count) >= 1.0,
-            false => self.select_level_count(realm, member_count) > realm.level_count,
-        };
-        if is_outgrown {
+        realm.bandwidth.add_bytes(estimate_bytes(commits));
+        // A burst must not reach every member directly before the interval ends.
+        if realm.plan.is_empty()
+            && self.compute_relay_load(realm, audience.organizations.len()) >= 1.0
+        {
             self.revise_plan(&state.streams, state.first_session_at, realm);
         }
     }
@@ -262,10 +244,9 @@ impl Context {
     pub fn bypass_relay(self: &Arc<Self>, target: OrganizationId, realm: &RealmId) {
         let state = &mut *self.outbound.state.lock();
         if let Some(realm) = state.wide_realms.get_mut(realm) {
-            let max_rate = 2.0 * self.config.relay.max_bytes_per_second as f64;
             let max_fan_out =
-                max_rate.min(realm.link_bytes_per_second) / realm.get_byte_rate().max(1.0);
-            let report = Input::Report { target, max_fan_out: max_fan_out as usize };
+                realm.bandwidth.get_max_fan_out(self.config.relay.max_bytes_per_second);
+            let report = Input::Report { target, max_fan_out };
             self.send_plan_input(realm, report);
         }
     }
@@ -372,8 +353,15 @@ impl Context {
             self.announce_relayed_heads(state);
             state.wide_realms.retain(|_, realm| {
                 realm.idle_interval_count += 1;
+                let (member_count, is_congested) =
+                    (realm.plan.count_members(), realm.plan.is_congested(Instant::now()));
+                realm.bandwidth.finish_interval(
+                    self.config.relay.max_bytes_per_second,
+                    member_count,
+                    is_congested,
+                );
                 self.revise_plan(&state.streams, state.first_session_at, realm);
-                realm.finish_interval();
+                realm.interval_event_count = 0;
                 realm.idle_interval_count <= MAX_IDLE_INTERVALS
             });
             if state.wide_realms.is_empty() {
@@ -410,8 +398,7 @@ impl Context {
             && realm.idle_interval_count <= MAX_IDLE_INTERVALS;
         let members =
             &if is_relayed { self.order_members(&realm.head.realm, members) } else { Vec::new() };
-        let level_count = self.select_level_count(realm, members.len());
-        realm.level_count = level_count;
+        let level_count = realm.bandwidth.get_level_count();
         self.send_plan_input(realm, Input::Members { members, unavailable, level_count });
     }
 
@@ -421,15 +408,6 @@ impl Context {
             Some(members.iter().map(|id| (*id, counts.get(id).copied().unwrap_or(0))).collect())
         });
         order_by_preference(realm, member_counts.flatten().unwrap_or_default())
-    }
-
-    /// A third level adds a hop, so it is used only while two would exceed `max_bytes_per_second`
-    /// or the link, and until they would need half of it.
-    fn select_level_count(&self, realm: &WideRealm, member_count: usize) -> u32 {
-        let rate = realm.get_byte_rate() * compute_fan_out(member_count, 2) as f64;
-        let max_rate =
-            realm.link_bytes_per_second.min(self.config.relay.max_bytes_per_second as f64);
-        if rate > max_rate / if realm.level_count == 2 { 1.0 } else { 2.0 } { 3 } else { 2 }
     }
 
     /// Returns the deliveries of the current interval as a multiple of those that start relaying.

@@ -146,3 +146,23 @@ async fn a_revocation_log_beyond_the_memory_bound_is_fetched_in_parts() {
     assert!(receiver.ledgers.mirror.has_evidence(&previous).unwrap());
     assert!(receiver.get_counters().evidence_objects_received <= 2 * 400_000);
 }
+
+#[tokio::test]
+async fn evidence_of_an_event_that_waited_for_a_partition_is_pushed_afterwards() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let realm = consortium.create_realm(0, &[1, 2]);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    let signer = &consortium.organizations[1];
+    signer.nodes[0].store_evidence(&signer.keys.evidence);
+    let id = signer.person.evidence_id;
+    let uses = [(realm.id, [id, EvidenceId::ZERO, EvidenceId::ZERO])];
+
+    consortium.block_links(1, &[0, 2]);
+    signer.nodes[0].federation.push_evidence_for_realms(&uses);
+    consortium.block_links(1, &[]);
+    consortium.connect_all(&[0, 1, 2]).await;
+    signer.nodes[0].federation.push_evidence_for_realms(&uses);
+
+    let has_bundle = |node: &crate::support::Node| node.ledgers.mirror.has_evidence(&id).unwrap();
+    consortium.wait_for_nodes(&[2], "has the bundle", has_bundle).await;
+}

@@ -7,7 +7,7 @@ use foldhash::quality::FixedState;
 use realmlog_protocol::{OrganizationId, RealmId};
 
 /// Returns the fewest copies per sender that reach `member_count` members in `level_count` hops.
-pub(in crate::outbound) fn compute_fan_out(member_count: usize, level_count: u32) -> usize {
+pub(super) fn compute_fan_out(member_count: usize, level_count: u32) -> usize {
     let count_reached = |fan_out: usize| (1..=level_count).map(|level| fan_out.pow(level)).sum();
     (1..member_count).find(|fan_out| member_count <= count_reached(*fan_out)).unwrap_or(1)
 }

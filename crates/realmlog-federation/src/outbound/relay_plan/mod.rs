@@ -6,14 +6,19 @@
 //! station's frames show, or if most of its targets **report** it. A change affects one group and its
 //! parent, and the station's fan-out stays within a limit. See `journal/relays.md`.
 
+mod bandwidth;
 mod layout;
 
 use std::time::{Duration, Instant};
 
+pub(super) use bandwidth::Bandwidth;
 use foldhash::{HashMap, HashSet};
-pub(super) use layout::{compute_fan_out, order_by_preference};
+use layout::compute_fan_out;
+pub(super) use layout::order_by_preference;
 use realmlog_protocol::OrganizationId;
 
+/// How often the station measures wide realms, revises plans and announces relayed heads.
+pub(super) const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a report counts. Its target may be served directly, and cannot report again.
 const REPORT_DURATION: Duration = Duration::from_secs(10);
 /// For this long, reports and probes do not count against a new relay or those below it, which must
@@ -50,6 +55,8 @@ pub(super) enum Input<'a> {
     },
     /// The call of an [`Action::Probe`] has been answered.
     ProbeAnswered(OrganizationId),
+    /// The relay has answered that it is far behind.
+    ProbeDeclined(OrganizationId),
     ProbeFailed(OrganizationId),
 }
 
@@ -134,6 +141,10 @@ impl RelayPlan {
                 false
             }
             Input::ProbeAnswered(id) => self.end_probe(id, now),
+            Input::ProbeDeclined(id) => {
+                self.members.entry(id).and_modify(|member| member.probed_at = None);
+                matches!(self.find_position(&id), Some((index, 0)) if self.replace_relay_with_next(index, now))
+            }
             Input::ProbeFailed(id) => {
                 self.members.entry(id).and_modify(|member| member.probed_at = None);
                 false
@@ -158,8 +169,8 @@ impl RelayPlan {
         self.assignments.contains_key(member)
     }
 
-    pub fn get_fan_out(&self) -> usize {
-        self.fan_out
+    pub fn count_members(&self) -> usize {
+        self.members.len()
     }
 
     /// Returns whether most relays of the first level are late, which the station must be causing.

@@ -247,6 +247,18 @@ fn relays_below_a_slow_one_keep_their_positions() {
 }
 
 #[test]
+fn a_relay_that_declines_is_replaced_at_once_and_so_is_its_successor() {
+    let mut simulation = Simulation::start_with_levels(1, 299, 3);
+    let declined = [(); 4].map(|()| {
+        let (relay, _) = simulation.get_first_group();
+        simulation.send_input(Input::ProbeDeclined(relay));
+        relay
+    });
+    assert!(declined.iter().all(|id| !simulation.assignments.contains_key(id)));
+    simulation.assert_coverage();
+}
+
+#[test]
 fn reports_add_no_copy_while_the_link_of_the_station_is_full() {
     let mut simulation = Simulation::start(1, 299);
     simulation.run_for(1_000, |_| 900);
