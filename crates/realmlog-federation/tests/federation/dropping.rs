@@ -24,7 +24,17 @@ async fn enable_dropping(consortium: &mut Consortium, index: usize, is_short: bo
     }
 }
 
-/// Reads no remote history.
+/// Returns realms of organization 0 whose 100 posts organization 1 has mirrored.
+async fn create_filled_realms<const COUNT: usize>() -> (Consortium, [TestRealm; COUNT]) {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realms = [0; COUNT].map(|_| consortium.create_realm(0, &[1]));
+    for realm in &mut realms {
+        consortium.commit_posts(realm, 0, 100);
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    (consortium, realms)
+}
+
 fn is_dropped(node: &Node, realm: &TestRealm, number: u64) -> bool {
     let mirror = &node.ledgers.mirror;
     let is_dropped = mirror.count_remote_commits(&realm.id) > number && {
@@ -140,12 +150,7 @@ async fn circle_that_is_joined_after_the_drop_is_readable() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_own_decision_frees_a_realm_and_a_return_replays_it() {
-    let mut consortium = Consortium::start(&[1, 1]);
-    let mut realms = [0; 4].map(|_| consortium.create_realm(0, &[1]));
-    for realm in &mut realms {
-        consortium.commit_posts(realm, 0, 100);
-        consortium.wait_for_head(realm, &[1]).await;
-    }
+    let (mut consortium, mut realms) = create_filled_realms().await;
     let [left, denied, removed, kept] = &mut realms;
     let member = consortium.organizations[1].person.get_identity();
     consortium.append_action(left, 1, left.get_root_circle(), Action::MemberLeave);
@@ -191,12 +196,7 @@ async fn only_the_own_decision_frees_a_realm_and_a_return_replays_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn realm_that_an_earlier_build_denied_is_kept() {
-    let mut consortium = Consortium::start(&[1, 1]);
-    let mut realms = [0; 2].map(|_| consortium.create_realm(0, &[1]));
-    for realm in &mut realms {
-        consortium.commit_posts(realm, 0, 100);
-        consortium.wait_for_head(realm, &[1]).await;
-    }
+    let (mut consortium, realms) = create_filled_realms().await;
     let [earlier, later] = &realms;
     // An earlier build has not written this marker.
     let mut batch = consortium.get_gateway(1).ledgers.mirror.begin_batch();

@@ -23,10 +23,12 @@ async fn restart_with_config(node: &Node, table: &str) {
     node.wait_until_ready().await.unwrap();
 }
 
-/// Writes a record, and then posts in many small commits and a few large ones.
+/// Writes records, and then posts in many small commits and a few large ones.
 async fn write_history(owner: &Client, realm: RealmId) {
     let root = realm.get_root_circle();
-    owner.put_record(realm, root, "key", "value", ExpectedVersion::Any).await.unwrap();
+    for key in ["key", "second key", "third key"] {
+        owner.put_record(realm, root, key, "value", ExpectedVersion::Any).await.unwrap();
+    }
     for entry_count in [1; 20].into_iter().chain([700; 3]) {
         let drafts = (0..entry_count).map(|_| Draft::new(root, Action::MessagePost, OLD_TEXT));
         assert!(owner.send_all(realm, drafts.collect()).await.unwrap().iter().all(Result::is_ok));
@@ -34,12 +36,29 @@ async fn write_history(owner: &Client, realm: RealmId) {
     owner.post_message(realm, root, "the head").await.unwrap();
 }
 
+fn has_posts(node: &Node) -> bool {
+    has_text(&node.data_directory().join("mirror"), OLD_TEXT)
+}
+
 async fn wait_until_dropped(node: &Node) {
     let scan = retry_until_ok(TIMEOUT, || async {
-        ensure!(!has_text(&node.data_directory().join("mirror"), OLD_TEXT), "{node} has the posts");
+        ensure!(!has_posts(node), "{node} has the posts");
         Ok(())
     });
     scan.await.unwrap();
+}
+
+async fn drop_posts(node: &Node) {
+    // Once the next checkpoint has written the posts, their absence means that they were dropped.
+    retry_until_ok(TIMEOUT, || async {
+        ensure!(has_posts(node), "{node} lacks the posts");
+        Ok(())
+    })
+    .await
+    .unwrap();
+    node.update_faults(|faults| faults.disk.is_short = true).await.unwrap();
+    wait_until_dropped(node).await;
+    node.update_faults(|faults| faults.disk.is_short = false).await.unwrap();
 }
 
 /// Makes both members drop the history that the owner has written.
@@ -48,10 +67,12 @@ async fn drop_history(partners: &Partners) -> [Arc<Node>; 2] {
     partners.wait_for_equal_heads().await;
     let drop_at = async |index: usize| {
         let node = partners.organizations[index].node(0).clone();
-        restart_with_config(&node, "\n[storage]\nmin_local_history = \"1ms\"\n").await;
-        node.update_faults(|faults| faults.disk.is_short = true).await.unwrap();
-        wait_until_dropped(&node).await;
-        node.update_faults(|faults| faults.disk.is_short = false).await.unwrap();
+        restart_with_config(
+            &node,
+            "\n[storage]\nmin_local_history = \"1ms\"\ncheckpoint_interval_seconds = 1\n",
+        )
+        .await;
+        drop_posts(&node).await;
         node
     };
     tokio::join!(drop_at(1), drop_at(2)).into()
@@ -76,6 +97,13 @@ async fn every_read_crosses_the_boundary_or_fails_with_a_retryable_error() {
     let Partners { realm, cli, persons, organizations, .. } = &partners;
     let (realm, root, member) = (*realm, realm.get_root_circle(), &persons[1]);
     let [node, _] = drop_history(&partners).await;
+    // The index of the records then has to pass commits that are dropped.
+    assert_eq!(member.list_records(realm, root, "").await.unwrap().records.len(), 3);
+    for text in [OLD_TEXT, "the head"] {
+        let post = persons[0].post_message(realm, root, text).await.unwrap();
+        member.wait_for_commit(realm, post.commit_number).await.unwrap();
+    }
+    drop_posts(&node).await;
     let events =
         persons[0].collect_events(realm, &EventQuery::default(), usize::MAX).await.unwrap().events;
     let old_id = events[10].event_id;
@@ -87,6 +115,7 @@ async fn every_read_crosses_the_boundary_or_fails_with_a_retryable_error() {
         reader.get_record(realm, root, "key").await.unwrap().unwrap().value.as_deref(),
         Some(&b"value"[..])
     );
+    assert_eq!(reader.list_records(realm, root, "").await.unwrap().records.len(), 3);
     let newest = EventQuery { order: EventOrder::Newest, limit: Some(1), ..EventQuery::default() };
     assert_eq!(
         reader.list_events(realm, &newest).await.unwrap().events[0].event_id,

@@ -72,6 +72,11 @@ async fn organization_that_restarts_in_isolation_serves_no_older_state() {
 }
 
 #[tokio::test]
+async fn nodes_that_drop_history_serve_the_same_logs() {
+    run_scenario("short_disk", 2).await;
+}
+
+#[tokio::test]
 async fn overlapping_procedures_keep_every_promise() {
     let kinds = "realm_transfer,root_key_rotation,station_resize,node_replacement,kill_leader";
     let arguments = format!("--kinds {kinds} --seed 8 --duration 1 --max-overlap 12");

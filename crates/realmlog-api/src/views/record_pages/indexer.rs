@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::time::Instant;
 
 use realmlog_client::BodyStatus;
-use realmlog_ledger::{EntryAccess, EntryRequest, StoredEntry, map_in_parallel};
+use realmlog_ledger::{EntryAccess, EntryRequest, LedgerKind, StoredEntry, map_in_parallel};
 use realmlog_protocol::{Action, CircleId, Cursor, Event, RecordKey};
 
 use super::key_index::{KeyIndex, SortKey};
@@ -61,6 +61,12 @@ impl Indexer {
 
     /// Starts again if that is cheaper than following the log, or if most keys are of deleted records.
     pub fn restart_if_outdated(&mut self, source: &RealmSource<'_>) -> Result<()> {
+        // A mirror keeps the current records, so listing them must not need what it has dropped.
+        if source.ledger.get_kind() == LedgerKind::Mirror
+            && self.next_entry.commit_number < source.ledger.count_remote_commits(&source.realm)
+        {
+            *self = Self::new(source, self.circle, self.keys.get_start())?;
+        }
         let Some(indexed_count) = self.current_event_count else { return Ok(()) };
         let (event_count, record_count) = source.read_state(|state| {
             let record_count =

@@ -113,6 +113,13 @@ impl RealmSource<'_> {
                 "`after` is {id}, expected the `next` value of a page of this circle"
             )
         })?;
+        // Only the current values of a closed realm are listed without their erased keys.
+        require!(
+            entry.body != realmlog_ledger::BodyStatus::Redacted
+                || self.read_state(|state| Ok(state.is_closed()))?,
+            InvalidCursor,
+            "`after` is {id}, whose key has been erased since; list the records from the start"
+        );
         let key = self.decode_sort_key(&entry)?;
         Ok(Some(key.ok_or_else(|| {
             reject!(ReplicaBehind, "this node is still fetching the body of event {id}")

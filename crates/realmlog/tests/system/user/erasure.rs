@@ -1,7 +1,7 @@
 //! Erasing record values, erasing in closed realms, and bodies that their station has expired.
 
 use anyhow::ensure;
-use realmlog_client::{BodyStatus, Client};
+use realmlog_client::{BodyStatus, Client, RecordListQuery};
 use realmlog_protocol::{
     Action, ErrorCode, EventId, ExpectedVersion, MessageReference, RealmId, Role,
 };
@@ -37,6 +37,11 @@ async fn old_values_and_the_bodies_of_a_closed_realm_leave_every_ledger() {
     assert_eq!(cli.run_json("record erase shared/tasks key -c bob").await["erased_count"], 1);
     wait_for_status(alice, *realm, replaced, BodyStatus::Redacted).await;
     wait_for_status(bob, *realm, last, BodyStatus::Available).await;
+    let query = RecordListQuery { after: Some(replaced), ..RecordListQuery::default() };
+    assert_eq!(
+        get_error_code(alice.collect_records(*realm, *tasks, &query, 9).await),
+        ErrorCode::InvalidCursor
+    );
 
     alice.send(*realm, realm.get_root_circle(), Action::RealmClose, "").await.unwrap();
     let absent_node = project.federation.organization(1).node(2).clone();
