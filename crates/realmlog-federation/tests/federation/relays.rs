@@ -2,10 +2,11 @@
 
 use realmlog_core::testing::TestRealm;
 use realmlog_federation::wire::{
-    AnnouncedHead, HeadsKind, MAX_PAGE_BYTES, Message, PageRequest, Request, Response,
+    AnnouncedHead, CommitReference, EvidenceRequest, HeadsKind, MAX_PAGE_BYTES, Message,
+    PageRequest, Request, Response,
 };
 use realmlog_federation::{FederationConfig, RelayConfig};
-use realmlog_protocol::{Action, CircleId};
+use realmlog_protocol::{Action, CircleId, EvidenceId, Signable};
 
 use realmlog_transport::{LinkFaults, LinkRule, PeerSelector};
 
@@ -15,10 +16,16 @@ const MEMBERS: [usize; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
 
 /// Returns a realm whose plan has three relays of two targets each, and those relays.
 async fn start_relayed_realm() -> (Consortium, TestRealm, Vec<usize>) {
+    start_realm_with_byte_limit(RelayConfig::default().max_bytes_per_second).await
+}
+
+async fn start_realm_with_byte_limit(
+    max_bytes_per_second: u64,
+) -> (Consortium, TestRealm, Vec<usize>) {
     let relay = RelayConfig {
         min_organization_count: 8,
         min_deliveries_per_second: 0,
-        ..Default::default()
+        max_bytes_per_second,
     };
     let mut consortium = Consortium::start_with_config(
         &[2, 1, 1, 1, 1, 1, 1, 1, 1],
@@ -155,6 +162,45 @@ async fn after_a_change_of_gateway_only_the_relays_pull_from_the_station() {
     tokio::time::timeout(TIMEOUT, change_gateways).await.expect("no target pulls from the station");
 }
 
+/// A follower forgets an idle realm after 5 s, so an attempt that takes longer is repeated.
+#[tokio::test]
+async fn a_new_gateway_has_its_tree_before_it_publishes_and_serves_only_its_relays() {
+    let change_gateway = async {
+        loop {
+            let (mut consortium, mut realm, relays) = start_relayed_realm().await;
+            let (station, root) = (&consortium.organizations[0], realm.get_root_circle());
+            let sign_post = |_| {
+                realm
+                    .build_event(&station.person, root, Action::MessagePost)
+                    .sign(&station.person.key)
+            };
+            let entries = station.keys.admit_events((0..8).map(sign_post).collect());
+            assert!(realm.commit_entries(entries).iter().all(Result::is_ok));
+            consortium.commit_at_station(&mut realm, 0);
+            consortium.wait_for_head(&realm, &MEMBERS).await;
+            consortium.block_links(0, &MEMBERS);
+            consortium.change_gateway(0, 1);
+            consortium.block_links(0, &[]);
+            let mut served_count = 0;
+            for member in MEMBERS {
+                consortium.connect_all(&[0, member]).await;
+                let page = PageRequest {
+                    realm: realm.id,
+                    first_number: 0,
+                    last_number: 0,
+                    max_bytes: 1 << 20,
+                };
+                let response = consortium.send_request(member, 0, &Request::History(page)).await;
+                served_count += usize::from(matches!(response, Response::History(_)));
+            }
+            if served_count == relays.len() {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, change_gateway).await.expect("the relays' targets are refused");
+}
+
 #[tokio::test]
 async fn a_member_that_a_busy_station_refuses_catches_up_from_other_members() {
     let mut consortium = Consortium::start(&[1; 5]);
@@ -180,4 +226,39 @@ async fn a_member_that_a_busy_station_refuses_catches_up_from_other_members() {
         () = async { loop { occupy_slots().await } } => {}
     }
     assert!(consortium.get_gateway(0).get_counters().history_requests_refused > 0);
+}
+
+#[tokio::test]
+async fn a_realm_above_its_byte_limit_reaches_every_member_through_three_levels() {
+    let (consortium, mut realm, _) = start_realm_with_byte_limit(1).await;
+    let count_copies = || consortium.get_gateway(0).get_counters().live_events_sent;
+    let commit_until_two_copies_suffice = async {
+        loop {
+            let count_before = count_copies();
+            consortium.commit_posts(&mut realm, 0, 1);
+            consortium.wait_for_head(&realm, &MEMBERS).await;
+            if count_copies() - count_before == 2 {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, commit_until_two_copies_suffice).await.expect("a level is added");
+}
+
+#[tokio::test]
+async fn a_probe_waits_for_its_commit_unless_the_relay_is_far_behind() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let send_probe = async |lag: u64| {
+        let head =
+            CommitReference { realm: realm.id, number: realm.get_head().header.number + lag };
+        let request = Request::Evidence(vec![EvidenceRequest::new(EvidenceId::ZERO, Some(head))]);
+        consortium.send_request(0, 1, &request).await
+    };
+
+    let start_time = std::time::Instant::now();
+    assert_eq!(send_probe(1).await, Response::Evidence(Vec::new()));
+    assert!(start_time.elapsed().as_millis() >= 500);
+    assert_eq!(send_probe(1_000).await, Response::Unavailable);
 }
