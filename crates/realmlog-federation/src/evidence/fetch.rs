@@ -152,7 +152,7 @@ impl Context {
         failed_sources: &HashSet<Link>,
     ) -> Vec<(Arc<Flight>, Vec<EvidenceId>)> {
         let state = &mut *self.evidence_fetcher.state.lock();
-        let mut joined = HashMap::<*const Flight, (Arc<Flight>, Vec<EvidenceId>)>::default();
+        let mut joined = Vec::<(Arc<Flight>, Vec<EvidenceId>)>::new();
         for request in requests {
             // Its flight may have ended since the caller looked.
             if state.staged.get(&request.id).is_some() {
@@ -169,9 +169,13 @@ impl Context {
                 state.flights_by_id.insert(request.id, flight.clone());
                 flight.clone()
             });
-            joined.entry(Arc::as_ptr(&flight)).or_insert((flight, Vec::new())).1.push(request.id);
+            // Few flights are in progress, and consecutive requests mostly share one.
+            match joined.iter_mut().rfind(|(other, _)| Arc::ptr_eq(other, &flight)) {
+                Some((_, ids)) => ids.push(request.id),
+                None => joined.push((flight, vec![request.id])),
+            }
         }
-        joined.into_values().collect()
+        joined
     }
 
     async fn run_flight(self: Arc<Self>, source: Link) {
