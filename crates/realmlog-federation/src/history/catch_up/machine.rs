@@ -81,8 +81,8 @@ pub(super) struct Observation {
     pub station: Option<Link>,
     /// Some connected members other than the station.
     pub members: Vec<Link>,
-    /// Whether the governed ledger holds commit `next_number`.
-    pub has_governed_copy: bool,
+    /// The last commit in the governed ledger.
+    pub governed_number: Option<u64>,
     /// The first commit of the pushed runs that wait behind the gap.
     pub buffered_number: Option<u64>,
     /// The last commit that arrived by a pull.
@@ -91,6 +91,7 @@ pub(super) struct Observation {
     pub evidence_timeout: Option<Duration>,
     /// Whether the realm has recently needed so much evidence that its relay is expected to be late.
     pub is_relay_excused: bool,
+    pub is_stopped: bool,
     pub is_closed_to_peers: bool,
     pub is_closed_to_siblings: bool,
 }
@@ -98,6 +99,10 @@ pub(super) struct Observation {
 impl Observation {
     pub fn accepts_source(&self, source: Link) -> bool {
         !if is_sibling(source) { self.is_closed_to_siblings } else { self.is_closed_to_peers }
+    }
+
+    fn has_governed_copy(&self, number: u64) -> bool {
+        self.governed_number >= Some(number)
     }
 
     fn is_authoritative(&self, source: Link) -> bool {
@@ -468,10 +473,10 @@ impl CatchUpMachine {
             observation.is_authoritative(claim.source) && !has_advanced && !round.is_busy;
         let min_delay = if has_asked_members { FALLBACK_DELAY } else { MIN_RETRY_DELAY };
         claim.retry_at = now + delay.clamp(min_delay, MAX_RETRY_DELAY);
-        if !may_be_true
-            || round.failure_kind == FailureKind::Disconnected
-            || observation.is_closed_to_peers
-        {
+        // A sibling does not repeat its claim, and any other cause of a closed realm can end.
+        let is_unneeded = observation.is_stopped
+            || (observation.is_closed_to_peers && observation.has_governed_copy(claim.last_number));
+        if !may_be_true || round.failure_kind == FailureKind::Disconnected || is_unneeded {
             actions.push(Action::RequestHeads(self.claims.remove(index).source));
         }
     }
@@ -481,7 +486,9 @@ impl CatchUpMachine {
 fn plan_round(claim: &Claim, last_number: u64, is_early: bool, observation: &Observation) -> Round {
     let is_large = claim.is_large || last_number - observation.next_number > MIN_BULK_EVENTS;
     let mut routes = VecDeque::new();
-    routes.extend(observation.has_governed_copy.then_some(PullRoute::Governed));
+    routes.extend(
+        observation.has_governed_copy(observation.next_number).then_some(PullRoute::Governed),
+    );
     routes.extend(is_large.then_some(PullRoute::Bulk(claim.source)));
     routes.push_back(PullRoute::Direct(claim.source));
     routes.extend(list_routes(observation.station.as_slice(), claim.source, observation));

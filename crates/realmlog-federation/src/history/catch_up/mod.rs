@@ -190,9 +190,17 @@ impl Context {
         build_input: impl FnOnce(Option<RealmHead>) -> Input,
     ) -> bool {
         let (realm, own_head) = (head.realm, self.ledgers.mirror.get_head(&head.realm));
-        if own_head.is_some_and(|own| own.number >= head.number)
-            || !self.is_accepting_commits(&realm, source.into())
-        {
+        if own_head.is_some_and(|own| own.number >= head.number) {
+            return false;
+        }
+        if !self.is_accepting_commits(&realm, source.into()) {
+            // A restored station learns only later that it has transferred the realm.
+            let governed_head = self.ledgers.governed.get_head(&realm);
+            if governed_head
+                .is_some_and(|own| own.station == self.organization && own.number < head.number)
+            {
+                self.inbound.forget_cursor(source);
+            }
             return false;
         }
         let state = &mut *self.catch_up.0.lock();

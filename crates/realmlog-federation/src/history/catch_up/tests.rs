@@ -408,6 +408,33 @@ fn a_long_retired_tenure_is_replayed_without_its_former_station() {
 }
 
 #[test]
+fn a_failed_claim_of_a_sibling_is_kept_unless_its_commits_are_not_needed() {
+    type Configure = fn(&mut Observation);
+    let configurations: [(Configure, bool); 4] = [
+        (|_| {}, true),
+        (|observation| observation.governed_number = Some(HEAD_NUMBER - 1), true),
+        (|observation| observation.governed_number = Some(HEAD_NUMBER), false),
+        (|observation| observation.is_stopped = true, false),
+    ];
+    for (index, (configure, is_kept)) in configurations.into_iter().enumerate() {
+        let mut observation = Observation { is_closed_to_peers: true, ..Observation::default() };
+        configure(&mut observation);
+        let (mut machine, mut now) = (CatchUpMachine::default(), Instant::now());
+        let (source, last_number) = (Link::Sibling(1), HEAD_NUMBER);
+
+        machine.handle(Input::Claim { source, last_number, is_large: false }, now);
+        for _ in 0..50 {
+            machine.handle(Input::Observation(observation.clone()), now);
+            let failure = PullFailure { kind: FailureKind::Busy, message: String::new() };
+            machine.handle(Input::PullEnded(Err(failure)), now);
+            now += REQUEST_TIMEOUT;
+        }
+
+        assert_eq!(machine.has_source(source), is_kept, "configuration {index}");
+    }
+}
+
+#[test]
 fn commits_that_wait_for_evidence_are_pulled_only_after_the_timeout() {
     let mut simulation = Simulation::new(0, &[RELIABLE]);
     simulation.observation.evidence_timeout = Some(Duration::from_secs(2));
