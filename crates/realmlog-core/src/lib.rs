@@ -13,6 +13,7 @@ mod commit_log;
 mod control;
 mod error;
 mod evidence;
+mod planted_bug;
 mod realm;
 mod signature_batch;
 mod table;
@@ -29,6 +30,7 @@ pub use evidence::{
     EvidenceCache, EvidencePin, HashedEvidence, IndexedRevocation, LogHandle, RevocationArchive,
     VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
 };
+pub use planted_bug::is_bug_planted;
 pub use realm::{
     BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RecordMap,
     RunJob, RunOutcome, StateDelta, StateSnapshot, WindowHistory,

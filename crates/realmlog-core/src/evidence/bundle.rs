@@ -158,8 +158,7 @@ impl VerifiedBundle {
         time: Timestamp,
         is_revoked: impl Fn(&GrantId) -> bool,
     ) -> Result<(), Rejection> {
-        #[cfg(feature = "planted-bugs")]
-        if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_v5") {
+        if crate::is_bug_planted("skip_v5") {
             return Ok(());
         }
         for link in self.list_revocable_links() {

@@ -1,6 +1,7 @@
 //! Answers history requests from either ledger, on any node.
 
 use foldhash::HashMap;
+use realmlog_core::is_bug_planted;
 use realmlog_ledger::{HistoryPage, HistoryRequest};
 use realmlog_protocol::{CertifiedRun, OrganizationId, RealmId};
 
@@ -31,7 +32,10 @@ impl Context {
         let realm = &request.realm;
         let last_visible =
             self.get_last_visible_commit(realm, caller).ok_or(FederationError::NotFound)?;
-        if request.is_authority_probe() && !self.has_authority(realm, request.first_number) {
+        if request.is_authority_probe()
+            && !is_bug_planted("denial_by_mirror")
+            && !self.has_authority(realm, request.first_number)
+        {
             return Err(FederationError::Unavailable);
         }
         if request.is_for_dropped_commits()

@@ -8,6 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::http::uri::{Authority, Uri};
 use axum::{Extension, Json};
+use realmlog_core::is_bug_planted;
 use realmlog_crypto::sha256;
 use realmlog_protocol::{Hash, Rejection, reject, require};
 use realmlog_transport::{Link, NodeAddress, NodeIndex};
@@ -144,8 +145,9 @@ pub(super) async fn remove_node(
     // A node that has lost its replica removes an absent node only from the directory, from which a
     // recovery takes its voters. A node that is merely starting lists no members either.
     let is_directory_only = status.members.is_empty()
-        && status.recovery_reason.is_some()
-        && node.transport.get_session(Link::Sibling(index)).is_none();
+        && (is_bug_planted("remove_node_while_starting")
+            || (status.recovery_reason.is_some()
+                && node.transport.get_session(Link::Sibling(index)).is_none()));
     node.station.prepare_node_removal();
     if !is_directory_only {
         let result = consensus.remove_node(index).await;

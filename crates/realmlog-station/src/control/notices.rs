@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use realmlog_core::VerifiedCheckpoint;
+use realmlog_core::{VerifiedCheckpoint, is_bug_planted};
 use realmlog_protocol::{
     AuthorityCheckpoint, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, require,
 };
@@ -272,8 +272,7 @@ impl Node {
         &self,
         awaited: &VerifiedCheckpoint,
     ) -> Result<(), Rejection> {
-        #[cfg(feature = "planted-bugs")]
-        if std::env::var_os("REALMLOG_PLANTED_BUG").is_some_and(|name| name == "skip_idle_notice") {
+        if is_bug_planted("skip_idle_notice") {
             return Ok(());
         }
         sleep_until(self.notices.schedule_review(Instant::now())).await;

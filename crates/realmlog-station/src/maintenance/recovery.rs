@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use realmlog_consensus::{NodeIndex, Priority};
-use realmlog_core::{RealmState, VerifiedCheckpoint};
+use realmlog_core::{RealmState, VerifiedCheckpoint, is_bug_planted};
 use realmlog_ledger::{Ledger, RealmHead};
 use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
@@ -155,7 +155,9 @@ impl Node {
                 self.replicate_command(Command::ReleaseRealm(head.realm), Priority::Normal).await?;
             }
         }
-        self.recover_bodies(peer).await?;
+        if !is_bug_planted("bodies_from_first_peer") {
+            self.recover_bodies(peer).await?;
+        }
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 

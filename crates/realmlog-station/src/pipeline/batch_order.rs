@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use realmlog_core::VerifiedEntry;
+use realmlog_core::{VerifiedEntry, is_bug_planted};
 use realmlog_protocol::{Action, Event, EventId, RealmId, Rejection, require};
 
 use super::Lookup;
@@ -80,7 +80,7 @@ pub(super) fn refuse_overtaken_events(
     let mut removals = Vec::new();
     for batch in split_batches(jobs) {
         let overtakable = list_overtakable(batch, |entry| Some(entry.get_event()));
-        if !overtakable.is_empty() {
+        if !overtakable.is_empty() && !is_bug_planted("overtake_in_repeated_batch") {
             let overtaken = mark_undecided(node, batch, &overtakable, &mut ids)
                 .and_then(|()| list_overtaken(node, batch, &overtakable));
             match overtaken {

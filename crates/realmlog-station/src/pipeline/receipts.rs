@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use realmlog_core::VerifiedCommit;
+use realmlog_core::{VerifiedCommit, is_bug_planted};
 use realmlog_crypto::prefetch_value;
 use realmlog_ledger::LedgerError;
 use realmlog_protocol::{
@@ -142,7 +142,11 @@ pub(super) fn answer_events(
         let is_covered =
             repeated_events.last().is_some_and(|(last, _)| slot.follows_in_batch(last));
         match outcome {
-            Outcome::Unknown(rejection) if key.has_precondition && !is_covered => {
+            Outcome::Unknown(rejection)
+                if key.has_precondition
+                    && !is_covered
+                    && !is_bug_planted("repeat_without_successors") =>
+            {
                 repeated_events.push((slot, rejection))
             }
             outcome => slot.send_outcome(outcome),
