@@ -54,7 +54,12 @@ impl RealmSource<'_> {
         };
         let entry_request =
             EntryRequest { start, max_entries: max_events.max(MIN_SCANNED_ENTRIES), max_bytes };
-        let page = self.ledger.read_entry_page(&self.realm, &entry_request, select_access)?;
+        let page = self.ledger.read_selected_entry_page(
+            &self.realm,
+            &entry_request,
+            max_events,
+            select_access,
+        )?;
         let end = Cursor { commit_number: end_commit, entry_index: 0 };
         let next = page.next.min(end).max(start);
         let mut scan = Scan { events: Vec::new(), skipped_count: 0, next, first_incomplete: None };

@@ -10,7 +10,7 @@ use crate::error::{LedgerError, Result};
 use crate::history::LedgerHistory;
 use crate::ledger::Ledger;
 use crate::realm::RealmHead;
-use crate::realm_reader::{LocatedEntry, RealmReader};
+use crate::realm_reader::{ChunkRecord, LocatedEntry, RealmReader};
 
 /// Bounds the time of one page when a filter skips most entries.
 const MAX_SCANNED_ENTRIES: usize = 4096;
@@ -93,24 +93,42 @@ impl Ledger {
         &self,
         realm: &RealmId,
         request: &EntryRequest,
+        filter: impl FnMut(&Event) -> EntryAccess,
+    ) -> Result<EntryPage> {
+        self.read_selected_entry_page(realm, request, usize::MAX, filter)
+    }
+
+    /// Like [`Self::read_entry_page`], but also ends at `max_selected` entries with
+    /// [`EntryAccess::WithBody`].
+    pub fn read_selected_entry_page(
+        &self,
+        realm: &RealmId,
+        request: &EntryRequest,
+        max_selected: usize,
         mut filter: impl FnMut(&Event) -> EntryAccess,
     ) -> Result<EntryPage> {
         let page = self.read_log(realm, request.start.commit_number, |reader| {
-            let (mut entries, mut byte_count) = (Vec::new(), 0);
+            let (mut entries, mut byte_count, mut selected_count) = (Vec::new(), 0, 0);
             let next = reader.scan_entries(request.start, |reader, entry| {
-                if entries.len() >= request.max_entries || byte_count >= request.max_bytes.max(1) {
+                if reader.is_page_full || request.max_entries.min(max_selected) == 0 {
                     return Ok(ControlFlow::Break(()));
                 }
                 let body = match filter(&entry.stored.entry.event) {
                     EntryAccess::Skip => return Ok(ControlFlow::Continue(())),
                     EntryAccess::HeaderOnly => BodyStatus::Unavailable,
-                    EntryAccess::WithBody => reader.read_body_status(&entry)?,
+                    EntryAccess::WithBody => {
+                        selected_count += 1;
+                        reader.read_body_status(&entry)?
+                    }
                 };
                 byte_count += ENTRY_BYTES_ESTIMATE;
                 if let BodyStatus::Present(body) = &body {
                     byte_count += body.content.len();
                 }
                 entries.push(entry.into_stored_entry(body));
+                reader.is_page_full = entries.len() >= request.max_entries
+                    || selected_count >= max_selected
+                    || byte_count >= request.max_bytes;
                 Ok(ControlFlow::Continue(()))
             })?;
             Ok(Some(EntryPage { entries, next, head: reader.view.head }))
@@ -282,6 +300,14 @@ impl RealmReader<'_> {
         Ok(Cursor { commit_number: end, entry_index: 0 })
     }
 
+    /// Like [`Self::seek_chunk`], but returns `None` instead of fetching.
+    fn seek_local_chunk(&mut self, position: Cursor) -> Result<Option<ChunkRecord>, StoreError> {
+        let may_fetch = std::mem::replace(&mut self.may_fetch, false);
+        let chunk = self.seek_chunk(position, self.view.head.number);
+        self.may_fetch = may_fetch;
+        filter_local(chunk)
+    }
+
     /// Offers `visit` a bounded number of entries from `start`, and returns the position of the
     /// first entry that it declined or was not offered.
     pub fn scan_entries(
@@ -294,7 +320,12 @@ impl RealmReader<'_> {
         while next.commit_number <= head_number
             && (next == start || !self.is_fetch_overdue(next.commit_number))
         {
-            let mut current = Some(self.seek_chunk(next, head_number)?);
+            let mut current = if self.is_page_full {
+                let Some(chunk) = self.seek_local_chunk(next)? else { break };
+                Some(chunk)
+            } else {
+                Some(self.seek_chunk(next, head_number)?)
+            };
             while let Some(chunk) = current {
                 let entries = self.decode_chunk(&chunk)?.into_located_entries();
                 for entry in entries.filter(|entry| entry.position >= start) {

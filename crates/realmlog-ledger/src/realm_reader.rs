@@ -73,6 +73,8 @@ pub(crate) struct RealmReader<'a> {
     pub reader: StoreReader<'a>,
     /// Whether released commits are fetched. Otherwise lookups miss them, and reads fail.
     pub may_fetch: bool,
+    /// Whether a scan only looks for the next position, for which it fetches nothing.
+    pub is_page_full: bool,
     pub remote_block: Option<Arc<RemoteBlock>>,
     pub first_fetch_time: Option<std::time::Instant>,
     /// The commits for which `candidates` is complete.
@@ -90,6 +92,7 @@ impl<'a> RealmReader<'a> {
             view,
             reader,
             may_fetch: false,
+            is_page_full: false,
             remote_block,
             first_fetch_time: None,
             located_numbers: 0..0,
@@ -140,7 +143,10 @@ impl<'a> RealmReader<'a> {
 
     /// Handles a chunk of the log that the local files lack.
     fn read_absent_chunk(&mut self, position: Cursor) -> Result<ChunkRecord> {
-        if self.content.store.get_compacted_end() > self.view.start_location {
+        // The remote prefix may grow without a compaction, and a fetched block then precedes files.
+        if position.commit_number < self.view.remote_commit_count
+            || self.content.store.get_compacted_end() > self.view.start_location
+        {
             return self.read_remote_chunk(position);
         }
         let reason = format!("entry {position} of realm {} is not stored", self.view.head.realm);

@@ -158,3 +158,40 @@ fn blocks_cover_the_prefix_and_stubs_leave_with_the_basis_window() {
     }
     assert_eq!(starts, [0, 256, 302, 321]);
 }
+
+const WHOLE_LOG: EntryRequest = EntryRequest {
+    start: Cursor { commit_number: 0, entry_index: 0 },
+    max_entries: 1000,
+    max_bytes: 1 << 30,
+};
+
+#[test]
+fn full_page_does_not_fetch_the_following_commit() {
+    let mut fixture = Fixture::new();
+    fixture.commit_posts(3, 1);
+    let (mirror, source) = create_dropped_mirror(&fixture, true);
+
+    let page = mirror
+        .read_selected_entry_page(&fixture.realm.id, &WHOLE_LOG, 1, |_| EntryAccess::WithBody);
+
+    assert_eq!(page.unwrap().entries, fixture.expected_entries[..1]);
+    assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+fn fetched_commit_is_read_whole_before_any_file_is_compacted() {
+    let mut fixture = Fixture::new();
+    let realm = fixture.realm.id;
+    fixture.commit_posts(3, 40);
+    let (mirror, source) = (fixture.create_mirror(|_| {}), Arc::new(MemorySource::default()));
+    fixture.synchronize(&mirror, false);
+    let commit_count = source.copy_commits(&fixture.governed, &realm);
+    mirror.set_remote_history(source);
+    mirror.write_batch(|batch| batch.extend_remote_prefix(&realm, commit_count, None));
+
+    let page = allow_remote_wait((), || {
+        mirror.read_entry_page(&realm, &WHOLE_LOG, |_| EntryAccess::WithBody)
+    });
+
+    assert_eq!(page.unwrap().entries, fixture.expected_entries);
+}
