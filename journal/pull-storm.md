@@ -7,7 +7,7 @@ bodies and receipts. Any extra copy fills the link. The relays are then late, so
 
 ## Reproducing it on one machine
 
-The collapse depends on the load of the station's link, not on the width. 42 organizations with a burst of 1,120 events/s and links of 70 Mbit/s have the same load, and fit 8 cores.
+The collapse depends on the load of the station's link, not on the width. 42 organizations with a burst of 1,120 events/s and links of 70 Mbit/s have the same load, and fit 8 cores (`experiments/scale/incident-narrow-links.toml`).
 `relay.max_bytes_per_second` was scaled with the link, and a temporary patch logged every pull, page and assignment. 150 organizations on three machines showed nothing: the tunnel between them saturated before any fault.
 
 ## Steps
@@ -21,8 +21,30 @@ Each row includes those above it. The machines differ in speed by up to 2.5 time
 | Followers keep the tree ready; probes wait for the head; a pull from a relay is not cancelled | 453 (the fastest machine) | 1.0 | 10 |
 | The page of a gap passes the queued runs; replaced first sessions change no relay | 432 (the fastest), 1,319 | 1.0, 0.8 | 5, 15 |
 | Small evidence requests pass them too | 754 (0.6 cores of steal time) | 1.2 | 8 |
+| The leader serves only its relays; a relay that is far behind declines | 471, 471, 573; every limit met | 0.9, 1.1, 1.1 | 10 |
 
 Changes within a row were not measured one by one, with one exception: the second row without the third level had 979, 942 and once 14,290 ms, a collapse. A station whose relays stay late now adds the level whatever its setting.
+
+## The full size
+
+One run without the last two rows, on 72 machines with 37 cores of steal time: delivery p99 950 ms, 2.8 s in the burst, catch-up 14.9 s, 679 MiB. **The limits are still missed.**
+
+- The new leader's machine had the busiest tunnel, and a Raft round there took 118 ms. Members that were served directly after a report could add as many bytes as the tree, so with three levels none are.
+- The slow receivers end the catch-up. In a copy with 14 organizations it took 8 and 12 s and was short of CPU time: beyond 65,536 events each follower pulls from its gateway, which is two thirds of all pages.
+  Copies would cost less CPU time, but twice the bytes on the link that Raft uses. That was not tried.
+
+## A cascade
+
+`workloads/cascade.toml` heals a partition as the leader dies. Its limits were set before its first run, and **its latency limits are missed**: the held-back events arrive at once, and other members are seconds late while the tree carries them.
+Its trace showed a relay that was 1,000 commits behind, a leader that served 9 MB of history in its first second, and evidence that counted as pushed although no session existed.
+With those three fixed, the delivery p99 was 2.7 to 4.8 s in five runs, against 6.7 and 3.2 s before, which is within the noise. The fetches of evidence fell only from about 41,000 to 36,000.
+The servers were short of CPU time in all of them. Restarting the 2 s wait for evidence with each applied commit, to avoid second copies, gave 8.4 s in one run and was not kept.
+
+## Outage, replay and evidence
+
+- With 9 organizations at 7,000 events/s on 6 cores, the outage took 17 s to catch up. Commits were as late as deliveries, so that time is the commit of what clients held back, not the pulls.
+- A replay spends 18 µs of CPU time per event with IFMA and 22 without, so four vCPUs cannot reach 250,000 events/s even with no serial stage. That stage takes 5 µs and is idle a quarter of the time.
+- `bench evidence --servers 75` takes 5.1 to 5.4 s, against 4.5 to 5.2 s before this entry and other changes of the same day. Page faults and the page cache are over a third of its CPU time.
 
 ## Wrong guesses
 
