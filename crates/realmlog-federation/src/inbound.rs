@@ -270,7 +270,8 @@ impl Context {
     fn handle_request(self: &Arc<Self>, session: &Session, request: Request, responder: Responder) {
         let (context, caller) = (self.clone(), session.peer().organization);
         let byte_count = match &request {
-            Request::MirroredHeads if !self.admit_listing(caller) => {
+            // A restored station would sign again the positions that only a sibling holds.
+            Request::MirroredHeads if !self.has_sibling_heads() || !self.admit_listing(caller) => {
                 return responder.respond(&encode(&Response::Unavailable));
             }
             Request::History(page) => {

@@ -104,6 +104,22 @@ impl Context {
         }
     }
 
+    /// Returns whether the mirror has every commit that this node knows a sibling to have.
+    pub fn has_sibling_heads(&self) -> bool {
+        let (heads, siblings) = (&self.initial_heads, self.list_sibling_links());
+        let has_sibling_claim =
+            |realm: &RealmId| siblings.iter().any(|sibling| self.has_unmet_claim(realm, *sibling));
+        // The end of a session drops its claims until the next listing.
+        let lacks_initial_head = |(realm, listed): (&RealmId, &Vec<(Link, u64)>)| {
+            let next_number = self.get_next_number(realm);
+            listed.iter().any(|(source, number)| is_sibling(*source) && *number >= next_number)
+        };
+        !(siblings.iter().any(|sibling| self.is_listing_awaited(*sibling))
+            || self.catch_up.list_lagging_realms().iter().any(has_sibling_claim)
+            || (heads.get_uptime() < MAX_REALM_LIST_DELAY
+                && heads.numbers.lock().iter().any(lacks_initial_head)))
+    }
+
     fn check_initial_head(&self, realm: &RealmId) -> Result<(), Rejection> {
         if self
             .ledgers

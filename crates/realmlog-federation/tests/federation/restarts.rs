@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use realmlog_federation::RealmCondition;
-use realmlog_federation::wire::{AnnouncedHead, HeadsKind, Message, STREAM_CHANNEL};
+use realmlog_federation::wire::{
+    AnnouncedHead, HeadsKind, Message, Request, Response, STREAM_CHANNEL,
+};
 use realmlog_protocol::{RealmId, encode};
 use realmlog_transport::Link;
 
@@ -81,6 +83,32 @@ async fn a_sibling_that_cannot_serve_an_unknown_realm_does_not_block_its_station
     consortium.block_links(0, &[]);
 
     consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn a_gateway_reports_no_heads_to_a_station_while_a_sibling_has_later_commits() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let number = consortium.get_gateway(1).get_head_number(&realm).unwrap() + 1;
+    let head = AnnouncedHead { realm: realm.id, number, state_digest: None, event_count: 0 };
+    let message = Message::Heads { kind: HeadsKind::Changed, heads: vec![head] };
+    let follower = &consortium.organizations[1].nodes[1].transport;
+    let announce_head = || {
+        let session = follower.get_session(Link::Sibling(0));
+        session.is_some_and(|session| session.send(STREAM_CHANNEL, &encode(&message)).is_ok())
+            && consortium.get_gateway(1).federation.list_lagging_realms().contains(&realm.id)
+    };
+    wait_until("the gateway lags behind its sibling", announce_head).await;
+
+    let response = consortium.send_request(0, 1, &Request::MirroredHeads).await;
+
+    assert_eq!(response, Response::Unavailable);
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1]).await;
+    wait_until_readable(consortium.get_gateway(1), None).await;
+    let response = consortium.send_request(0, 1, &Request::MirroredHeads).await;
+    assert_eq!(response, Response::MirroredHeads(vec![(realm.id, number)]));
 }
 
 #[tokio::test]
