@@ -108,7 +108,11 @@ pub(super) async fn redeem_invitation(
     let secrets = node.config.identity().load_secrets()?;
     let address = NodeAddress { index: node_index, peer_address, client_url };
     check_address(&node, &address)?;
-    if request.replaced_index.is_none() {
+    // A replacement needs no majority, unless this node's directory still lists a removed node.
+    let status = node.station.get_consensus().get_status();
+    if request.replaced_index.is_none()
+        || !(status.members.is_empty() || status.has_member(node_index))
+    {
         let result = node.station.get_consensus().add_node(node_index).await;
         result.map_err(|error| {
             reject!(StationUnavailable, "cannot add node {node_index}: {error}")
