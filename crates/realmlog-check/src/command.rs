@@ -30,12 +30,14 @@ pub struct RunArguments {
 }
 
 impl RunArguments {
-    async fn record_history(&self, size: RunSize) -> Result<Vec<Record>> {
+    /// Returns the history, and the directory of the nodes' files.
+    async fn record_history(&self, size: RunSize) -> Result<(Vec<Record>, PathBuf)> {
         let Self { load, schedule, output_directory } = self;
         output_directory.as_deref().map(create_empty_directory).transpose()?;
         let federation = start_local_federation(load.seed, size, output_directory.clone()).await?;
         let settings = StorageSettings::from_seed(load.seed);
-        record_history(&federation, &settings, size, load, Some(schedule)).await
+        let records = record_history(&federation, &settings, size, load, Some(schedule)).await?;
+        Ok((records, federation.directory().to_owned()))
     }
 }
 
@@ -104,13 +106,13 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
     let (records, output_directory) = match command {
         Command::Faults(run) => {
             run.schedule.refuse_simulated_kinds()?;
-            (run.record_history(RunSize::REAL_PROCESSES).await?, run.output_directory)
+            (run.record_history(RunSize::REAL_PROCESSES).await?.0, run.output_directory)
         }
         Command::Simulate { run, size } => {
             ensure!(realmlog_simulator::is_active(), "no simulation is active");
             let size = size.choose_run_size(run.load.seed);
-            let records = run.record_history(size).await?;
-            simulation = Some(SimulationSummary::collect(size, &records)?);
+            let (records, directory) = run.record_history(size).await?;
+            simulation = Some(SimulationSummary::collect(size, &records, &directory)?);
             (records, run.output_directory)
         }
         Command::Clients { hosts, load, output_directory } => {

@@ -1,6 +1,7 @@
 //! What a simulated run adds to the fault check: its size, its network and its trace hash.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -27,9 +28,11 @@ pub struct SimulationSummary {
 }
 
 impl SimulationSummary {
-    pub fn collect(size: RunSize, records: &[Record]) -> Result<Self> {
+    /// `directory` holds the nodes' files. Its name varies, and appears in error messages.
+    pub fn collect(size: RunSize, records: &[Record], directory: &Path) -> Result<Self> {
         let (trace, mut hasher) = (realmlog_simulator::get_trace(), DefaultHasher::new());
-        (trace.hash, serde_json::to_vec(records)?).hash(&mut hasher);
+        let history = serde_json::to_string(records)?.replace(&*directory.to_string_lossy(), "");
+        (trace.hash, history).hash(&mut hasher);
         Ok(Self {
             trace_hash: format!("{:016x}", hasher.finish()),
             simulated_seconds: trace.simulated_time.as_millis() as f64 / 1e3,
