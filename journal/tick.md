@@ -58,8 +58,57 @@ made more work:
 On the same machines, `747dab0` reached 3,833 deliveries per CPU-second and the tick 4,539 and 4,070, against a target of 12,000. [performance.md](../docs/performance.md) has the runs.
 The gain is smaller than with 20 organizations, because fewer events share a socket write.
 
-## What remains
+## Where the time goes at the full size
 
-The profile is flat. The kernel takes 33% of server CPU. By stage, which overlaps with that: followers about 35%, Raft rounds 20%, sockets and TLS 17%, evidence 11%,
-signatures 5%. With 299 peers and a 30 ms interval, a typical socket write still carries about one event, so the tick saves wake-ups but few writes: 66,000 became 48,000 per
-second in `sparse.toml`, while station cycles fell from 5,400 to 2,150. Fewer writes need relays for small realms, or fewer copies per organization.
+An instrumented build logged each leader's barrier, Raft round and tick every second, beside each machine's CPU use, in an 80 s run with the burst and no crash.
+
+| | Median leader | Leaders on the busiest machines | Those in the burst |
+|---|---|---|---|
+| Read barrier, ms | 5.0 | 10 to 15 | 100 to 390 |
+| Raft round, ms | 7.1 | 12 to 20 | 75 to 200 |
+| Of which fsync, ms | 0.9 | 1.2 to 2.1 | 1.2 to 2.1 |
+
+The guess was a saturated leader thread. It was not: all leaders of one machine slowed together, with half its cores idle and its network tunnel at 0.7 of a core.
+Sibling traffic is 70% of all bytes, and copies are about nine tenths hashes, signatures and random bodies, so compression was not tried.
+Even the median station had 3.5% of its commits above 150 ms: a twentieth of the organizations are 80 ms away, and that path needs about 133 ms before any queueing.
+
+## Second round of changes
+
+Two builds ran **at the same time** on one machine, each with 12 organizations and 2 ms between siblings. Two copies of one build then agree within 0.1%, where consecutive runs differed by 40%.
+
+| Change | Deliveries per CPU-second | Other effect | Kept |
+|---|---|---|---|
+| Propose peers' entries during the barrier; own entries join the next round | −1.5%, −3.3% | Median commit 30 ms lower on an overloaded machine, 2.6 ms on a quiet one | With the next |
+| That proposal is the barrier | Not measured alone | At the full size, read rounds fell from 11,500 to 4,400 per second | Yes |
+| Followers store copied bundles without checking them | About +1% (from profiles) | | Yes |
+| Cursors and comparisons wait for another frame; notices share a timer | Not measured alone | With the barrier, socket writes fell from 422,000 to 385,000 per second | Yes |
+| Prefetch the stream dictionary's slots | About +0.4% (from profiles) | | Yes |
+| A follower's copies bypass the page cache ([patch](experiments/follower-direct-writes.patch)) | About +1%: the writes saved 2.2%, and redactions then read the disk for 1% | Blocks on the device | No |
+| jemalloc without decay, one arena and a larger thread cache | +1.0% | Keeps memory | No |
+| Transparent huge pages; thin link-time optimization | −0.3%; +0.8% | | No; already on |
+| **Profile-guided optimization** (`scripts/build-optimized`) | **+16%** | A second build and a training run | Yes |
+
+Together, without the last row, they gained nothing at the full size: 4,468 before and 4,477 after, because work that landed meanwhile cost as much, such as the log's position marker at 1.5%.
+Delivery p99 went from 246 to 236 ms, and commit p99 from 187 to 183 ms, in one run each on different machines. That a compiler's code layout gains more than all the rest fits the flat profile: each tick runs about 2 ms of cold code.
+The profile is not committed, because it is tied to one compiler version and goes stale silently.
+
+On `hub.toml`, the tick failed at 90,000 events/s where `747dab0` passed, with a commit p99 of 152 ms and no thread above 0.4 of a core. A distant organization divided its budget by three, although the station takes a full interval.
+It now takes half of what that leaves. The budget uses the shortest round trip, so that congestion cannot shorten the interval as the rejected rule did. Copies also have a lower priority than Raft entries now; that was not measured alone.
+
+## The roofline and what remains
+
+A delivery costs about 220 µs at the full size. Its signatures take 14 µs there, and the whole check 13 µs on a warm core, so the hardware would allow several times the target of 83 µs. The skeleton of one loop needed 94 µs without HTTP, churn, relays or checkpoints.
+
+| Stage | Share of server CPU |
+|---|---|
+| Raft rounds and the station's apply, on three nodes | 21% |
+| A gateway's sockets, TLS and wake-ups | 17% |
+| A gateway's check and apply | 15% |
+| Copies on two followers | 13% |
+| Admission, receipts and HTTP | 10% |
+| Evidence and notices | 9% |
+| Checkpoints | 4% |
+| Publishing | 3% |
+
+The kernel's third is spread over these, and 6% is the first touch of pages in a new virtual machine. No user function exceeds 5%. Reaching the target needs every row cut by more than half:
+followers that receive files instead of applying copies, a Raft loop of the project's own, and fewer than one socket write per two deliveries.

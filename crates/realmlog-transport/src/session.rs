@@ -28,6 +28,9 @@ pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 
 /// More queued bytes than this gain little from sharing a socket write.
 const MAX_LAZY_BYTES: usize = 128 << 10;
+/// What the kernel queues for a sibling. The rest waits here, where Raft's frames can pass it.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SIBLING_BYTES: u32 = 128 << 10;
 
 /// Identifies a session within this process.
 pub type SessionId = u64;
@@ -289,6 +292,11 @@ impl Session {
     }
 
     pub(crate) fn wrap_socket(&self, stream: TcpStream) -> TickSocket {
+        #[cfg(target_os = "linux")]
+        if self.is_own_organization() {
+            // A failure only weakens the priorities.
+            let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_SIBLING_BYTES);
+        }
         TickSocket::new(stream, self.0.ticker.clone(), self.0.is_deferrable.clone())
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{OrganizationId, RealmId, encode};
-use realmlog_transport::{Link, Session};
+use realmlog_transport::{Channel, Link, Priority, Session};
 
 use crate::context::Context;
 use crate::wire::{
@@ -43,6 +43,14 @@ pub(super) struct OutboundStream {
 }
 
 impl OutboundStream {
+    /// Copies for a sibling must not delay the Raft entries on the same connection.
+    fn get_channel(&self) -> Channel {
+        match self.session.is_own_organization() {
+            true => STREAM_CHANNEL.with_priority(Priority::Low),
+            false => STREAM_CHANNEL,
+        }
+    }
+
     /// Closes the session on failure: the dictionary or the cursor would be wrong after a loss.
     pub fn send_payload(&mut self, payload: &[u8]) {
         self.send_payload_lazily(payload, Duration::ZERO);
@@ -52,7 +60,7 @@ impl OutboundStream {
     pub fn send_payload_lazily(&mut self, payload: &[u8], min_delay: Duration) {
         self.has_sent_since_cursor = true;
         if !self.is_overflowed
-            && self.session.send_lazily(STREAM_CHANNEL, payload, min_delay).is_err()
+            && self.session.send_lazily(self.get_channel(), payload, min_delay).is_err()
         {
             self.session.close();
         }
@@ -68,7 +76,7 @@ impl OutboundStream {
         self.has_sent_since_cursor = true;
         if self
             .session
-            .send(STREAM_CHANNEL, self.buffer.finish_payload(ByteMessage::CompactRuns))
+            .send(self.get_channel(), self.buffer.finish_payload(ByteMessage::CompactRuns))
             .is_err()
         {
             self.session.close();

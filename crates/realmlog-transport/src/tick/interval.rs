@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::DEFAULT_MAX_TICK_INTERVAL;
+
 /// What a socket read or write counts for beside its bytes.
 pub(super) const BYTES_PER_SOCKET_CALL: usize = 512;
 /// A node that is not paced reviews its load after this much traffic.
@@ -57,7 +59,9 @@ impl IntervalPolicy {
             + traffic_bytes as f64 / LOAD_WINDOW.as_secs_f64();
         self.is_loaded = self.load >= MIN_PACED_LOAD / if self.is_loaded { 2.0 } else { 1.0 };
         let by_load = Duration::from_secs_f64(self.load / LOAD_PER_INTERVAL_SECOND);
-        self.interval = compute_interval(self.median_round_trip, by_load).min(self.max_interval);
+        let shortest = self.round_trips.iter().copied().min().unwrap_or_default();
+        self.interval =
+            compute_interval(shortest, self.median_round_trip, by_load).min(self.max_interval);
         (self.is_loaded && self.interval >= MIN_INTERVAL).then_some(self.interval)
     }
 
@@ -84,11 +88,13 @@ impl IntervalPolicy {
     }
 }
 
-/// A client pays `round_trip` anyway, so waiting for a part of it costs little, as far as the latency
-/// budget allows. Below a sixth of `round_trip`, more ticks would save a client almost nothing.
-fn compute_interval(round_trip: Duration, by_load: Duration) -> Duration {
-    let budgeted = LATENCY_BUDGET.saturating_sub(round_trip) / 3;
-    budgeted.min((round_trip * 3 / 4).max(by_load)).max(round_trip / 6)
+/// A client pays the `median` round trip anyway, so waiting for a part of it costs little, as far as
+/// the latency budget allows. The station may take a whole default interval of that. The budget counts
+/// the `shortest` round trip: congestion lengthens the others, and more ticks would add to it.
+/// Below an eighth of the round trip, more ticks would save a client almost nothing.
+fn compute_interval(shortest: Duration, median: Duration, by_load: Duration) -> Duration {
+    let budgeted = LATENCY_BUDGET.saturating_sub(shortest + DEFAULT_MAX_TICK_INTERVAL) / 2;
+    budgeted.min((median * 3 / 4).max(by_load)).max(median / 8)
 }
 
 #[cfg(test)]
@@ -124,9 +130,17 @@ mod tests {
     }
 
     #[test]
+    fn congestion_does_not_shorten_the_interval() {
+        let mut policy = IntervalPolicy::new(30 * MILLISECOND, Instant::now());
+        [40, 90, 75, 120].into_iter().for_each(|ms| policy.record_round_trip(ms * MILLISECOND));
+        assert_eq!(apply_load(&mut policy, 1_000_000), Some(30 * MILLISECOND));
+    }
+
+    #[test]
     fn interval_follows_the_round_trip_within_the_latency_budget() {
-        for (round_trip_ms, expected_ms) in [(8, 6), (40, 30), (70, 20), (120, 20)] {
-            let interval = compute_interval(round_trip_ms * MILLISECOND, Duration::ZERO);
+        for (round_trip_ms, expected_ms) in [(8, 6), (40, 30), (70, 15), (160, 20)] {
+            let round_trip = round_trip_ms * MILLISECOND;
+            let interval = compute_interval(round_trip, round_trip, Duration::ZERO);
             assert_eq!(interval, expected_ms * MILLISECOND);
         }
     }
