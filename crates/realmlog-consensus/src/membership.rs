@@ -169,12 +169,18 @@ pub(crate) async fn remove_node(
     .await
 }
 
-/// Hands leadership to the most current other voter, and waits until that voter leads.
+/// Calls [`hand_over_term`] if this replica leads a quorum.
 pub(crate) async fn transfer_leadership(running: &RunningReplica) -> Result<(), ConsensusError> {
-    let (replica, node) = (&running.replica, &running.replica.node);
-    if !node.get_health().is_leader() {
-        return Ok(());
+    match running.replica.node.get_health().is_leader() {
+        true => hand_over_term(running).await,
+        false => Ok(()),
     }
+}
+
+/// Hands leadership to the most current other voter, and waits until that voter leads. It also
+/// works for an elected replica that cannot commit its first entry.
+pub(crate) async fn hand_over_term(running: &RunningReplica) -> Result<(), ConsensusError> {
+    let (replica, node) = (&running.replica, &running.replica.node);
     let membership = replica.get_membership();
     let candidates = membership.voter_sets.last().into_iter().flatten().copied();
     let successor = candidates

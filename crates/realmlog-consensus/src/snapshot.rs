@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::machine_host::{AppliedState, MachineHost};
-use crate::membership::transfer_leadership;
+use crate::membership::hand_over_term;
 use crate::message::{Body, Response, SnapshotStep};
 use crate::node::run_blocking;
 use crate::raft::{self, Raft};
@@ -90,7 +90,7 @@ impl Sender<'_> {
         }
         if let Some(running) = self.replica.node.get_running() {
             tokio::spawn(async move {
-                if transfer_leadership(&running).await.is_ok() {
+                if hand_over_term(&running).await.is_ok() {
                     *running.replica.handover_counts.lock().entry(target).or_default() += 1;
                 }
             });
