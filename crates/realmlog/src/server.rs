@@ -62,7 +62,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
     let runtime = build_runtime(&config)?;
     let exit = runtime.block_on(run_until_terminated(config, options));
-    runtime.shutdown_background();
+    // The process ends or is replaced now. A shutdown would make other threads panic in its timers.
+    std::mem::forget(runtime);
     match exit? {
         Exit::Stopped => Ok(()),
         Exit::Restart(options) => replace_process(&arguments.config.config, &options),
