@@ -249,7 +249,11 @@ impl Content {
                     }
                 }
                 EntryKind::Post { .. } if let Some(early) = realm.early_redactions => {
-                    self.apply_early_redactions(realm, &entry.event_id, early.min_location)?;
+                    let key = self.hash_key(Key::EarlyRedaction(&entry.event_id));
+                    if self.store.find_by_key(key, early.min_location, |_| Ok(Some(())))?.is_some()
+                    {
+                        self.apply_early_redactions(realm, &entry.event_id, early.min_location)?;
+                    }
                 }
                 _ => {}
             }
@@ -346,6 +350,14 @@ impl Content {
             if let Action::MessageRedact(message) = &stored.entry.event.action {
                 self.redact_post(realm, stored.entry.event.circle, message, chunk_location)?;
             }
+        }
+        // A redaction may have been released, which leaves only its stub.
+        let mut reader = RealmReader::new(self, &realm.summary.view);
+        if realm.summary.view.remote_commit_count > 0
+            && let Some(entry) = reader.find_event(post, min_location)?
+            && reader.is_redacted(&entry.stored.entry.event)?
+        {
+            self.erase_body(realm, &entry)?;
         }
         Ok(())
     }

@@ -196,10 +196,9 @@ impl SpanPlan<'_> {
         for record in records {
             peeked.extend(self.peek_entries(head.realm, record)?);
         }
-        // The head's certificate proves the state, and a post can follow its redaction.
+        // The head's certificate proves the state.
         let mut is_kept = number == head.number
             || peeked.iter().any(|entry| match entry.event.action {
-                Action::MessageRedact(_) => !is_before_basis_window(&head, &summary),
                 Action::RealmTransfer(_) => true,
                 ref action => is_circle_creation(action),
             });

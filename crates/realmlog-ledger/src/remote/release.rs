@@ -233,10 +233,7 @@ impl SpanPlan<'_> {
             let entries = self.peek_entries(id, record)?;
             let has_redaction =
                 entries.iter().any(|entry| matches!(entry.event.action, Action::MessageRedact(_)));
-            // A post can follow its redaction.
-            if (has_redaction && is_in_window)
-                || entries.iter().any(|entry| is_circle_creation(&entry.event.action))
-            {
+            if entries.iter().any(|entry| is_circle_creation(&entry.event.action)) {
                 return self.keep_commit(id, records);
             }
             if has_redaction || is_in_window {
@@ -333,9 +330,14 @@ impl SpanPlan<'_> {
             ) => false,
             Some(SideRecord::CommitHashes { realm, .. }) => find_realm(&realm).is_some(),
             Some(SideRecord::Stub(stub)) => match self.realms.get(&stub.realm_start) {
-                // A stub with a commit lists no redaction.
                 Some(realm) if self.content.kind == LedgerKind::Governed => {
-                    stub.commit.is_none_or(|(number, _)| number >= realm.saved_first_ids)
+                    let is_outdated =
+                        stub.commit.is_some_and(|(number, _)| number < realm.saved_first_ids);
+                    let rest = ChunkStub { commit: None, event_ids: Vec::new(), ..stub };
+                    if is_outdated && let Some(payload) = rest.encode_unless_empty() {
+                        self.kept.substitute_record(record, &payload);
+                    }
+                    !is_outdated
                 }
                 Some(realm) if realm.policy != ReleasePolicy::Keep => {
                     self.plan_dropped_stub(record, stub);

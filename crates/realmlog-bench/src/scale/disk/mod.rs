@@ -150,7 +150,7 @@ fn create_workload(rate: f64, seconds: f64) -> Result<Workload> {
     common.traffic.organization_zipf_exponent = 0.0;
     common.network.remote_organization_fraction = 0.0;
     // A state is not history: it must fit the budget, so it shrinks with it.
-    common.traffic.state_key_count = 50;
+    common.traffic.state_key_count = 10;
     for age in common.basis.person_age_ms.iter_mut().chain(&mut common.basis.agent_age_ms) {
         *age = age.min(MAX_BASIS_AGE_MS);
     }
