@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use realmlog_testkit::{FederationOptions, ListenAddresses, LocalFederation, OrganizationSpec};
 
+use crate::archives::{create_archive, format_archive_table};
 use crate::history::{SECOND, Time};
 use crate::simulation::configure_network;
 
@@ -48,14 +49,20 @@ pub struct StorageSettings {
     pub has_frequent_checkpoints: bool,
     /// Per core organization, its `message_retention`.
     pub retentions: [Option<Time>; CORE_ORGANIZATION_COUNT],
+    /// The organizations with a lower index have an archive.
+    pub archive_count: usize,
 }
 
 impl StorageSettings {
-    pub const SEPARATE_HOSTS: Self =
-        Self { has_frequent_checkpoints: true, retentions: [None; CORE_ORGANIZATION_COUNT] };
+    pub const SEPARATE_HOSTS: Self = Self {
+        has_frequent_checkpoints: true,
+        retentions: [None; CORE_ORGANIZATION_COUNT],
+        archive_count: 0,
+    };
 
     /// One pair of seeds in four keeps the default checkpoint settings. Of the others, each
-    /// multiple of 5 sets a retention at one organization or at all.
+    /// multiple of 5 sets a retention at one organization or at all. Of each seven seeds, two have
+    /// no archive, and the others have one at the first two or four organizations.
     pub fn from_seed(seed: u64) -> Self {
         let has_frequent_checkpoints = seed / 2 % 4 != 3;
         let selection = (seed / 5 % 7) as usize;
@@ -63,7 +70,8 @@ impl StorageSettings {
             let is_selected = selection == index || selection >= CORE_ORGANIZATION_COUNT;
             (has_frequent_checkpoints && seed.is_multiple_of(5) && is_selected).then_some(RETENTION)
         });
-        Self { has_frequent_checkpoints, retentions }
+        let archive_count = [2, 4, 2, 0, 4, 2, 0][(seed % 7) as usize];
+        Self { has_frequent_checkpoints, retentions, archive_count }
     }
 
     pub fn get_retention(&self, organization: usize) -> Option<Time> {
@@ -107,9 +115,11 @@ fn list_specs(
         specs[index].nodes.resize(5, Default::default());
     }
     for (index, spec) in specs.iter_mut().enumerate() {
-        spec.nodes
-            .iter_mut()
-            .for_each(|node| node.extra_config = settings.format_table(index) + EARLY_RELAYS);
+        let mut config = settings.format_table(index) + EARLY_RELAYS;
+        if index < settings.archive_count {
+            config += &format_archive_table(&spec.name);
+        }
+        spec.nodes.iter_mut().for_each(|node| node.extra_config.clone_from(&config));
     }
     specs
 }
@@ -127,12 +137,12 @@ pub async fn start_local_federation(
 ) -> Result<LocalFederation> {
     let five_node_organization =
         (seed % 2 == 1).then_some((seed % CORE_ORGANIZATION_COUNT as u64) as usize);
-    let specs = list_specs(
-        size.organization_count,
-        five_node_organization,
-        &StorageSettings::from_seed(seed),
-    );
+    let settings = StorageSettings::from_seed(seed);
+    let specs = list_specs(size.organization_count, five_node_organization, &settings);
     let federation = LocalFederation::provision(create_options(directory, None)?, specs)?;
+    for organization in federation.list_organizations().iter().take(settings.archive_count) {
+        create_archive(organization)?;
+    }
     if realmlog_simulator::is_active() {
         configure_network(&federation);
     }

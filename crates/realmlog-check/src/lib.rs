@@ -3,6 +3,7 @@
 //! `clients` and `faults` drive real or simulated node processes and write a [`history`]. [`checker`] judges
 //! that history alone, by the rules in `docs/guarantees.md`.
 
+mod archives;
 pub mod checker;
 mod clients;
 mod command;

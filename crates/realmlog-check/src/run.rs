@@ -8,6 +8,7 @@ use clap::Args;
 use futures::future::join_all;
 use realmlog_testkit::LocalFederation;
 
+use crate::archives::verify_archive;
 use crate::clients::{RecordedApi, Workload};
 use crate::deployment::{RunSize, StorageSettings};
 use crate::faults::{Schedule, ScheduleArguments};
@@ -86,6 +87,11 @@ async fn run_under_load(
     result?;
     let record_nodes = async {
         workload.record_node_states().await?;
+        for organization in workload.api.organizations.iter().take(settings.archive_count) {
+            let (event_count, name) = (verify_archive(organization).await?, organization.name());
+            let message = format!("the archive of {name} holds {event_count} events");
+            workload.api.recorder.print_progress(&message);
+        }
         workload.record_stored_bodies(settings).await
     };
     let result = tokio::select! {

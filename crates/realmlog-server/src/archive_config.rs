@@ -1,7 +1,7 @@
 //! The `[archive]` table of a node's configuration.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,13 +75,13 @@ impl ArchiveConfig {
                         && !self.use_platform_credentials,
                     "directory takes none of the settings for S3"
                 );
+                let directory = resolve_parent_components(directory)?;
                 ensure!(
-                    !std::path::absolute(directory)?
-                        .starts_with(std::path::absolute(data_directory)?),
+                    !directory.starts_with(resolve_parent_components(data_directory)?),
                     "directory {} is inside data_directory",
                     directory.display()
                 );
-                return Ok(ArchiveLocation::Directory(directory.clone()));
+                return Ok(ArchiveLocation::Directory(directory));
             }
             _ => bail!("it needs either directory or url"),
         };
@@ -133,6 +133,21 @@ impl ArchiveConfig {
     }
 }
 
+/// Returns `path` as an absolute path without `..`, which an object's name cannot contain. The rest
+/// of `path` need not exist.
+fn resolve_parent_components(path: &Path) -> Result<PathBuf> {
+    let mut resolved = PathBuf::new();
+    for component in std::path::absolute(path)?.components() {
+        if component == Component::ParentDir {
+            resolved = resolved.canonicalize().unwrap_or(resolved);
+            resolved.pop();
+        } else {
+            resolved.push(component);
+        }
+    }
+    Ok(resolved)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -147,6 +162,7 @@ mod tests {
             ("url = \"s3://bucket\"\nendpoint = \"minio:9000\"", "expected a URL"),
             ("directory = \"/archive\"\nregion = \"eu\"", "none of the settings"),
             ("directory = \"/data/archive\"", "inside data_directory"),
+            ("directory = \"/absent/../data/archive\"", "inside data_directory"),
         ] {
             let config: ArchiveConfig = toml::from_str(text).unwrap();
             let message = config.load_location(Path::new("/data")).unwrap_err().to_string();

@@ -1,4 +1,4 @@
-//! Finds message bodies in the nodes' files, once redacted and expired ones have had time to go.
+//! Finds message bodies in the nodes' files and archives, once redacted and expired ones have had time to go.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::Workload;
 use super::messages::{CONTENT_MARKER, parse_serial_number};
+use crate::archives::get_archive_directory;
 use crate::deployment::{StorageSettings, list_files};
 use crate::history::{NodeIndex, Record, SECOND, Time};
 
@@ -33,7 +34,7 @@ impl Workload {
             let deadline = started_at + retention.unwrap_or_default() + MAX_ERASURE_TIME;
             while self.api.nodes[node].spec().is_local {
                 let time = self.api.recorder.get_time();
-                let scans = self.scan_files(node, settings)?;
+                let scans = self.scan_files(organization, node, settings)?;
                 let mut awaited_numbers =
                     scans.iter().filter(|scan| scan.0 == MAX_ERASURE_TIME).flat_map(|scan| &scan.1);
                 let is_due = |number: &u64| {
@@ -75,6 +76,7 @@ impl Workload {
     /// Returns the erasure bound and the serial numbers of the Raft log, and of all other files.
     fn scan_files(
         &self,
+        organization: usize,
         node: NodeIndex,
         settings: &StorageSettings,
     ) -> Result<[(Time, BTreeSet<u64>); 2]> {
@@ -84,7 +86,9 @@ impl Workload {
         };
         let mut scans = [log_erasure_time, MAX_ERASURE_TIME].map(|time| (time, BTreeSet::new()));
         let node = &self.api.nodes[node];
-        for path in list_files(&node.data_directory()) {
+        let directories =
+            [node.data_directory(), get_archive_directory(&self.api.organizations[organization])];
+        for path in directories.iter().flat_map(|directory| list_files(directory)) {
             let is_ledger = !path.starts_with(node.data_directory().join("raft"));
             // The node may delete a file at any time.
             let content = fs::read(path).unwrap_or_default();

@@ -21,6 +21,7 @@ pub enum FaultKind {
     FullDisk,
     ShortDisk,
     FailedSync,
+    ArchiveOutage,
     WipedDisk,
     StaleDisk,
     TruncatedDisk,

@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 use self::disks::Damage;
 use self::kinds::FaultKind;
 pub use self::schedule::{Schedule, ScheduleArguments};
+use crate::archives::set_archive_available;
 use crate::clients::{RecordedApi, Workload};
 use crate::deployment::CORE_ORGANIZATION_COUNT;
 
@@ -111,6 +112,10 @@ impl<'a> FaultInjector<'a> {
                 return self.damage_disk(kind, target, rng);
             }
             ShortDisk => return self.shorten_disks(target, rng).await,
+            ArchiveOutage => {
+                let has_archive = set_archive_available(&target.organization, false)?;
+                return Ok(has_archive.then(|| target.organization.name().to_owned()));
+            }
             NodePartition
             | OneWayNodePartition
             | PartialPartition
@@ -161,6 +166,9 @@ impl<'a> FaultInjector<'a> {
     /// Clears every injected fault, and resumes or starts every node.
     async fn remove_faults(&mut self) -> Result<()> {
         self.remove_simulated_faults().await;
+        for organization in &self.api.organizations {
+            set_archive_available(organization, true)?;
+        }
         let clear_faults = async |node: &Arc<Node>| {
             node.update_faults(|faults| *faults = Faults::default()).await?;
             if node.is_running() && node.is_paused() { node.resume().await } else { Ok(()) }

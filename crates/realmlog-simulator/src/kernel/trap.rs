@@ -24,7 +24,7 @@ const REAL_CALLS: &[i64] = &[
     SYS_copy_file_range, SYS_sendfile, SYS_flock, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link,
     SYS_linkat, SYS_unlink, SYS_unlinkat, SYS_rmdir, SYS_chmod, SYS_fchmod, SYS_fchmodat,
     SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_getcwd, SYS_getuid,
-    SYS_geteuid, SYS_getgid, SYS_getegid, SYS_uname,
+    SYS_geteuid, SYS_getgid, SYS_getegid, SYS_uname, SYS_symlink, SYS_symlinkat,
 ];
 
 /// Must be called while the process has one thread, after the kernel exists.

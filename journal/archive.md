@@ -1,0 +1,44 @@
+# The archive and the release of local history
+
+## Problem
+
+A station's nodes must stay within a disk budget while its realms grow without end. The three replicas' segment files differ, since each node
+checkpoints and compacts by itself. A commit must never wait for a store that is slow or absent, and erasure must reach every copy.
+
+## Volumes of commits, not copies of segments
+
+Uploading sealed segment files was the first plan. It gives three copies, or one copy that only its writer's index can address, and a snapshot would have to
+translate locations. So the leader writes commits, realm by realm, in a format of their own, and the catalog of volumes goes through Raft. That costs a second
+encoder and one more read of the ledger. In return one copy serves all replicas, a join reads one realm's blocks in order, and a backup of any age has a
+catalog that is still true.
+
+A catalog entry proves only that the leader saw the objects. A node with a wrong path in `node.toml` would release history that it can never read, so each node
+finds the objects itself before it releases anything.
+
+## The index is in the archive too
+
+A local index of released events costs up to 28 bytes per event, which outgrows any budget in the end. Releasing a span therefore removes its index entries, and volumes carry hashed indexes.
+Merging those as the local store does would delete objects that an older backup's catalog names. Instead every 16th volume's index also covers the last 16, and so on for four levels.
+Nothing is deleted, a lookup reads about 30 pages in parallel, and each key is stored up to five times.
+
+## What stays local
+
+The state machine reads nothing that can be released. It needs realm states, evidence, the control realm, and the ids in the basis window. Releasing a span copies such
+records to a pack, at unchanged locations, so no index entry or state is rewritten.
+
+| Wrong guess | What happened | Change |
+|---|---|---|
+| A short `min_local_history` may simply refuse older bases | SDKs use bases of up to a minute, and their retries ended as `unknown` | Packs keep a stub per event of the basis window, and shed them beyond an eighth of the budget |
+| What stays is about 1% of what is written | The first `bench disk` filled 96 MiB in 187 s. Mirror packs kept 14%: current record values, and whole chunks for the sake of a redaction | Packs are swept again, and a redaction leaves a stub. The benchmark scales the number of record keys with the budget |
+
+Evidence and control records are still never released. They bound how long a budget lasts: see the sizing guide in `docs/archive.md`.
+
+## Erasure in place
+
+Bodies are in objects of their own, and an erased one is overwritten with zeros under a conditional write. Lengths and offsets stay, so catalogs and indexes of every age remain valid,
+which a rewritten, smaller volume would break. Only retention deletes an object. MinIO keeps a replaced object in its trash for some minutes, which the first erasure test found.
+
+## No metadata address by default
+
+Without a key, `object_store` asks the instance metadata service for one. A node should contact no address that its operator has not named, so a table without a key is an error,
+unless it has `use_platform_credentials = true`. No test enables that setting, so it is untested beyond parsing.
