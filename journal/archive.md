@@ -36,7 +36,8 @@ Evidence and control records are still never released. They bound how long a bud
 ## Erasure in place
 
 Bodies are in objects of their own, and an erased one is overwritten with zeros under a conditional write. Lengths and offsets stay, so catalogs and indexes of every age remain valid,
-which a rewritten, smaller volume would break. Only retention deletes an object. MinIO keeps a replaced object in its trash for some minutes, which the first erasure test found.
+which a rewritten, smaller volume would break. Retention first deleted the object of message bodies. The fault check (simulated seed 35) then restored a backup whose
+catalog still listed it, and found the archive damaged. An authenticated tombstone now takes the object's place. MinIO keeps a replaced object in its trash for some minutes, which the first erasure test found.
 
 ## No metadata address by default
 

@@ -147,27 +147,27 @@ impl Session {
         let volume = self.read_volume(number)?;
         let check_length = async |part: Part| {
             let (name, expected) = (volume.get_name(part), volume.lengths[part as usize]);
-            match self.archive.objects.read_length(&name).await? {
+            let result = match self.archive.objects.read_length(&name).await? {
                 length if length == expected => Ok(()),
                 length => Err(ArchiveError::damaged(
                     &name,
                     format!("has {length} bytes, expected {expected}"),
                 )),
-            }
+            };
+            self.accept_tombstone(&volume, part, result).await
         };
         try_join_all(self.list_parts(&volume).map(check_length)).await.map(drop)
     }
 
     /// Returns the number of events.
     async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
-        // Messages can expire during a long verification.
-        let session = self.archive.begin_session()?;
-        session.check_lengths(volume.number).await?;
+        self.check_lengths(volume.number).await?;
         let mut objects =
-            Part::OF_BLOCKS.map(|part| (!session.is_expired(volume, part)).then(bytes::Bytes::new));
-        for part in session.list_parts(volume).filter(|part| *part != Part::Index) {
-            objects[part as usize] =
-                Some(self.archive.objects.read_object(&volume.get_name(part)).await?);
+            Part::OF_BLOCKS.map(|part| (!self.is_expired(volume, part)).then(bytes::Bytes::new));
+        for part in self.list_parts(volume).filter(|part| *part != Part::Index) {
+            let bytes = self.archive.objects.read_object(&volume.get_name(part)).await?;
+            let is_expired = part == Part::Messages && bytes == volume.compute_tombstone()[..];
+            objects[part as usize] = (!is_expired).then_some(bytes);
         }
         let commits = objects[Part::Commits as usize].as_deref().unwrap_or_default();
         let descriptors = commits.get(volume.descriptor_offset as usize..).unwrap_or_default();
@@ -200,7 +200,7 @@ impl Session {
                 first_number..self.catalog.volume_count.min(first_number + VOLUMES_PER_GROUP)
             {
                 let volume = self.read_volume(number)?;
-                listed_names.extend(self.list_parts(&volume).map(|part| volume.get_name(part)));
+                listed_names.extend(Part::ALL.map(|part| volume.get_name(part)));
             }
             for name in names.iter().filter(|name| !listed_names.contains(*name)) {
                 if Volume::parse_name(name)

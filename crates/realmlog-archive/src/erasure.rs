@@ -167,8 +167,14 @@ impl Session {
             if u128::from(time.saturating_sub(volume.cutoff_time)) < retention.as_millis() {
                 break;
             }
-            self.archive.objects.delete_object(&volume.get_name(Part::Messages)).await?;
-            byte_count += volume.lengths[Part::Messages as usize];
+            let (name, length) =
+                (volume.get_name(Part::Messages), volume.lengths[Part::Messages as usize]);
+            if length > 0 {
+                let tombstone = volume.compute_tombstone().to_vec();
+                self.archive.objects.remove_partial_files(&name).await?;
+                self.archive.objects.write_object(&name, tombstone.into()).await?;
+            }
+            byte_count += length;
             numbers.end += 1;
         }
         Ok((!numbers.is_empty()).then_some(CatalogUpdate::ExpireMessages { numbers, byte_count }))

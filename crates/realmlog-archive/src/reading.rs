@@ -112,10 +112,28 @@ impl Session {
                 return Ok(None);
             }
             let range: Range<u64> = block.ranges[part as usize].clone();
-            self.archive.objects.read_range(&volume.get_name(part), range).await.map(Some)
+            let result = self.archive.objects.read_range(&volume.get_name(part), range).await;
+            self.accept_tombstone(volume, part, result).await
         };
         let parts = try_join_all(Part::OF_BLOCKS.map(read_part)).await?;
         Ok(parts.try_into().expect("a block has three parts"))
+    }
+
+    /// Turns a failed read of `part` into `None` if its messages have expired since this catalog.
+    pub async fn accept_tombstone<T>(
+        &self,
+        volume: &Volume,
+        part: Part,
+        result: Result<T>,
+    ) -> Result<Option<T>> {
+        if result.is_err() && part == Part::Messages {
+            let (name, tombstone) = (volume.get_name(part), volume.compute_tombstone());
+            let start = self.archive.objects.read_range(&name, 0..tombstone.len() as u64).await;
+            if start.is_ok_and(|start| start == tombstone[..]) {
+                return Ok(None);
+            }
+        }
+        result.map(Some)
     }
 
     pub fn is_expired(&self, volume: &Volume, part: Part) -> bool {

@@ -129,6 +129,12 @@ impl Volume {
         }
     }
 
+    /// Returns what replaces the object of expired messages. Unlike a missing object, it also tells a
+    /// catalog that is older than the expiry, such as a restored one, that nothing is damaged.
+    pub(crate) fn compute_tombstone(&self) -> [u8; TAG_BYTES] {
+        self.compute_tag(Part::Messages, u64::MAX, &[])
+    }
+
     pub(crate) fn describe_damage(&self, part: Part, offset: u64) -> ArchiveError {
         ArchiveError::damaged(&self.get_name(part), format!("is damaged at offset {offset}"))
     }

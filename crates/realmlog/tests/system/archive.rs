@@ -102,10 +102,23 @@ fn format_verification(node: &Node, flags: &str) -> String {
     format!("archive verify {flags} --config {}", node.directory().display())
 }
 
+/// Wipes the first station, and recovers it from `backup.bin`.
+async fn restore_station(partners: &Partners) {
+    let nodes = partners.organizations[0].nodes();
+    nodes.iter().for_each(|node| node.wipe_disk().unwrap());
+    partners.run_station_command(0, "restore backup.bin").await;
+    nodes.iter().for_each(|node| node.start().unwrap());
+    for node in partners.federation.list_local_nodes() {
+        retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+    }
+    partners.certify_key(0, "key.json").await;
+    partners.run_station_command(0, "recover key.json").await;
+}
+
 /// Kills the leader and cuts the power of all nodes while they archive, and then uses the history.
 async fn check_archived_history(settings: &str, store_directory: &Path) {
     let partners = start_partners(3, &format_archive_config(settings)).await;
-    let Partners { organizations, persons, realm, cli, federation } = &partners;
+    let Partners { organizations, persons, realm, cli, .. } = &partners;
     let (station, owner, realm) = (&organizations[0], &persons[0], *realm);
     let retried_event = [partners.sign_post(owner).await];
     let first_outcome = owner.connection().submit(&retried_event).await.remove(0);
@@ -186,14 +199,7 @@ async fn check_archived_history(settings: &str, store_directory: &Path) {
     let later_post = post_text(owner, realm, "after the backup").await;
     wait_for_release(station.nodes(), "after the backup").await;
 
-    station.nodes().iter().for_each(|node| node.wipe_disk().unwrap());
-    partners.run_station_command(0, "restore backup.bin").await;
-    station.nodes().iter().for_each(|node| node.start().unwrap());
-    for node in federation.list_local_nodes() {
-        retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
-    }
-    partners.certify_key(0, "key.json").await;
-    partners.run_station_command(0, "recover key.json").await;
+    restore_station(&partners).await;
     post_text(owner, realm, "after the restore").await;
     wait_for_release(station.nodes(), "after the restore").await;
     let report = cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
@@ -406,6 +412,9 @@ async fn record_values_closed_realms_and_retention_reach_the_archive() {
     wait_for_text(directory.path(), "erased after the close", false).await;
     assert_eq!(read_text(owner, realm, expired_post).await.unwrap(), "expired post");
 
+    partners.run_station_command(0, "backup backup.bin").await;
+    let config_path = station.node(0).directory().join("node.toml");
+    let config_without_retention = fs::read(&config_path).unwrap();
     station.node(0).stop().await.unwrap();
     station.node(0).append_config("message_retention = \"1s\"\n").unwrap();
     station.start().await.unwrap();
@@ -413,5 +422,12 @@ async fn record_values_closed_realms_and_retention_reach_the_archive() {
     assert_eq!(read_text(owner, realm, expired_post).await, Err(BodyStatus::Gone));
     let record = owner.get_record(realm, realm.get_root_circle(), "key").await.unwrap().unwrap();
     assert_eq!(record.value.unwrap().as_text(), Some("current value"));
+    partners.cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
+
+    // The catalog in the backup does not have the expiry.
+    fs::write(config_path, config_without_retention).unwrap();
+    restore_station(&partners).await;
+    station.node(0).wait_until_ready().await.unwrap();
+    assert_eq!(read_text(owner, realm, expired_post).await, Err(BodyStatus::Gone));
     partners.cli.run_json(&format_verification(station.node(0), "")).await;
 }

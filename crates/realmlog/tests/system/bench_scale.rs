@@ -61,3 +61,13 @@ async fn idle_node_keeps_its_links_and_realms() {
     let arguments = "idle --peers 2 --realms 8 --duration 1";
     run_benchmark(&Cli::new(), arguments, &["resident_memory_mib"]).await;
 }
+
+#[tokio::test]
+async fn nodes_archive_under_load_and_serve_a_join_from_the_archive() {
+    let arguments =
+        "disk --budget 16 --ratio 0.1 --rate 500 --control-seconds 2 --join-events 6000";
+    let fields =
+        ["live_p99_ratio", "sampled_event_count", "join_rate_ratio", "archived_bytes_per_event"];
+    let report = run_benchmark(&Cli::new(), arguments, &fields).await;
+    assert!(report["peak_to_budget_ratio"].as_f64() < Some(1.0), "{report}");
+}
