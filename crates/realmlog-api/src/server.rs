@@ -99,7 +99,8 @@ impl Api {
 /// A writer needs its realm's head, which is short and must not wait behind long reads.
 fn is_client_read(request: &Request<Incoming>) -> bool {
     let path = request.uri().path();
-    request.method() == Method::GET && path.starts_with("/v1/") && !path.ends_with("/head")
+    path == "/v1/audit/proofs"
+        || (request.method() == Method::GET && path.starts_with("/v1/") && !path.ends_with("/head"))
 }
 
 /// Counts the body against the memory budget until it is sent. Without room, a whole body becomes a

@@ -39,6 +39,7 @@ pub struct Archive {
     pub(crate) index_pages: SizedCache<([u8; 32], u64), Vec<IndexEntry>>,
     pub(crate) read_ahead: Mutex<ReadAhead>,
     pub(crate) check_progress: Mutex<CheckProgress>,
+    pub(crate) organization: OrganizationId,
     write_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
@@ -77,6 +78,7 @@ impl Archive {
             index_pages: SizedCache::new(MAX_INDEX_CACHE_BYTES),
             read_ahead: Mutex::default(),
             check_progress: Mutex::default(),
+            organization,
             write_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
             governed: Arc::downgrade(governed),

@@ -131,11 +131,13 @@ impl BlockDescriptor {
         bytes.chunks(DESCRIPTOR_BYTES as usize).zip(offsets).map(decode).collect()
     }
 
-    /// Verifies and decodes the block, and calls `visit_body` for each body that it holds.
+    /// Verifies and decodes the block, and calls `visit_body` for each body that it holds. A body
+    /// that [`erase_body`] has overwritten gets `erased_status`.
     pub fn decode_commits(
         &self,
         volume: &Volume,
         bytes: &BlockBytes,
+        erased_status: &BodyStatus,
         mut visit_body: impl FnMut(&Event, BodyRange),
     ) -> Result<Vec<RemoteCommit>> {
         let mut offsets = self.ranges.each_ref().map(|range| range.start);
@@ -157,6 +159,7 @@ impl BlockDescriptor {
                         offsets[part as usize] += TAG_BYTES as u64 + u64::from(digest.length);
                         let range = BodyRange { part, offsets: start..offsets[part as usize] };
                         let status = self.decode_body(volume, bytes, &entry.event, &range)?;
+                        let status = status.unwrap_or_else(|| erased_status.clone());
                         if status.get_present().is_some() {
                             visit_body(&entry.event, range);
                         }
@@ -207,26 +210,25 @@ impl BlockDescriptor {
         ))
     }
 
+    /// Returns `None` for an overwritten body.
     fn decode_body(
         &self,
         volume: &Volume,
         bytes: &BlockBytes,
         event: &Event,
         range: &BodyRange,
-    ) -> Result<BodyStatus> {
+    ) -> Result<Option<BodyStatus>> {
         let BodyRange { part, offsets } = range;
-        let Some(bytes) = &bytes[*part as usize] else { return Ok(BodyStatus::Gone) };
+        let Some(bytes) = &bytes[*part as usize] else { return Ok(Some(BodyStatus::Gone)) };
         let base = self.ranges[*part as usize].start;
         let stored = bytes.get((offsets.start - base) as usize..(offsets.end - base) as usize);
         let damage = || volume.describe_damage(*part, offsets.start);
         let (salt, content) = stored.and_then(<[u8]>::split_first_chunk).ok_or_else(damage)?;
         let body = Body { salt: *salt, content: bytes.slice_ref(content) };
         if event.body == Some(body.compute_digest()) {
-            return Ok(BodyStatus::Present(body));
+            return Ok(Some(BodyStatus::Present(body)));
         }
-        (*salt == volume.compute_tag(*part, offsets.start, &[]))
-            .then_some(BodyStatus::Gone)
-            .ok_or_else(damage)
+        (*salt == volume.compute_tag(*part, offsets.start, &[])).then_some(None).ok_or_else(damage)
     }
 }
 

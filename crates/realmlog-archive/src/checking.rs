@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_ledger::PrefixMark;
+use realmlog_ledger::{BodyStatus, PrefixMark};
 use realmlog_protocol::KeyEpoch;
 use serde::{Deserialize, Serialize};
 
@@ -179,7 +179,7 @@ impl Session {
                     object.get(range.start as usize..range.end as usize).unwrap_or_default(),
                 ))
             });
-            let commits = block.decode_commits(volume, &bytes, |_, _| ())?;
+            let commits = block.decode_commits(volume, &bytes, &BodyStatus::Gone, |_, _| ())?;
             event_count += commits.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
         }
         self.verify_run(volume).await.map(|()| event_count)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_ledger::RemoteKey;
+use realmlog_ledger::{BodyStatus, RemoteKey};
 use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId, Timestamp};
 
 use crate::archive::Session;
@@ -131,7 +131,7 @@ impl Session {
         erasures: &mut Erasures,
     ) -> Result<()> {
         let (bytes, mut bodies) = (self.read_block(volume, block).await?, Vec::new());
-        block.decode_commits(volume, &bytes, |event, body| {
+        block.decode_commits(volume, &bytes, &BodyStatus::Gone, |event, body| {
             bodies.push((is_selected(event), body))
         })?;
         for (is_selected, body) in bodies {

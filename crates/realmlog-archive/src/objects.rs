@@ -101,7 +101,10 @@ impl Objects {
     /// Fails unless the directory or the bucket exists and the credentials are accepted.
     pub async fn check_access(&self) -> Result<()> {
         self.require_directory().await?;
-        run_request("listing", READ_TIMEOUT, self.store.list_with_delimiter(None)).await.map(drop)
+        match run_request("listing", READ_TIMEOUT, self.store.list_with_delimiter(None)).await {
+            Err(ArchiveError::Damaged { .. }) => Err(describe_failure("the bucket does not exist")),
+            result => result.map(drop),
+        }
     }
 
     pub async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
-use realmlog_ledger::{LogId, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey};
+use realmlog_ledger::{BodyStatus, LogId, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey};
 use realmlog_protocol::RealmId;
 
 use crate::archive::{Archive, Session};
@@ -174,7 +174,13 @@ impl Session {
             Some(bytes) => bytes,
             None => self.read_block(&extent.volume, block).await?,
         };
-        block.decode_commits(&extent.volume, &bytes, |_, _| ())
+        // A restored catalog does not know that the bodies of a transferred realm were erased here.
+        let station = self.governed.get_head(&realm).map(|head| head.station);
+        let erased_status = match station == Some(self.archive.organization) {
+            true => BodyStatus::Gone,
+            false => BodyStatus::Unavailable,
+        };
+        block.decode_commits(&extent.volume, &bytes, &erased_status, |_, _| ())
     }
 
     /// Returns the fetch of `block` if one has started. If the block before it was read recently,

@@ -45,7 +45,7 @@ pub fn set_archive_available(organization: &Organization, is_available: bool) ->
 /// operator does. Returns the number of archived events.
 pub async fn verify_archive(organization: &Organization) -> Result<u64> {
     let (operator, request) = (organization.node(0).operator(), json!({"removes_unlisted": true}));
-    let verify = || async { Ok(operator.post("/operator/archive/verification", &request).await?) };
+    let verify = || operator.post("/operator/archive/verification", &request);
     let report: Value = retry_until_ok(LIVENESS_TIMEOUT, verify).await?;
     ensure!(
         report["damaged_volume_count"] == 0,

@@ -76,8 +76,14 @@ impl ArchiveConfig {
                     "directory takes none of the settings for S3"
                 );
                 let directory = resolve_parent_components(directory)?;
+                let resolve_links = |path: &PathBuf| path.canonicalize().unwrap_or(path.clone());
+                let data_directory = resolve_links(&resolve_parent_components(data_directory)?);
                 ensure!(
-                    !directory.starts_with(resolve_parent_components(data_directory)?),
+                    data_directory.parent() != Some(&directory),
+                    "directory is empty or the node's own; expected one that all nodes share"
+                );
+                ensure!(
+                    !resolve_links(&directory).starts_with(data_directory),
                     "directory {} is inside data_directory",
                     directory.display()
                 );
@@ -115,7 +121,7 @@ impl ArchiveConfig {
                 let secret = fs::read_to_string(path).with_context(|| {
                     format!("cannot read secret_access_key_file {}", path.display())
                 })?;
-                let secret = secret.trim().to_owned();
+                let secret = secret.trim_start_matches('\u{feff}').trim().to_owned();
                 let is_token = |text: &str| {
                     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())
                 };

@@ -3,7 +3,9 @@
 use axum::Json;
 use realmlog_audit::{AuditPage, AuditPageRequest, AuditSource, Encoded, EventProof, ProofRequest};
 use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_ledger::allow_remote_wait;
 use realmlog_protocol::{Permission, Rejection, Role, require};
+use tokio::task::block_in_place;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -53,9 +55,13 @@ async fn prove_event(
 ) -> Result<Json<Encoded<EventProof>>> {
     let read = |source: &RealmSource<'_>| {
         source.read_state(|state| Ok(check_realm(state, &reader.bundle)?))?;
-        let proof = query_source(source, |source| {
-            source.prove_event(&request.event_id, request.include_body)
-        })?;
+        let prove = || {
+            query_source(source, |source| {
+                source.prove_event(&request.event_id, request.include_body)
+            })
+        };
+        // A proof can read more released commits than the cache holds, so a repeat would not progress.
+        let proof = block_in_place(|| allow_remote_wait((), prove))?;
         let circle = proof.entry.event.get_body_circle(request.event_id);
         let is_readable =
             source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle).is_ok()))?;

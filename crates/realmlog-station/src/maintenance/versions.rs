@@ -68,7 +68,8 @@ pub(super) async fn enable_machine_version(node: Arc<Node>) -> Result<(), Reject
     if common_version > 1 && !node.has_machine_version(common_version)? {
         let build_record = |version| (RecordKey::MachineVersion(version), Bytes::new());
         let command = Command::PutRecords((2..=common_version).map(build_record).collect());
-        node.replicate_command(command, realmlog_consensus::Priority::Normal).await?;
+        // A station with a full disk needs the version that archives.
+        node.replicate_command(command, realmlog_consensus::Priority::High).await?;
     }
     require!(
         common_version >= version,

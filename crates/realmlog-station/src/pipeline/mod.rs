@@ -1,6 +1,7 @@
 //! One cycle on the leader, from queued requests to their outcomes.
 
 mod admission;
+mod archived_targets;
 mod barrier;
 mod batch_order;
 mod carry_over;
@@ -231,6 +232,7 @@ fn build_sequence(node: &Node, jobs: ReadyJobs) -> Option<Sequence> {
 }
 
 fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
+    archived_targets::defer_redactions(node, &mut batch.requests);
     let ids = intake::list_evidence_ids(&batch.requests);
     let _pin = node.evidence.pin_evidence(ids.clone());
     intake::defer_requests_without_evidence(node, &mut batch.requests, &ids);

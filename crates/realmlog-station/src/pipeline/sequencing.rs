@@ -56,7 +56,7 @@ pub(super) fn build_sequence(
             .and_then(|()| node.check_acceptance_key(&entry.get_event().action))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
-            if rejection.code == ErrorCode::Overloaded {
+            if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {
                 postponed.push((realm, slot, rejection));
                 continue;
             }

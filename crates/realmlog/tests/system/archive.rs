@@ -386,6 +386,31 @@ async fn transfer_moves_archived_history_and_erases_the_former_archive() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn erasure_and_proof_succeed_on_more_archived_bytes_than_the_cache_holds() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let realm = owner.create_realm("large", station.id()).await.unwrap();
+    let post = post_text(owner, realm, "an old post").await.event_id;
+    for index in 0..70 {
+        let value = format!("old value {index:010} ").repeat(40_000);
+        let put =
+            owner.put_record(realm, realm.get_root_circle(), "key", value, ExpectedVersion::Any);
+        put.await.unwrap();
+    }
+    wait_for_release(station.nodes(), "old value").await;
+
+    let session = format!("--credential owner.json --endpoint {}", station.node(0).client_url());
+    partners
+        .cli
+        .run_json(&format!("audit prove --realm {realm} {post} -o old.proof {session}"))
+        .await;
+    let report = partners.cli.run_json(&format!("record erase {realm} key {session}")).await;
+    assert_eq!(report["erased_count"], 70);
+    wait_for_text(directory.path(), "old value", false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn record_values_closed_realms_and_retention_reach_the_archive() {
     let (directory, config) = create_archive_directory();
     let partners = start_partners(1, &config).await;
