@@ -1,7 +1,7 @@
 //! The handle of an archive on one node, and its threads.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use realmlog_ledger::{Ledger, SizedCache, ThreadPriority, lower_thread_priority};
@@ -40,6 +40,7 @@ pub struct Archive {
     pub(crate) read_ahead: Mutex<ReadAhead>,
     pub(crate) check_progress: Mutex<CheckProgress>,
     pub(crate) organization: OrganizationId,
+    pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
     write_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
@@ -79,6 +80,7 @@ impl Archive {
             read_ahead: Mutex::default(),
             check_progress: Mutex::default(),
             organization,
+            last_cleanup_time: Mutex::default(),
             write_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
             governed: Arc::downgrade(governed),

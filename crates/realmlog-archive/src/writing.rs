@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use realmlog_ledger::{BodyStatus, RemoteCommit};
@@ -15,12 +16,14 @@ use crate::erasure::Redaction;
 use crate::error::Result;
 use crate::index::{BlockPointer, GROUP_COMMITS, IndexEntry, IndexKey};
 use crate::reading::DESCRIPTORS_PER_READ;
-use crate::volume::{Part, Volume};
+use crate::volume::{Part, VOLUMES_PER_GROUP, Volume};
 
 /// Bounds the leader's memory, and what the erasure of one body rewrites.
 const MAX_VOLUME_BYTES: u64 = 16 << 20;
 /// What reading one event fetches.
 const BLOCK_BYTES: u64 = 256 << 10;
+/// The shortest time between two listings of whole groups.
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The progress of one round.
 #[derive(Clone)]
@@ -82,17 +85,38 @@ impl Session {
         }
     }
 
-    /// Deletes the objects of the attempts at the last volume that never entered the catalog.
+    /// Deletes the objects of the attempts that never entered the catalog. A former leader can finish
+    /// its upload at any time, so this sometimes covers the last two groups and not only one volume.
     async fn remove_failed_attempts(&self) -> Result<()> {
         let Some(number) = self.catalog.volume_count.checked_sub(1) else { return Ok(()) };
         let (volume, objects) = (self.read_volume(number)?, &self.archive.objects);
-        let own_names = Part::ALL.map(|part| volume.get_name(part));
-        for name in objects.list_objects(&volume.get_directory_name()).await? {
-            if name.starts_with(&volume.get_epoch_prefix()) && !own_names.contains(&name) {
-                objects.delete_object(&name).await?;
+        let last_time = *self.archive.last_cleanup_time.lock();
+        if last_time.is_some_and(|time| time.elapsed() < CLEANUP_INTERVAL) {
+            self.remove_attempts_under(&volume.get_directory_name()).await?;
+        } else {
+            for number in number.checked_sub(VOLUMES_PER_GROUP).into_iter().chain([number]) {
+                self.remove_attempts_under(&Volume::format_group_name(number)).await?;
+            }
+            *self.archive.last_cleanup_time.lock() = Some(Instant::now());
+        }
+        objects.remove_partial_files(&volume.get_name(Part::Commits)).await
+    }
+
+    /// Keeps the objects of other key epochs, which a newer backup may list.
+    async fn remove_attempts_under(&self, prefix: &str) -> Result<()> {
+        for name in self.archive.objects.list_objects(prefix).await? {
+            let number = Volume::parse_name(&name).map(|(number, _)| number);
+            let Some(number) = number.filter(|number| *number < self.catalog.volume_count) else {
+                continue;
+            };
+            let volume = self.read_volume(number)?;
+            if name.starts_with(&volume.get_epoch_prefix())
+                && Part::ALL.into_iter().all(|part| volume.get_name(part) != name)
+            {
+                self.archive.objects.delete_object(&name).await?;
             }
         }
-        objects.remove_partial_files(&own_names[0]).await
+        Ok(())
     }
 }
 

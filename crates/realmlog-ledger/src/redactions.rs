@@ -54,7 +54,7 @@ impl Ledger {
                 return Ok(Some(false));
             }
             // A released event counts too: erasing a record's current value would lose it.
-            let Some(found) = reader.find_event(&id, 0)? else { return Ok(Some(false)) };
+            let Some(found) = reader.find_redaction_target(id)? else { return Ok(Some(false)) };
             let event = &found.stored.entry.event;
             let is_target = (event.action == Action::MessagePost || is_record_write(&event.action))
                 && event.circle == circle

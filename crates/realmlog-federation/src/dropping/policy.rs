@@ -21,13 +21,17 @@ struct Abandonment {
 impl Context {
     pub(super) fn select_release_policy(&self, realm: &RealmId) -> ReleasePolicy {
         let Some(head) = self.ledgers.mirror.get_head(realm) else { return ReleasePolicy::Keep };
-        // A transfer or a recovery reads the whole mirror, and a proof needs the log before it.
+        // A proof of misbehaviour needs the log before it.
         if self.config.mirror_policy.kept_realms.contains(realm)
-            || head.station == self.organization
-            || self.ledgers.governed.get_head(realm).is_some()
             || self.incidents.get_condition(realm).is_some()
         {
             return ReleasePolicy::Keep;
+        }
+        // A transfer or a recovery imports all that the governed ledger lacks.
+        match self.ledgers.governed.get_head(realm) {
+            Some(governed_head) => return ReleasePolicy::ReleaseBefore(governed_head.number),
+            None if head.station == self.organization => return ReleasePolicy::Keep,
+            None => {}
         }
         let (current, exempt) = (self.find_abandonment(&head), self.read_exemption(realm));
         if (current.is_denied && !exempt.is_denied) || (current.has_left && !exempt.has_left) {

@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::RealmId;
+use realmlog_protocol::{Cursor, Entry, EventId, RealmId};
 use realmlog_store::{Result, StoreError};
 
 use super::archiving::PrefixProgress;
@@ -22,6 +23,8 @@ const MAX_CACHED_BYTES: usize = 32 << 20;
 const MIN_RESULT_BYTES: usize = 8 << 10;
 /// Bounds how long a body that its source has erased is served from memory.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(30);
+/// The events of two requests of the largest size.
+const MAX_REDACTION_TARGETS: usize = 8192;
 const MAX_REMEMBERED_FAILURES: usize = 64;
 /// A read that does not wait reports the failure of an earlier fetch for this long.
 const MAX_FAILURE_AGE: Duration = Duration::from_secs(5);
@@ -110,6 +113,8 @@ struct FetchState {
     running: Vec<(RealmId, Query)>,
     /// The recent queries whose last fetch failed, oldest first.
     failures: VecDeque<(RealmId, Query, Instant, String)>,
+    /// Released events that redactions have named. Their blocks may not fit in the cache together.
+    redaction_targets: HashMap<(RealmId, EventId), (Instant, Cursor, Entry)>,
 }
 
 #[derive(Default)]
@@ -143,12 +148,37 @@ impl RemoteReads {
 
     pub fn forget_realm(&self, realm: &RealmId) {
         let mut state = self.state.lock();
+        state.redaction_targets.retain(|key, _| key.0 != *realm);
         state.answers.retain(|cached| cached.realm != *realm);
         state.byte_count = state.answers.iter().map(|cached| cached.byte_count).sum();
     }
 
     pub fn evict_answers(&self) {
-        self.state.lock().evict_answers();
+        let mut state = self.state.lock();
+        state.evict_answers();
+        state.redaction_targets.retain(|_, (time, ..)| time.elapsed() < MAX_CACHE_AGE);
+    }
+
+    pub fn get_redaction_target(&self, realm: RealmId, id: EventId) -> Option<(Cursor, Entry)> {
+        let state = self.state.lock();
+        state
+            .redaction_targets
+            .get(&(realm, id))
+            .map(|(_, position, entry)| (*position, entry.clone()))
+    }
+
+    pub fn insert_redaction_target(
+        &self,
+        realm: RealmId,
+        id: EventId,
+        position: Cursor,
+        entry: Entry,
+    ) {
+        let targets = &mut self.state.lock().redaction_targets;
+        if targets.len() >= MAX_REDACTION_TARGETS {
+            targets.clear();
+        }
+        targets.insert((realm, id), (Instant::now(), position, entry));
     }
 
     fn fetch_answer(self: &Arc<Self>, realm: RealmId, query: Query) -> Result<Answer> {

@@ -72,6 +72,8 @@ pub enum ReleasePolicy {
     Keep,
     /// Oldest first, while the disk budget is short.
     ReleaseWhenShort,
+    /// The same for the commits before this number. A mirror keeps the others.
+    ReleaseBefore(u64),
     /// At once and with the current record values, because the organization has given up the realm.
     ReleaseNow,
 }

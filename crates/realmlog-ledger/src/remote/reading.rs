@@ -145,6 +145,27 @@ impl RealmReader<'_> {
         Ok(None)
     }
 
+    /// Like [`Self::find_event`], but repeats no fetch. A cached result has no timestamp.
+    pub fn find_redaction_target(&mut self, id: EventId) -> Result<Option<LocatedEntry>> {
+        let (remote, realm) = (&self.content.remote, self.view.head.realm);
+        if let Some((position, entry)) = remote.get_redaction_target(realm, id) {
+            let stored = ChunkEntry { entry, body: None, author_fingerprint: 0 };
+            return Ok(Some(LocatedEntry {
+                position,
+                timestamp: 0,
+                chunk_location: REMOTE_LOCATION,
+                stored,
+            }));
+        }
+        let target = self.find_event(&id, 0)?;
+        if let Some(target) =
+            target.as_ref().filter(|target| target.chunk_location == REMOTE_LOCATION)
+        {
+            remote.insert_redaction_target(realm, id, target.position, target.stored.entry.clone());
+        }
+        Ok(target)
+    }
+
     /// Returns whether a page that has made progress should end before commit `number`.
     pub fn is_fetch_overdue(&self, number: u64) -> bool {
         self.first_fetch_time.is_some_and(|time| {

@@ -29,6 +29,8 @@ pub(crate) struct ReleaseProgress {
 pub(super) struct RealmPlan {
     pub view: RealmView,
     pub policy: ReleasePolicy,
+    /// The commits from this number on stay, whatever the policy is.
+    first_kept_number: u64,
     /// The length of the remote prefix in the last checkpoint.
     saved_commit_count: u64,
     /// The first commit whose ids a governed ledger needs, by the same checkpoint.
@@ -39,6 +41,12 @@ pub(super) struct RealmPlan {
     pub commit_count: u64,
     pub oldest_basis: Option<(u64, RecentCommit)>,
     pub first_local_ids: u64,
+}
+
+impl RealmPlan {
+    fn keeps_commit(&self, number: u64) -> bool {
+        self.policy == ReleasePolicy::Keep || number >= self.first_kept_number
+    }
 }
 
 /// Decides what stays of one span.
@@ -156,7 +164,11 @@ impl Content {
         let plan_realm = |view: RealmView| {
             let policy = self.get_release_policy(&view.head.realm);
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
-            let policy = if keeps_tail { ReleasePolicy::ReleaseWhenShort } else { policy };
+            let (policy, first_kept_number) = match policy {
+                _ if keeps_tail => (ReleasePolicy::ReleaseWhenShort, u64::MAX),
+                ReleasePolicy::ReleaseBefore(number) => (ReleasePolicy::ReleaseWhenShort, number),
+                _ => (policy, u64::MAX),
+            };
             let (saved_commit_count, saved_first_ids) = saved
                 .get_remote_prefix(&view)
                 .map_or((0, 0), |prefix| (prefix.commit_count, prefix.first_local_ids));
@@ -166,6 +178,7 @@ impl Content {
                     first_local_ids: view.first_local_ids,
                     view,
                     policy,
+                    first_kept_number,
                     saved_commit_count,
                     saved_first_ids,
                     keeps_tail,
@@ -190,7 +203,9 @@ impl SpanPlan<'_> {
             }
             LedgerKind::Mirror => self.is_span_old || age_ms >= self.min_local_history_ms,
         };
-        realm.policy == ReleasePolicy::ReleaseWhenShort && !is_releasable
+        realm.policy == ReleasePolicy::ReleaseWhenShort
+            && !is_releasable
+            && !realm.keeps_commit(header.commit_number)
     }
 
     /// Fills `kept`, or returns the first commit that blocks the release.
@@ -218,7 +233,7 @@ impl SpanPlan<'_> {
     fn plan_commit(&mut self, header: &ChunkHeader, records: &[Record]) -> Result<()> {
         let Some(realm) = self.realms.get(&header.realm_start) else { return Ok(()) };
         let id = realm.view.head.realm;
-        if realm.policy == ReleasePolicy::Keep || self.is_blocked_by(header) {
+        if realm.keeps_commit(header.commit_number) || self.is_blocked_by(header) {
             return self.keep_commit(id, records);
         }
         if self.content.kind == LedgerKind::Mirror {
@@ -347,11 +362,11 @@ impl SpanPlan<'_> {
             },
             Some(SideRecord::LateCertificate { realm, number, .. }) => find_realm(&realm)
                 .is_some_and(|realm| {
-                    realm.policy == ReleasePolicy::Keep || number == realm.view.head.number
+                    realm.keeps_commit(number) || number == realm.view.head.number
                 }),
             Some(SideRecord::LateBody { realm, position, body }) => {
                 let is_kept = match find_realm(&realm) {
-                    Some(realm) if realm.policy == ReleasePolicy::Keep => true,
+                    Some(realm) if realm.keeps_commit(position.commit_number) => true,
                     Some(realm) => self.is_late_body_kept(realm, position)?,
                     None => false,
                 };

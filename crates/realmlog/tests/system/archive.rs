@@ -411,6 +411,29 @@ async fn erasure_and_proof_succeed_on_more_archived_bytes_than_the_cache_holds()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn realm_larger_than_the_budget_is_restored_and_late_uploads_are_removed() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &(config + "disk_budget = \"32 MiB\"\n")).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let old_post = post_text(owner, realm, "an old post").await.event_id;
+    for _ in 0..200 {
+        post_text(owner, realm, &"filler".repeat(40_000)).await;
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    let path = find_files_with_text(directory.path(), "an old post").remove(0);
+    fs::write(path.with_file_name("0.0-0000000000000000.messages"), "late upload").unwrap();
+    wait_for_text(directory.path(), "late upload", false).await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    let later_post = post_text(owner, realm, "after the backup").await;
+    partners.persons[1].wait_for_commit(realm, later_post.commit_number).await.unwrap();
+
+    restore_station(&partners).await;
+    post_text(owner, realm, "after the restore").await;
+    assert_eq!(read_text(owner, realm, old_post).await.unwrap(), "an old post");
+    assert_eq!(read_text(owner, realm, later_post.event_id).await.unwrap(), "after the backup");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn record_values_closed_realms_and_retention_reach_the_archive() {
     let (directory, config) = create_archive_directory();
     let partners = start_partners(1, &config).await;
