@@ -2,8 +2,8 @@
 
 use foldhash::HashSet;
 use realmlog_protocol::{
-    Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject,
-    require,
+    Action, Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES,
+    reject, require,
 };
 use realmlog_transport::{Channel, Frame, Priority, Session, TransportError};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::errors::weaken_refusal;
 use crate::node::Node;
 use crate::scheduling::{
-    ClientId, MAX_REQUEST_BYTES, OutcomeHandler, Reply, Sender, estimate_event_bytes,
+    ClientId, MAX_REQUEST_BYTES, OutcomeHandler, Reply, Sender, Work, estimate_event_bytes,
 };
 
 /// Carries `(ClientId, Vec<Submission>)` from a follower to the leader, and `Vec<Outcome>` back.
@@ -172,7 +172,18 @@ impl Node {
     }
 
     fn queue_submissions(&self, client: ClientId, submissions: Vec<Submission>, reply: Reply) {
-        self.queue.accept_submissions(identify_sender(client, &submissions), submissions, reply);
+        let sender = identify_sender(client, &submissions);
+        if !submissions.iter().any(|item| matches!(item.event.action, Action::MessageRedact(_))) {
+            return self.queue.accept_submissions(sender, submissions, reply);
+        }
+        // A redaction may have to wait for the archive, which the direct lane cannot.
+        let convert = |Submission { event, body }| (Work::Bare(Box::new(event)), body);
+        self.queue.accept_request(
+            sender,
+            submissions.into_iter().map(convert).collect(),
+            &[],
+            reply,
+        );
     }
 }
 

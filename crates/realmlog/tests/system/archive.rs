@@ -398,6 +398,10 @@ async fn erasure_and_proof_succeed_on_more_archived_bytes_than_the_cache_holds()
             owner.put_record(realm, realm.get_root_circle(), "key", value, ExpectedVersion::Any);
         put.await.unwrap();
     }
+    owner
+        .put_record(realm, realm.get_root_circle(), "key", "new", ExpectedVersion::Any)
+        .await
+        .unwrap();
     wait_for_release(station.nodes(), "old value").await;
 
     let session = format!("--credential owner.json --endpoint {}", station.node(0).client_url());

@@ -26,23 +26,21 @@ const ORGANIZATION_COUNT: usize = 4;
 const MIN_LOCAL_HISTORY_SECONDS: u64 = 4;
 /// And this for the basis window of 10 minutes.
 const MAX_BASIS_AGE_MS: f64 = 2000.0;
-/// The nodes' shares of the traffic drift, so the run is longer than the control run suggests.
-const DURATION_MARGIN: f64 = 1.15;
 
 /// The arguments of `bench disk`.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The disk budget of each node, in MiB
-    #[arg(long, default_value_t = 96, value_parser = clap::value_parser!(u64).range(16..=1 << 20))]
+    #[arg(long, default_value_t = 160, value_parser = clap::value_parser!(u64).range(16..=1 << 20))]
     budget: u64,
     /// Run until every node has written this many times its budget
     #[arg(long, default_value_t = 10.0)]
     ratio: f64,
     /// Events per second
-    #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(100..))]
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(100..))]
     rate: u32,
     /// Seconds of the control run, which has neither a budget nor an archive
-    #[arg(long, default_value_t = 45, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     control_seconds: u32,
     /// Events in the history that a server joins, once from local files and once from the archive
     #[arg(long, default_value_t = 500_000)]
@@ -87,7 +85,7 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
     let control_seconds = f64::from(arguments.control_seconds);
     let (control, nodes) = run_job(create_workload(rate, control_seconds)?, String::new()).await?;
     let lowest_rate = nodes.iter().map(NodeHistory::compute_write_rate).fold(f64::MAX, f64::min);
-    let seconds = (DURATION_MARGIN * arguments.ratio * budget_bytes / lowest_rate).ceil();
+    let seconds = (arguments.ratio * budget_bytes / lowest_rate).ceil();
 
     report_progress(format!("starting a run of {seconds} s with a budget and an archive"));
     let config = format!(
