@@ -126,8 +126,25 @@ record can precede the import too.
 | Consensus | The order of append responses, the position marker's rename after the fsync, `syncfs` before a move ends, and the sync of a received snapshot. |
 | `unsafe` in the simulator | The system call stub, the initial stack frame, context switches, the vDSO patch and the seccomp filter. Only `check simulate` runs them. The replacement of `foldhash` seeds from the operating system. |
 
-### Open
+## Fourth review: the dry run, and the release of history
 
-- A recovery still drops genuine commits that follow another station's retired tenure within a page that ends with a forged commit.
-- A relay can replace a covered page's certificate by a retired one in the second fetch. That changes no commit.
-- A dry run reports an unknown `rules_version` as a failed pull instead of `upgrade_required`.
+A fourth model that wrote none of the code reproduced the three cases that the third had left open, and found one more.
+Each test failed before its fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| A recovery dropped genuine commits that follow another station's retired tenure in a page that ends with a forged commit. | A recovery's dry run cuts an uncovered page at the first commit of an own tenure. | `recovery_takes_the_genuine_commits_between_a_retired_tenure_and_a_forged_commit` |
+| A relay could replace a covered page's certificate by a retired one in the second fetch. | The second copy must end with the same commit and key. | `covered_page_is_refused_if_its_second_copy_has_a_retired_certificate` |
+| A dry run reported an unknown `rules_version` as a failed pull. | It follows the remaining commits by hash and certifier. Once they are covered, the intake pauses the realm as usual. | `unknown_rules_version_in_a_retired_tenure_requires_an_upgrade` |
+| New: an honest member that had applied a refused key's fork, longer than the recovered log, could never report. Its realms stayed closed. | A recovery follows such a fork by hash. It is an error only if an accepted key has certified it. | `member_that_applied_a_longer_fork_of_a_retired_key_can_report_to_a_recovery` |
+
+| Rejected | Reason |
+|---|---|
+| A dry run of the shortest pages | One round trip per commit, for every realm that the latest key has not certified. |
+| Pausing the realm as soon as the dry run meets the version | A retired root could forge the upgrade and stop the realm until a restart: `unknown_rules_version_that_only_a_retired_key_certified_pauses_no_realm`. |
+| Tolerating a fork at any commit | A genuine page would cover a forged one before it: `current_key_covers_no_page_that_its_commit_does_not_follow`. |
+| Tolerating only `CommitError::Fork` | The first attempt. If the lost commit is a transfer, the reducer reports `wrong_station` first. |
+
+Counting a conflicting key as retired in the dry run is sound: its transfer needs the same confirmation, it convicts nobody, and it
+raises no key epoch. `recovery_takes_no_commit_of_a_conflicting_lineage` now checks both ledgers. In
+`no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified` every refusal matched the expected words, so it now expects the forged hash.

@@ -15,12 +15,12 @@ use realmlog_core::{
     CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
 };
 use realmlog_ledger::TransferCommit;
-use realmlog_protocol::{EventId, Hash, RealmId};
+use realmlog_protocol::{Action, EventId, EvidenceId, Hash, OrganizationId, RealmId};
 
 use super::Refusal;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::intake::{Origin, Route};
+use crate::intake::{Origin, Route, VerifiedDelivery};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 
 /// The mirror's commits before `first_number`, followed by commits that are only in memory.
@@ -28,14 +28,80 @@ struct DryRun {
     context: Arc<Context>,
     realm: RealmId,
     first_number: u64,
+    is_recovery: bool,
     /// Numbers its commits from 0.
     window: WindowHistory,
+    unreduced_head: Option<UnreducedHead>,
     /// The transfers that retired keys have certified.
     retired_transfers: Vec<TransferCommit>,
 }
 
+/// The last of the commits that a dry run follows by their hashes and certifiers alone.
+#[derive(Clone, Copy)]
+struct UnreducedHead {
+    hash: Hash,
+    next_station: OrganizationId,
+}
+
+/// What the second copy of a page must end with.
+#[derive(PartialEq, Eq)]
+struct PageEnd {
+    commit_hash: Hash,
+    station_certificate: EvidenceId,
+}
+
+impl PageEnd {
+    fn new(page: &VerifiedDelivery) -> Self {
+        let commits = &page.run.commits;
+        Self {
+            commit_hash: commits[commits.len() - 1].get_hash(),
+            station_certificate: page.run.certificate.station_certificate,
+        }
+    }
+}
+
 impl DryRun {
     fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
+        let certifier = commit.get_certifier().expect("a fetched commit has a certifier");
+        let (header, hash) = (commit.get_header(), commit.get_hash());
+        if let Some(head) = self.unreduced_head
+            && (header.previous_hash, certifier.organization) != (head.hash, head.next_station)
+        {
+            return Err(FederationError::InvalidResponse(format!(
+                "commit {} is not the successor of {} by station {}",
+                header.number, head.hash, head.next_station
+            )));
+        }
+        let new_station = commit.get_entries().iter().find_map(|entry| {
+            let Action::RealmTransfer(transfer) = &entry.get_event().action else { return None };
+            Some(transfer.station)
+        });
+        if self.unreduced_head.is_some() || !self.reduce_commit(state, commit)? {
+            let next_station = new_station.unwrap_or(certifier.organization);
+            self.unreduced_head = Some(UnreducedHead { hash, next_station });
+        }
+        if new_station.is_some() && self.context.key_epochs.is_retired(certifier) {
+            self.retired_transfers.push(TransferCommit {
+                realm: self.realm,
+                number: header.number,
+                hash,
+                former_station: certifier.organization,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if the mirror would stop before `commit` too, and it matters only whether an
+    /// accepted key covers it.
+    fn reduce_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<bool> {
+        // An honest member may have applied a refused key's fork, and must still report.
+        let header = commit.get_header();
+        if self.is_recovery
+            && header.number == self.first_number
+            && state.get_head().is_some_and(|head| head.hash != header.previous_hash)
+        {
+            return Ok(false);
+        }
         let mut loaded_ids = Vec::new();
         while let Err(error) = state.apply_commit(commit, &*self) {
             match error {
@@ -44,24 +110,14 @@ impl DryRun {
                     self.context.load_local_evidence(&id)?;
                     loaded_ids.push(id);
                 }
+                CommitError::Pending(Pending::UnsupportedRulesVersion(_)) => return Ok(false),
                 _ => return Err(FederationError::InvalidResponse(error.to_string())),
             }
         }
         if let Some(head) = state.get_head() {
             self.window.append_commit(commit, head);
         }
-        if state.needs_handoff()
-            && let Some(certifier) = commit.get_certifier()
-            && self.context.key_epochs.is_retired(certifier)
-        {
-            self.retired_transfers.push(TransferCommit {
-                realm: self.realm,
-                number: commit.get_header().number,
-                hash: commit.get_hash(),
-                former_station: certifier.organization,
-            });
-        }
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -112,9 +168,9 @@ impl Context {
             self.find_covered_pages(realm, source, last_number).await
         };
         let record_error = |error: &_| self.refusals.record_error(organization, realm, error);
-        for (request, expected_hash) in pages.await.inspect_err(record_error)? {
+        for (request, expected_end) in pages.await.inspect_err(record_error)? {
             let page = self.clone().fetch_page(origin, request).await?;
-            if page.run.commits.last().map(VerifiedCommit::get_hash) != Some(expected_hash) {
+            if PageEnd::new(&page) != expected_end {
                 let message = format!("the page at commit {} has changed", request.first_number);
                 return Err(FederationError::InvalidResponse(message));
             }
@@ -137,14 +193,34 @@ impl Context {
         Ok(())
     }
 
-    /// Returns the request and last commit hash of each page from the mirror's head through the
+    /// A refused key at the end of a page must not hide the first certificate of an own tenure in
+    /// it, which covers the tenures before it.
+    async fn fetch_dry_run_page(
+        self: &Arc<Self>,
+        source: Origin,
+        request: PageRequest,
+    ) -> Result<VerifiedDelivery> {
+        let page = self.clone().fetch_page(source, request).await?;
+        if !source.route.is_recovery() || self.covers_history(source.route, &page.run.certifier) {
+            return Ok(page);
+        }
+        let begins_own_tenure = |commit: &&VerifiedCommit| {
+            commit.get_handoff().is_some()
+                && commit.get_certifier().is_some_and(|key| key.organization == self.organization)
+        };
+        let Some(commit) = page.run.commits.iter().find(begins_own_tenure) else { return Ok(page) };
+        let last_number = commit.get_header().number;
+        self.clone().fetch_page(source, PageRequest { last_number, ..request }).await
+    }
+
+    /// Returns the request and the end of each page from the mirror's head through the
     /// first page whose key covers the history, or that ends with a confirmed transfer.
     async fn find_covered_pages(
         self: &Arc<Self>,
         realm: RealmId,
         source: Origin,
         last_number: u64,
-    ) -> Result<Vec<(PageRequest, Hash)>> {
+    ) -> Result<Vec<(PageRequest, PageEnd)>> {
         let mirror = self.ledgers.mirror.clone();
         let copy_state = move || mirror.read_state(&realm, RealmState::clone);
         let state = self.workers.run_job(true, copy_state).await;
@@ -154,19 +230,22 @@ impl Context {
             context: self.clone(),
             realm,
             first_number,
+            is_recovery: source.route.is_recovery(),
             window: WindowHistory::default(),
+            unreduced_head: None,
             retired_transfers: Vec::new(),
         };
         let mut request =
             PageRequest { realm, first_number, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
         let mut pages = Vec::new();
         while request.first_number <= last_number {
-            let page = self.clone().fetch_page(source, request).await?;
-            let (end_number, commits) = (page.get_last_number(), page.run.commits);
+            let page = self.fetch_dry_run_page(source, request).await?;
+            let (end_number, end) = (page.get_last_number(), PageEnd::new(&page));
+            let commits = page.run.commits;
             // The larger limit lets the page end at the same commit if it has gained bodies.
             let repeat =
                 PageRequest { last_number: end_number, max_bytes: MAX_PAGE_BYTES, ..request };
-            pages.push((repeat, commits[commits.len() - 1].get_hash()));
+            pages.push((repeat, end));
             let apply_commits = move || -> Result<_> {
                 commits.iter().try_for_each(|commit| dry_run.apply_commit(&mut state, commit))?;
                 Ok((dry_run, state))

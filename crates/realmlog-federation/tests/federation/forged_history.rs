@@ -1,13 +1,17 @@
 //! Histories that a dishonest member builds with another organization's retired keys.
 
-use realmlog_core::testing::{TestOrganization, TestRealm};
-use realmlog_core::{SignaturePolicy, Verifier};
-use realmlog_federation::wire::{CommitReference, Request, Response, RunWithBodies, encode_page};
+use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
+use realmlog_core::{Head, SignaturePolicy, Verifier};
+use realmlog_federation::RealmCondition;
+use realmlog_federation::wire::{
+    CommitReference, Message, Request, Response, RunWithBodies, STREAM_CHANNEL, encode_page,
+};
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, Signable, Transfer, decode,
-    encode,
+    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, Signable,
+    Transfer, decode, encode,
 };
+use realmlog_transport::Link;
 
 use crate::support::{Consortium, Node, TIMEOUT, wait_until};
 use crate::tenures::{append_transfer, import_runs, rotate_key};
@@ -55,13 +59,17 @@ impl Fixture {
         *station.station.signer.lock() = station.keys.clone();
     }
 
-    /// The retired root binds a key of its own to the owner, and transfers the realm with it.
-    fn forge_transfer(&mut self, new_station: usize) -> (TestRealm, CertifiedRun) {
-        let (consortium, mut forged) = (&self.consortium, self.realm.clone());
-        let nonce = consortium.organizations[STATION].person.grant.identity_nonce;
+    /// The retired root binds a key of its own to the owner.
+    fn forge_owner(&mut self) -> TestSigner {
+        let nonce = self.consortium.organizations[STATION].person.grant.identity_nonce;
         let keys = &mut self.retired_keys;
-        let owner =
-            keys.add_grant(None, GrantKind::Person, |terms| terms.identity_nonce = nonce).unwrap();
+        keys.add_grant(None, GrantKind::Person, |terms| terms.identity_nonce = nonce).unwrap()
+    }
+
+    fn forge_transfer(&mut self, new_station: usize) -> (TestRealm, CertifiedRun) {
+        let owner = self.forge_owner();
+        let (consortium, mut forged) = (&self.consortium, self.realm.clone());
+        let keys = &self.retired_keys;
         let (target, tenure) = (consortium.get_keys(new_station), 1);
         let acceptance = target.sign_leaf(Transfer::hash_acceptance(forged.id, target.id, tenure));
         let transfer = Transfer { station: target.id, tenure, acceptance };
@@ -452,4 +460,209 @@ async fn recovery_takes_the_genuine_commits_of_a_page_that_ends_with_a_forged_on
     station.federation.recover_from_peer(peer, keys.identity.certificate.key_epoch).await.unwrap();
 
     assert_eq!(station.get_head_hash(realm), Some(realm.get_head().hash));
+}
+
+#[tokio::test]
+async fn recovery_takes_the_genuine_commits_between_a_retired_tenure_and_a_forged_commit() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let (keys, peer) = (consortium.get_keys(STATION), consortium.get_gateway(FORGER));
+    consortium.block_links(STATION, &[FORGER]);
+    consortium.block_links(MEMBER, &[FORGER]);
+    peer.store_evidence(&keys.evidence);
+    peer.store_evidence(&consortium.get_keys(MEMBER).evidence);
+    for (tenure, from, to) in [(1, STATION, MEMBER), (2, MEMBER, STATION)] {
+        append_transfer(consortium, realm, to, tenure);
+        let run = realm.take_run(consortium.get_keys(from));
+        realm.handoff = Some(run.certificate.clone());
+        append_to_mirror(peer, run);
+    }
+    for _ in 0..2 {
+        consortium.append_posts(realm, STATION, 1);
+        append_to_mirror(peer, realm.take_run(keys));
+    }
+    forge_post(consortium, realm, retired_keys);
+    let min_key_epoch = keys.identity.certificate.key_epoch;
+    rotate_key(consortium, MEMBER, STATION).await;
+    consortium.block_links(STATION, &[]);
+    consortium.connect_all(&[STATION, FORGER]).await;
+
+    let (station, peer) = (consortium.get_gateway(STATION), consortium.get_keys(FORGER).id);
+    station.federation.recover_from_peer(peer, min_key_epoch).await.unwrap();
+
+    let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
+    assert_eq!(recovered.commit_hash, realm.get_head().hash);
+}
+
+/// One member has the genuine lost commit, and another has applied two of a retired key instead.
+async fn recover_with_diverged_member(is_transfer_lost: bool) {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let (keys, member) = (consortium.get_keys(STATION), consortium.get_gateway(MEMBER));
+    let (diverged_member, mut fork) = (consortium.get_gateway(FORGER), realm.clone());
+    consortium.block_links(MEMBER, &[FORGER]);
+    diverged_member.store_evidence(&retired_keys.evidence);
+    diverged_member.store_evidence(&consortium.get_keys(FORGER).evidence);
+    consortium.append_posts(&mut fork, FORGER, 2);
+    append_to_mirror(diverged_member, fork.take_run(retired_keys));
+    match is_transfer_lost {
+        true => append_transfer(consortium, realm, MEMBER, 1),
+        false => consortium.append_posts(realm, STATION, 1),
+    }
+    member.store_evidence(&consortium.get_keys(MEMBER).evidence);
+    member.store_evidence(&keys.evidence);
+    append_to_mirror(member, realm.take_run(keys));
+
+    let station = consortium.get_gateway(STATION);
+    for peer in [MEMBER, FORGER] {
+        consortium.connect_all(&[STATION, peer]).await;
+        let (peer, key_epoch) = (consortium.get_keys(peer).id, keys.identity.certificate.key_epoch);
+        station.federation.recover_from_peer(peer, key_epoch).await.unwrap();
+    }
+
+    let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
+    assert_eq!(recovered.commit_hash, realm.get_head().hash);
+}
+
+#[tokio::test]
+async fn member_that_applied_a_longer_fork_of_a_retired_key_can_report_to_a_recovery() {
+    tokio::join!(recover_with_diverged_member(false), recover_with_diverged_member(true));
+}
+
+/// Lets the station recover `realm` through its head from a mock peer, which answers the history
+/// requests with `pages` in order. Returns the error.
+async fn expect_failed_recovery(fixture: &Fixture, pages: &[&CertifiedRun]) -> String {
+    let Fixture { consortium, realm, retired_keys, .. } = fixture;
+    let (keys, station) = (consortium.get_keys(STATION), consortium.get_gateway(STATION));
+    station.store_evidence(&retired_keys.evidence);
+    station.store_evidence(&consortium.get_keys(FORGER).evidence);
+    append_to_mirror(station, fixture.log.clone());
+    let ((peer, mut requests), mut pages) = (consortium.start_mock_peer(), pages.iter());
+    let answer_requests = async {
+        while let Some(frame) = requests.recv().await {
+            let response = match decode(&frame.payload).unwrap() {
+                Request::MirroredHeads => {
+                    Response::MirroredHeads(vec![(realm.id, realm.get_head().header.number)])
+                }
+                Request::History(_) if let Some(run) = pages.next() => {
+                    let (certified, bodies) = ((*run).clone(), vec![None; run.run.commits.len()]);
+                    Response::History(encode_page(&RunWithBodies { certified, bodies }))
+                }
+                _ => Response::NotFound,
+            };
+            frame.responder.unwrap().respond(&encode(&response));
+        }
+    };
+    let (peer, key_epoch) = (peer.local_node().organization, keys.identity.certificate.key_epoch);
+    tokio::select! {
+        result = station.federation.recover_from_peer(peer, key_epoch) => {
+            result.unwrap_err().to_string()
+        }
+        () = answer_requests => panic!("the mock peer has stopped"),
+    }
+}
+
+#[tokio::test]
+async fn covered_page_is_refused_if_its_second_copy_has_a_retired_certificate() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let initial_number = realm.get_head().header.number;
+    consortium.append_posts(realm, FORGER, 1);
+    let current = realm.take_run(consortium.get_keys(STATION));
+    let retired = retired_keys.certify_run(current.run.clone());
+
+    let error = expect_failed_recovery(&fixture, &[&retired, &current, &retired]).await;
+
+    assert!(error.contains("has changed"), "{error}");
+    let head = fixture.consortium.get_gateway(STATION).ledgers.mirror.get_head(&fixture.realm.id);
+    assert_eq!(head.unwrap().number, initial_number);
+}
+
+#[tokio::test]
+async fn current_key_covers_no_page_that_its_commit_does_not_follow() {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let (initial_number, mut fork) = (realm.get_head().header.number, realm.clone());
+    consortium.append_posts(&mut fork, FORGER, 1);
+    let forged = fork.take_run(retired_keys);
+    let [_, genuine] = [(); 2].map(|()| {
+        consortium.append_posts(realm, STATION, 1);
+        realm.take_run(consortium.get_keys(STATION))
+    });
+
+    let pages = [&forged, &forged, &genuine, &forged, &genuine];
+    let error = expect_failed_recovery(&fixture, &pages).await;
+
+    assert!(error.contains("follows"), "{error}");
+    let head = fixture.consortium.get_gateway(STATION).ledgers.mirror.get_head(&fixture.realm.id);
+    assert_eq!(head.unwrap().number, initial_number);
+}
+
+/// Offers the member an upgrade to an unknown `rules_version` and then a transfer, both certified
+/// by a retired key, and a first commit of the next station. Returns the member's condition once
+/// it has paused the realm or refused the transfer.
+async fn offer_retired_upgrade(is_transfer_confirmed: bool) -> Option<RealmCondition> {
+    let mut fixture = Fixture::start().await;
+    let owner = fixture.forge_owner();
+    let (_, transfer_run) = fixture.forge_transfer(FORGER);
+    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
+    let (root, rules_version) = (realm.get_root_circle(), RULES_VERSION + 1);
+    realm
+        .submit_action(&owner, retired_keys, root, Action::RealmUpgrade { rules_version })
+        .unwrap();
+    // No reducer of this build can make the later commits.
+    let mut run = realm.take_run(retired_keys).run;
+    let transfer_commit = transfer_run.run.commits[0].clone();
+    let Head { header, hash, .. } = *realm.get_head();
+    let hash = transfer_commit.compute_header(realm.id, header.number + 1, hash).compute_hash();
+    let handoff = Some(Box::new(retired_keys.sign_leaf(hash)));
+    let next_commit = Commit { handoff, ..run.commits[0].clone() };
+    run.commits.extend([transfer_commit, next_commit]);
+    let (certified, bodies) = (consortium.get_keys(FORGER).certify_run(run), vec![None; 3]);
+    if is_transfer_confirmed {
+        consortium.organizations[MEMBER].config.confirmed_transfers.insert(hash);
+        consortium.restart_node(MEMBER, 0, true).await;
+    }
+    let member = consortium.get_gateway(MEMBER);
+    member.store_evidence(&retired_keys.evidence);
+    member.store_evidence(&consortium.get_keys(FORGER).evidence);
+    let page = RunWithBodies { certified, bodies };
+    let (peer, mut requests) = consortium.start_mock_peer();
+    let link = Link::Organization(consortium.get_keys(MEMBER).id);
+    let session = peer.connect(link, TIMEOUT).await.unwrap();
+    session.send(STREAM_CHANNEL, &encode(&Message::Runs(vec![page.clone()]))).unwrap();
+    let answer_requests = async {
+        while let Some(frame) = requests.recv().await {
+            let response = match decode(&frame.payload).unwrap() {
+                Request::History(_) => Response::History(encode_page(&page)),
+                _ => Response::NotFound,
+            };
+            frame.responder.unwrap().respond(&encode(&response));
+        }
+    };
+    let get_pause = || {
+        let condition = member.get_condition(realm);
+        condition.filter(|condition| matches!(condition, RealmCondition::UpgradeRequired { .. }))
+    };
+    let is_judged = || get_pause().is_some() || member.find_refusal(realm).is_some();
+    tokio::select! {
+        () = wait_until("the member has judged the history", is_judged) => get_pause(),
+        () = answer_requests => panic!("the mock peer has stopped"),
+    }
+}
+
+#[tokio::test]
+async fn unknown_rules_version_in_a_retired_tenure_requires_an_upgrade() {
+    let expected = RealmCondition::UpgradeRequired { rules_version: RULES_VERSION + 1 };
+
+    assert_eq!(offer_retired_upgrade(true).await, Some(expected));
+}
+
+#[tokio::test]
+async fn unknown_rules_version_that_only_a_retired_key_certified_pauses_no_realm() {
+    assert_eq!(offer_retired_upgrade(false).await, None);
 }

@@ -144,7 +144,9 @@ async fn recovery_takes_no_commit_of_a_conflicting_lineage() {
     let peer = consortium.get_keys(1).id;
     station.federation.recover_from_peer(peer, Default::default()).await.unwrap();
 
-    assert_eq!(station.get_head_hash(&realm), Some(genuine_hash));
+    for ledger in [&station.ledgers.governed, &station.ledgers.mirror] {
+        assert_eq!(ledger.get_head(&realm.id).unwrap().commit_hash, genuine_hash);
+    }
 }
 
 #[tokio::test]

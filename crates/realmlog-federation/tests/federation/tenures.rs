@@ -92,7 +92,7 @@ async fn no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified()
     let mut forged = realm.clone();
     append_transfer(&consortium, &mut forged, 2, 1);
     let conflicting = consortium.get_keys(0).fork_lineage(9, 1);
-    let forged_transfer = forged.take_run(&conflicting);
+    let (forged_transfer, forged_hash) = (forged.take_run(&conflicting), forged.get_head().hash);
     forged.handoff = Some(forged_transfer.certificate.clone());
     consortium.append_posts(&mut forged, 2, 1);
     consortium.organizations[0].keys.rotate_root_key();
@@ -111,7 +111,7 @@ async fn no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified()
     wait_until("the member has judged the history", || is_applied() || is_refused()).await;
     assert!(!is_applied(), "the member applied the forged transfer");
     let reason = member.find_refusal(&realm).unwrap();
-    assert!(reason.contains("conflicting lineage"), "{reason}");
+    assert!(reason.contains(&forged_hash.to_string()), "{reason}");
     consortium.commit_posts(&mut realm, 0, 3);
     consortium.wait_for_head(&realm, &[1]).await;
 }
