@@ -162,10 +162,23 @@ impl Session {
     /// Returns the number of events.
     async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
         self.check_lengths(volume.number).await?;
+        let event_count = self.verify_blocks(volume, None).await?;
+        self.verify_run(volume).await.map(|()| event_count)
+    }
+
+    /// Returns the number of events. `own_copy` takes the place of that object in the store.
+    pub async fn verify_blocks(
+        &self,
+        volume: &Volume,
+        own_copy: Option<(Part, &[u8])>,
+    ) -> Result<u64> {
         let mut objects =
             Part::OF_BLOCKS.map(|part| (!self.is_expired(volume, part)).then(bytes::Bytes::new));
         for part in self.list_parts(volume).filter(|part| *part != Part::Index) {
-            let bytes = self.archive.objects.read_object(&volume.get_name(part)).await?;
+            let bytes = match own_copy {
+                Some((own_part, bytes)) if own_part == part => bytes::Bytes::copy_from_slice(bytes),
+                _ => self.archive.objects.read_object(&volume.get_name(part)).await?,
+            };
             let is_expired = part == Part::Messages && bytes == volume.compute_tombstone()[..];
             objects[part as usize] = (!is_expired).then_some(bytes);
         }
@@ -182,10 +195,10 @@ impl Session {
             let commits = block.decode_commits(volume, &bytes, &BodyStatus::Gone, |_, _| ())?;
             event_count += commits.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
         }
-        self.verify_run(volume).await.map(|()| event_count)
+        Ok(event_count)
     }
 
-    /// Counts the objects of earlier key epochs, or of listed volume numbers, that the catalog does
+    /// Counts the objects of earlier key epochs, or of listed numbers in this epoch, that the catalog does
     /// not list. The catalog can gain none of them later.
     async fn visit_unlisted_objects(&self, key_epoch: KeyEpoch, is_removed: bool) -> Result<u64> {
         let (volume_count, mut count) = (self.catalog.volume_count, 0);
@@ -203,9 +216,9 @@ impl Session {
                 listed_names.extend(Part::ALL.map(|part| volume.get_name(part)));
             }
             for name in names.iter().filter(|name| !listed_names.contains(*name)) {
-                if Volume::parse_name(name)
-                    .is_some_and(|(number, epoch)| number < volume_count || epoch < key_epoch)
-                {
+                if Volume::parse_name(name).is_some_and(|(number, epoch)| {
+                    epoch < key_epoch || (epoch == key_epoch && number < volume_count)
+                }) {
                     count += 1;
                     if is_removed {
                         self.archive.objects.delete_object(name).await?;

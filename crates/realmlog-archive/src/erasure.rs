@@ -150,6 +150,11 @@ impl Session {
             for offsets in bodies {
                 erase_body(&volume, part, offsets, &mut edit.bytes)?;
             }
+            // The read may have been faulty, and the write replaces the only copy.
+            if edit.bytes.len() as u64 != volume.lengths[part as usize] {
+                return Err(volume.describe_damage(part, edit.bytes.len() as u64));
+            }
+            self.verify_blocks(&volume, Some((part, &edit.bytes))).await?;
             objects.finish_edit(&name, edit).await?;
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use realmlog_protocol::{Action, CircleId, Cursor, Event, MessageReference, RealmId};
+use realmlog_protocol::{Action, CircleId, Cursor, Event, MessageId, MessageReference, RealmId};
 use realmlog_store::StoreError;
 
 use super::entries::{PageBuilder, SearchPage, SearchRange};
@@ -34,10 +34,10 @@ impl Ledger {
         self.search_log(realm, range.positions.end, |reader| {
             let mut builder = PageBuilder::new(range);
             let remote_keys = [RemoteKey::Event(message.post), RemoteKey::Message(message_id)];
-            let starts = reader.list_key_chunks(&keys, &remote_keys)?;
             let is_redaction =
                 |event: &Event| matches!(event.action, Action::MessageRedact(_)) && is_match(event);
-            for start in range.order_items(starts.iter().copied()) {
+            for start in range.order_items(reader.list_key_chunks(&keys, &remote_keys)?.into_iter())
+            {
                 let end =
                     Cursor { entry_index: start.entry_index + MAX_CHUNK_ENTRIES as u32, ..start };
                 if start >= range.positions.end || end <= range.positions.start {
@@ -46,10 +46,9 @@ impl Ledger {
                 let chunk = reader.seek_chunk(start, start.commit_number)?;
                 let entries = Vec::from_iter(reader.decode_chunk(&chunk)?.into_located_entries());
                 for entry in range.order_items(entries.into_iter()) {
-                    // Unlike the local index, a remote one also lists repeated redactions.
-                    if reader.view.remote_commit_count > 0
-                        && is_redaction(&entry.stored.entry.event)
-                        && reader.find_first_position(&starts, is_redaction)?
+                    // A chunk, or a remote index, can have repeated redactions.
+                    if is_redaction(&entry.stored.entry.event)
+                        && reader.find_first_position(&message_id, is_redaction)?
                             != Some(entry.position)
                     {
                         continue;
@@ -68,14 +67,15 @@ impl Ledger {
 }
 
 impl RealmReader<'_> {
-    /// Returns the first match in the chunks that begin at `starts`.
+    /// Returns the first match in the chunks that may hold a redaction of `message_id`.
     fn find_first_position(
         &mut self,
-        starts: &BTreeSet<Cursor>,
+        message_id: &MessageId,
         is_match: impl Fn(&Event) -> bool,
     ) -> Result<Option<Cursor>, StoreError> {
-        for start in starts {
-            let chunk = self.seek_chunk(*start, start.commit_number)?;
+        let remote_key = RemoteKey::Message(*message_id);
+        for start in self.list_key_chunks(&[Key::Redaction(message_id)], &[remote_key])? {
+            let chunk = self.seek_chunk(start, start.commit_number)?;
             let mut entries = self.decode_chunk(&chunk)?.into_located_entries();
             if let Some(entry) = entries.find(|entry| is_match(&entry.stored.entry.event)) {
                 return Ok(Some(entry.position));

@@ -316,3 +316,14 @@ fn station_judges_bases_in_released_history_without_a_source_while_they_are_in_t
     assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
     assert!(!fixture.governed.has_text_on_disk("committed"));
 }
+
+#[test]
+fn packs_of_many_releases_are_merged() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    for _ in 0..24 {
+        fixture.commit_posts(2, 1);
+        release_governed(&mut fixture, &source);
+    }
+    // Each pack is over twice the size of the next, so their number is logarithmic.
+    wait_until("small packs are merged", || fixture.governed.list_files(".pack.records").len() < 8);
+}
