@@ -110,7 +110,7 @@ impl RealmSource<'_> {
         let entry = entry.filter(is_put).ok_or_else(|| {
             reject!(
                 InvalidCursor,
-                "`after` is {id}, expected the `next` value of a page of this circle"
+                "`after` is {id}, expected the `next` value of a page of this circle; if another node gave it, pass that page's commit as `min_commit`"
             )
         })?;
         // Only the current values of a closed realm are listed without their erased keys.
