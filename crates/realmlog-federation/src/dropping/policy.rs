@@ -36,7 +36,7 @@ impl Context {
         let (current, exempt) = (self.find_abandonment(&head), self.read_exemption(realm));
         if (current.is_denied && !exempt.is_denied) || (current.has_left && !exempt.has_left) {
             ReleasePolicy::ReleaseNow
-        } else if self.can_fetch_again(&head) {
+        } else if self.can_fetch_again(&head) || self.is_joining(&head) {
             ReleasePolicy::ReleaseWhenShort
         } else {
             ReleasePolicy::Keep
@@ -46,6 +46,16 @@ impl Context {
     /// A former member gets no bodies, and an absent station may never return.
     fn can_fetch_again(&self, head: &RealmHead) -> bool {
         self.is_member(&head.realm) && !self.is_denied(head) && self.is_connected_to(&head.station)
+    }
+
+    /// Returns whether the mirror is on its way to the commit that admits the organization, which
+    /// may be more than a disk budget ahead. The log of a former member ends with its removal.
+    fn is_joining(&self, head: &RealmHead) -> bool {
+        let last_visible =
+            self.ledgers.mirror.get_last_visible_commit(&head.realm, &self.organization);
+        last_visible != Some(head.number)
+            && !self.is_denied(head)
+            && self.is_connected_to(&head.station)
     }
 
     fn is_member(&self, realm: &RealmId) -> bool {

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use realmlog_core::testing::TestRealm;
+use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::{
-    BodyStatus, EntryAccess, EntryRequest, Ledger, StoredEntry, allow_remote_wait,
+    BodyStatus, EntryAccess, EntryRequest, HistoryRequest, Ledger, RunInput, StoredEntry,
+    allow_remote_wait,
 };
 use realmlog_protocol::{Action, CircleId, Cursor, EventId, Hash, Role, Signable};
 use realmlog_store::disk::DiskFaults;
@@ -269,5 +271,45 @@ async fn mirror_stops_at_the_budget_and_catches_up_when_there_is_space() {
     wait_until("the gateway has caught up", || nodes[0].get_head_number(&realm) == Some(4)).await;
     assert_eq!(nodes[1].get_head_number(&realm), Some(1));
     nodes[1].disk.get_budget().set_usage(94, 100);
+    consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn joining_mirror_at_its_budget_drops_history_before_it_is_a_member() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[]);
+    consortium.commit_posts(&mut realm, 0, 30);
+    enable_dropping(&mut consortium, 1, false).await;
+    let (station, node) = (consortium.get_gateway(0), consortium.get_gateway(1));
+    let request = HistoryRequest {
+        first_number: 0,
+        last_number: 20,
+        max_bytes: 1 << 20,
+        include_bodies: true,
+    };
+    let page = station.ledgers.governed.read_history_page(&realm.id, &request).unwrap().unwrap();
+    let keys = &consortium.organizations[0].keys;
+    node.store_evidence(&keys.evidence);
+    let verifier = Verifier::new(&node.cache, SignaturePolicy::Verify);
+    let run = verifier.verify_runs(vec![keys.certify_run(page.run)]).remove(0).unwrap();
+    let input = RunInput {
+        realm: realm.id,
+        commits: run.commits,
+        bodies: page.bodies,
+        certificate: Some(run.certificate),
+        is_for_siblings: true,
+    };
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.apply_runs(vec![input]).unwrap();
+    batch.finish().unwrap();
+    node.disk.get_budget().set_usage(100 << 40, 100 << 40);
+
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 1);
+    consortium.commit_at_station(&mut realm, 0);
+
+    wait_until("history is dropped", || is_dropped(node, &realm, 5)).await;
+    assert_eq!(node.get_head_number(&realm), Some(20));
+    node.disk.get_budget().set_usage(0, 100 << 40);
     consortium.wait_for_head(&realm, &[1]).await;
 }
