@@ -15,6 +15,8 @@ pub type History = Vec<(u64, Bytes)>;
 type Result<T> = std::result::Result<T, StateMachineError>;
 
 const SNAPSHOT_PATH: &str = "nested/checkpoint";
+/// A file of this name beside the checkpoint makes each exported snapshot fail its verification.
+pub const DAMAGE_MARKER_NAME: &str = "damaged";
 
 /// This payload is not applied while [`APPLY_GATE`] is locked.
 pub const GATED_PAYLOAD: &str = "gated";
@@ -102,7 +104,12 @@ impl StateMachine for RecordingMachine {
                 file,
             },
         ];
-        Ok(Snapshot { metadata, files, verify_files: Box::new(|| Ok(())) })
+        let is_damaged = self.path.with_file_name(DAMAGE_MARKER_NAME).exists();
+        let verify_files = move || match is_damaged {
+            true => Err(StateMachineError::Corrupt("the snapshot is marked as damaged".to_owned())),
+            false => Ok(()),
+        };
+        Ok(Snapshot { metadata, files, verify_files: Box::new(verify_files) })
     }
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<()> {

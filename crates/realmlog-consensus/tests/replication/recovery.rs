@@ -4,6 +4,7 @@ use std::fs;
 
 use realmlog_consensus::{NodeIndex, RecoveryReason, Role};
 
+use crate::machine::DAMAGE_MARKER_NAME;
 use crate::station::{DiskImage, Station};
 
 /// Applies `damage` to the file of the node that last holds `payload`, at the payload's offset.
@@ -156,6 +157,37 @@ async fn corrupt_state_machine_is_replaced() {
     station.start_node(follower).await;
     station.wait_until_converged().await;
     assert_eq!(station.get_status(follower).recovery_reason, Some(RecoveryReason::Corrupt));
+}
+
+#[tokio::test]
+async fn elected_node_with_a_damaged_snapshot_hands_over_before_its_first_commit() {
+    let station = Station::start(5).await;
+    let leader = station.wait_for_leader().await;
+    station.wait_until_converged().await;
+    let others = Vec::from_iter((0..5).filter(|index| *index != leader));
+    let (damaged, intact, lagging) = (others[0], others[1], [others[2], others[3]]);
+    for index in lagging {
+        station.kill_node(index).await;
+    }
+    station.commit_payload("on three nodes").await;
+    let applied_index = station.get_status(leader).applied_index;
+    let has_applied = |index: &NodeIndex| station.get_status(*index).applied_index >= applied_index;
+    station.wait_until("the followers' apply", || [damaged, intact].iter().all(has_applied)).await;
+    for index in [damaged, intact] {
+        station.get_node(index).consensus.compact_log().await.unwrap();
+    }
+    station.kill_node(leader).await;
+    station.kill_node(intact).await;
+    fs::write(station.get_directory(damaged).join(DAMAGE_MARKER_NAME), "").unwrap();
+    for index in lagging {
+        station.start_node(index).await;
+    }
+    let is_elected = || station.get_status(lagging[0]).health.leader == Some(damaged);
+    station.wait_until("the damaged node's election", is_elected).await;
+
+    station.start_node(intact).await;
+
+    station.commit_payload("after the handover").await;
 }
 
 #[tokio::test]
