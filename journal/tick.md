@@ -15,7 +15,7 @@ each arrival still woke the node.
 | Rewrite scheduling and federation as state machines without I/O, in one loop | Not built. A skeleton needed 94 µs per delivery against 341, but it has no catch-up, relays, transfer or recovery, and the fixes for wrong answers were changing the same files |
 | Keep the tasks, and let one tick decide when sockets are read and written | Built. It removes the four timers and the wake-ups per arrival |
 
-The second option leaves out what only the first gives: a deterministic simulation, and more cores carrying more for one organization.
+The second option leaves out what only the first gives: a deterministic simulation, and more cores carrying more for one organization. The simulation was later built another way: [simulation.md](simulation.md).
 
 ## What each change gains
 

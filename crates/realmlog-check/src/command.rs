@@ -27,14 +27,18 @@ pub struct RunArguments {
     /// Keep history.jsonl and the nodes' logs and data in this empty directory
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
+    /// Make the nodes log at the debug level
+    #[arg(long)]
+    debug_log: bool,
 }
 
 impl RunArguments {
     /// Returns the history, and the directory of the nodes' files.
     async fn record_history(&self, size: RunSize) -> Result<(Vec<Record>, PathBuf)> {
-        let Self { load, schedule, output_directory } = self;
+        let Self { load, schedule, output_directory, debug_log } = self;
         output_directory.as_deref().map(create_empty_directory).transpose()?;
-        let federation = start_local_federation(load.seed, size, output_directory.clone()).await?;
+        let federation =
+            start_local_federation(load.seed, size, *debug_log, output_directory.clone()).await?;
         let settings = StorageSettings::from_seed(load.seed);
         let records = record_history(&federation, &settings, size, load, Some(schedule)).await?;
         Ok((records, federation.directory().to_owned()))

@@ -133,12 +133,16 @@ fn create_options(directory: Option<PathBuf>, key_seed: Option<u64>) -> Result<F
 pub async fn start_local_federation(
     seed: u64,
     size: RunSize,
+    has_debug_log: bool,
     directory: Option<PathBuf>,
 ) -> Result<LocalFederation> {
     let five_node_organization =
         (seed % 2 == 1).then_some((seed % CORE_ORGANIZATION_COUNT as u64) as usize);
     let settings = StorageSettings::from_seed(seed);
-    let specs = list_specs(size.organization_count, five_node_organization, &settings);
+    let mut specs = list_specs(size.organization_count, five_node_organization, &settings);
+    for node in specs.iter_mut().flat_map(|spec| &mut spec.nodes).filter(|_| has_debug_log) {
+        node.extra_config += "[log]\nlevel = \"debug\"\n";
+    }
     let federation = LocalFederation::provision(create_options(directory, None)?, specs)?;
     for organization in federation.list_organizations().iter().take(settings.archive_count) {
         create_archive(organization)?;
