@@ -39,6 +39,21 @@ Bodies are in objects of their own, and an erased one is overwritten with zeros 
 which a rewritten, smaller volume would break. Retention first deleted the object of message bodies. The fault check (simulated seed 35) then restored a backup whose
 catalog still listed it, and found the archive damaged. An authenticated tombstone now takes the object's place. MinIO keeps a replaced object in its trash for some minutes, which the first erasure test found.
 
+Erasure first verified only the block of the erased body, and wrote the whole object back. A store that flipped bits in its responses for 7 s thereby destroyed
+the only copy. The whole volume is now verified before the write.
+
+## What independent runs found
+
+| Fault | Change |
+|---|---|
+| A full station could not commit the version that archives | That command has high priority |
+| Proofs and batches of redactions were repeated without waiting, and never ended once they needed more than the cache | A proof waits on its thread. A redaction's target has a cache of its own, and its request is deferred |
+| A recovery replays a realm from commit 0 into the mirror, which kept all of it | The mirror may drop what the governed ledger has |
+| A former leader finished its upload after the cleanup, so redacted bodies stayed | The cleanup covers the last 1,000 volumes or more |
+
+Not solved: a restore cannot adopt the volumes written after its backup. Their keys are only in the lost catalog, and applying their commits needs evidence, which volumes do not hold.
+Archiving evidence and an encrypted copy of each catalog entry would close that gap, and would also allow evidence to be released.
+
 ## No metadata address by default
 
 Without a key, `object_store` asks the instance metadata service for one. A node should contact no address that its operator has not named, so a table without a key is an error,

@@ -102,6 +102,14 @@ fn format_verification(node: &Node, flags: &str) -> String {
     format!("archive verify {flags} --config {}", node.directory().display())
 }
 
+/// Posts 48 MB, at a rate that a budget of 32 MiB can take.
+async fn post_filler(author: &Client, realm: RealmId) {
+    for _ in 0..200 {
+        post_text(author, realm, &"filler".repeat(40_000)).await;
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+}
+
 /// Wipes the first station, and recovers it from `backup.bin`.
 async fn restore_station(partners: &Partners) {
     let nodes = partners.organizations[0].nodes();
@@ -420,10 +428,7 @@ async fn realm_larger_than_the_budget_is_restored_and_late_uploads_are_removed()
     let partners = start_partners(1, &(config + "disk_budget = \"32 MiB\"\n")).await;
     let (owner, realm) = (&partners.persons[0], partners.realm);
     let old_post = post_text(owner, realm, "an old post").await.event_id;
-    for _ in 0..200 {
-        post_text(owner, realm, &"filler".repeat(40_000)).await;
-        tokio::time::sleep(Duration::from_millis(30)).await;
-    }
+    post_filler(owner, realm).await;
     let path = find_files_with_text(directory.path(), "an old post").remove(0);
     fs::write(path.with_file_name("0.0-0000000000000000.messages"), "late upload").unwrap();
     wait_for_text(directory.path(), "late upload", false).await;
@@ -435,6 +440,20 @@ async fn realm_larger_than_the_budget_is_restored_and_late_uploads_are_removed()
     post_text(owner, realm, "after the restore").await;
     assert_eq!(read_text(owner, realm, old_post).await.unwrap(), "an old post");
     assert_eq!(read_text(owner, realm, later_post.event_id).await.unwrap(), "after the backup");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn realm_larger_than_the_budget_is_transferred_in() {
+    let (_directory, config) = create_archive_directory();
+    let partners = start_partners(1, &(config + "disk_budget = \"32 MiB\"\n")).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let old_post = post_text(owner, realm, "an old post").await.event_id;
+    transfer_realm(&partners, 1).await;
+    post_filler(owner, realm).await;
+
+    transfer_realm(&partners, 0).await;
+    post_text(owner, realm, "after the transfer").await;
+    assert_eq!(read_text(owner, realm, old_post).await.unwrap(), "an old post");
 }
 
 #[tokio::test(flavor = "multi_thread")]
