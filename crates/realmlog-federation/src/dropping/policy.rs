@@ -1,6 +1,7 @@
 //! A mirror drops only what it can fetch again, and the realms that its own organization has given up.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_core::RealmState;
 use realmlog_ledger::{RealmHead, ReleasePolicy};
 use realmlog_protocol::{Action, RealmId, decode, encode};
 
@@ -26,6 +27,9 @@ impl Context {
             || self.incidents.get_condition(realm).is_some()
         {
             return ReleasePolicy::Keep;
+        }
+        if self.can_fetch_from_former_station(&head) {
+            return ReleasePolicy::ReleaseWhenShort;
         }
         // A transfer or a recovery imports all that the governed ledger lacks.
         match self.ledgers.governed.get_head(realm) {
@@ -56,6 +60,15 @@ impl Context {
         last_visible != Some(head.number)
             && !self.is_denied(head)
             && self.is_connected_to(&head.station)
+    }
+
+    /// A former station keeps the realm until this one has imported it and certified a commit.
+    fn can_fetch_from_former_station(&self, head: &RealmHead) -> bool {
+        let find_station = |state: &RealmState| state.find_station_at(head.number);
+        head.station == self.organization
+            && self.ledgers.mirror.read_state(&head.realm, find_station).flatten().is_some_and(
+                |station| station != self.organization && self.is_connected_to(&station),
+            )
     }
 
     fn is_member(&self, realm: &RealmId) -> bool {
