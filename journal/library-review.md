@@ -148,3 +148,17 @@ Each test failed before its fix.
 Counting a conflicting key as retired in the dry run is sound: its transfer needs the same confirmation, it convicts nobody, and it
 raises no key epoch. `recovery_takes_no_commit_of_a_conflicting_lineage` now checks both ledgers. In
 `no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified` every refusal matched the expected words, so it now expects the forged hash.
+
+### The archive and the release of history
+
+These were read for lost data and wrong answers only. `object_store` 0.14.3 with `with_fsync(true)` syncs the file, its rename and new parent
+directories, also for multipart uploads, but no deletion. A node releases only what a checkpointed catalog lists and it has found in the store,
+and the leader reads each object back first. Every block, descriptor, index page and body is verified before it is served.
+
+| Finding | State |
+|---|---|
+| A mirror refused a dropped block that ends with a handoff of a conflicting key, from every source. | Fixed: it leaves that certificate out. `block_that_ends_with_a_conflicting_handoff_is_readable` |
+| Retention deleted an object before the catalog recorded that. A redaction in it then stopped every round. | Fixed by a tombstone. |
+| After a transfer away and back, a backup from before both lists only erased bodies, and the restored station reports them as gone. | Open, and stated in `docs/archive.md`. Only read. |
+| A realm is archived once its current members have reported. A body that only a former member returns later is then refused. | Open. Only read. |
+| An erasure in a directory that times out keeps running without its lock, and can rename the retry's partial file into place. | Open. Only read. |

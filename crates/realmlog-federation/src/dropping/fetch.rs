@@ -194,9 +194,11 @@ impl Context {
             if is_empty || event_count > block.ordinals.end {
                 break;
             }
-            if let Some(last) = commits.last_mut().filter(|_| number == page_end) {
-                self.check_certificate(link, realm, last.number, previous_hash, &certificate)
-                    .await?;
+            if let Some(last) = commits.last_mut().filter(|_| number == page_end)
+                && self
+                    .check_certificate(link, realm, last.number, previous_hash, &certificate)
+                    .await?
+            {
                 last.certificate = Some(Box::new(certificate));
             }
         }
@@ -209,7 +211,8 @@ impl Context {
         Ok(commits)
     }
 
-    /// Exports, pages for peers and transfers pass the certificate on.
+    /// Exports, pages for peers and transfers pass the certificate on. Returns `false` for a
+    /// conflicting key, whose certificate an honest source can hold as a handoff.
     async fn check_certificate(
         self: &Arc<Self>,
         link: Link,
@@ -217,16 +220,15 @@ impl Context {
         number: u64,
         commit_hash: Hash,
         certificate: &CommitCertificate,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.resolve_certificates(link, realm, &[certificate.station_certificate], &[]).await?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let certifier = verifier.verify_certificate(commit_hash, certificate).ok();
-        let certifier = certifier.filter(|key| !self.key_epochs.is_conflicting(key));
         let station =
             self.ledgers.mirror.read_membership(&realm, |state| state.find_station_at(number));
-        match certifier.is_some_and(|key| Some(key.organization) == station.flatten()) {
-            true => Ok(()),
-            false => Err(FederationError::InvalidResponse(format!(
+        match certifier.filter(|key| Some(key.organization) == station.flatten()) {
+            Some(key) => Ok(!self.key_epochs.is_conflicting(&key)),
+            None => Err(FederationError::InvalidResponse(format!(
                 "commit {number} has an invalid certificate"
             ))),
         }

@@ -11,6 +11,7 @@ use realmlog_ledger::{
 use realmlog_protocol::{Action, CircleId, Cursor, EventId, Hash, Role, Signable};
 use realmlog_store::disk::DiskFaults;
 
+use crate::forged_history::transfer_with_conflicting_handoff;
 use crate::support::{Consortium, Node, Organization, wait_until};
 
 /// Restarts the nodes of organization `index` with small spans, and with a short disk if `is_short`.
@@ -312,4 +313,23 @@ async fn joining_mirror_at_its_budget_drops_history_before_it_is_a_member() {
     assert_eq!(node.get_head_number(&realm), Some(20));
     node.disk.get_budget().set_usage(0, 100 << 40);
     consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn block_that_ends_with_a_conflicting_handoff_is_readable() {
+    // Commit 256 is an anchor.
+    let (mut consortium, mut realm) = transfer_with_conflicting_handoff(255).await;
+    consortium.append_posts(&mut realm, 0, 3);
+    consortium.commit_at_station(&mut realm, 1);
+    consortium.wait_for_head(&realm, &[2]).await;
+    enable_dropping(&mut consortium, 2, true).await;
+    consortium.block_links(2, &[0]);
+    let member = consortium.get_gateway(2);
+    wait_until("the member has dropped history", || is_dropped(member, &realm, 257)).await;
+    let expected = read_entries(&consortium.get_gateway(1).ledgers.governed, &realm).unwrap();
+
+    wait_until("the station's copy is accepted", || {
+        read_entries(&member.ledgers.mirror, &realm).is_ok_and(|entries| entries == expected)
+    })
+    .await;
 }

@@ -412,11 +412,13 @@ async fn dry_run_finds_no_duplicate_in_commits_that_the_mirror_applies_meanwhile
     assert_eq!(page_count, 2);
 }
 
-#[tokio::test]
-async fn new_member_replays_a_genuine_transfer_whose_handoff_has_a_conflicting_key() {
+/// Organization 0 transfers a realm to organization 1 in commit `transfer_number`, and the handoff
+/// has a conflicting key. The next commit adds organization 2.
+pub async fn transfer_with_conflicting_handoff(transfer_number: usize) -> (Consortium, TestRealm) {
     let mut consortium = Consortium::start(&[1, 1, 1]);
     let owner = &consortium.organizations[0];
     let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    consortium.append_posts(&mut realm, 0, transfer_number - 1);
     append_transfer(&consortium, &mut realm, 1, 1);
     consortium.block_links(0, &[1]);
     let mut first_tenure = consortium.commit_at_station(&mut realm, 0);
@@ -435,6 +437,12 @@ async fn new_member_replays_a_genuine_transfer_whose_handoff_has_a_conflicting_k
     let root = realm.get_root_circle();
     consortium.add_member(&mut realm, 0, root, 2);
     consortium.commit_at_station(&mut realm, 1);
+    (consortium, realm)
+}
+
+#[tokio::test]
+async fn new_member_replays_a_genuine_transfer_whose_handoff_has_a_conflicting_key() {
+    let (consortium, realm) = transfer_with_conflicting_handoff(1).await;
 
     consortium.wait_for_head(&realm, &[2]).await;
 }
