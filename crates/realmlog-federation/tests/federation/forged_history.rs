@@ -447,31 +447,8 @@ async fn new_member_replays_a_genuine_transfer_whose_handoff_has_a_conflicting_k
     consortium.wait_for_head(&realm, &[2]).await;
 }
 
-#[tokio::test]
-async fn recovery_takes_the_genuine_commits_of_a_page_that_ends_with_a_forged_one() {
-    let mut fixture = Fixture::start().await;
-    fixture.commit_key();
-    let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
-    let (keys, peer) = (consortium.get_keys(STATION), consortium.get_gateway(FORGER));
-    consortium.block_links(STATION, &[FORGER]);
-    consortium.block_links(MEMBER, &[FORGER]);
-    peer.store_evidence(&keys.evidence);
-    for _ in 0..2 {
-        consortium.append_posts(realm, STATION, 1);
-        append_to_mirror(peer, realm.take_run(keys));
-    }
-    forge_post(consortium, realm, retired_keys);
-    consortium.block_links(STATION, &[]);
-    consortium.connect_all(&[STATION, FORGER]).await;
-
-    let (station, peer) = (consortium.get_gateway(STATION), consortium.get_keys(FORGER).id);
-    station.federation.recover_from_peer(peer, keys.identity.certificate.key_epoch).await.unwrap();
-
-    assert_eq!(station.get_head_hash(realm), Some(realm.get_head().hash));
-}
-
-#[tokio::test]
-async fn recovery_takes_the_genuine_commits_between_a_retired_tenure_and_a_forged_commit() {
+/// The lost commits are `transfers` as (from, to) and two posts, and the peer has a forged one after them.
+async fn recover_page_with_forged_end(transfers: &[(usize, usize)]) {
     let mut fixture = Fixture::start().await;
     fixture.commit_key();
     let Fixture { consortium, realm, retired_keys, .. } = &mut fixture;
@@ -480,7 +457,7 @@ async fn recovery_takes_the_genuine_commits_between_a_retired_tenure_and_a_forge
     consortium.block_links(MEMBER, &[FORGER]);
     peer.store_evidence(&keys.evidence);
     peer.store_evidence(&consortium.get_keys(MEMBER).evidence);
-    for (tenure, from, to) in [(1, STATION, MEMBER), (2, MEMBER, STATION)] {
+    for (tenure, &(from, to)) in (1..).zip(transfers) {
         append_transfer(consortium, realm, to, tenure);
         let run = realm.take_run(consortium.get_keys(from));
         realm.handoff = Some(run.certificate.clone());
@@ -501,6 +478,16 @@ async fn recovery_takes_the_genuine_commits_between_a_retired_tenure_and_a_forge
 
     let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
     assert_eq!(recovered.commit_hash, realm.get_head().hash);
+}
+
+#[tokio::test]
+async fn recovery_takes_the_genuine_commits_of_a_page_that_ends_with_a_forged_one() {
+    recover_page_with_forged_end(&[]).await;
+}
+
+#[tokio::test]
+async fn recovery_takes_the_genuine_commits_between_a_retired_tenure_and_a_forged_commit() {
+    recover_page_with_forged_end(&[(STATION, MEMBER), (MEMBER, STATION)]).await;
 }
 
 /// One member has the genuine lost commit, and another has applied two of a retired key instead.
