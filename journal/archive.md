@@ -52,7 +52,8 @@ the only copy. The whole volume is now verified before the write.
 | A former leader finished its upload after the cleanup, so redacted bodies stayed | The cleanup covers the last 1,000 volumes or more |
 
 Not solved: a restore cannot adopt the volumes written after its backup. Their keys are only in the lost catalog, and applying their commits needs evidence, which volumes do not hold.
-Archiving evidence and an encrypted copy of each catalog entry would close that gap, and would also allow evidence to be released.
+Adopting them needs a certificate per block and the own evidence in each volume, and the own revocation log rebuilt from that. It must also choose between the volumes of two lost histories,
+where a wrong choice forks the realm. Until then `archive verify` names such commits and never removes their volumes.
 
 ## No metadata address by default
 

@@ -1,20 +1,20 @@
 //! Checks of the archive against the catalog: a quick one by every node before it releases
 //! anything, and a full one for the operator.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_ledger::{BodyStatus, PrefixMark};
-use realmlog_protocol::KeyEpoch;
+use realmlog_protocol::{KeyEpoch, RealmId};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Session};
 use crate::block::BlockDescriptor;
 use crate::error::{ArchiveError, Result};
-use crate::volume::{Part, VOLUMES_PER_GROUP, Volume};
+use crate::volume::{Part, Volume};
 
 /// Without new volumes, the newest one is checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -42,8 +42,12 @@ pub struct ArchiveReport {
     /// What is wrong with the first of them.
     pub errors: Vec<String>,
     /// Objects that the catalog does not list, such as those written after the backup that the
-    /// station was restored from.
+    /// station was restored from, and that hold no commit which the station lacks.
     pub unlisted_object_count: u64,
+    /// The other unlisted objects. They are never removed.
+    pub preserved_object_count: u64,
+    /// Per realm, the first and the last commit of the unlisted blocks that the station's log lacks.
+    pub lost_commits: BTreeMap<RealmId, [u64; 2]>,
 }
 
 impl Archive {
@@ -87,8 +91,7 @@ impl Archive {
                 }
             }
             let is_removed = removes_unlisted && report.damaged_volume_count == 0;
-            report.unlisted_object_count =
-                session.visit_unlisted_objects(key_epoch, is_removed).await?;
+            session.visit_unlisted_objects(key_epoch, is_removed, &mut report).await?;
             Ok(report)
         })
         .await
@@ -196,36 +199,5 @@ impl Session {
             event_count += commits.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
         }
         Ok(event_count)
-    }
-
-    /// Counts the objects of earlier key epochs, or of listed numbers in this epoch, that the catalog does
-    /// not list. The catalog can gain none of them later.
-    async fn visit_unlisted_objects(&self, key_epoch: KeyEpoch, is_removed: bool) -> Result<u64> {
-        let (volume_count, mut count) = (self.catalog.volume_count, 0);
-        for first_number in (0..).step_by(VOLUMES_PER_GROUP as usize) {
-            let names =
-                self.archive.objects.list_objects(&Volume::format_group_name(first_number)).await?;
-            if names.is_empty() && first_number >= volume_count {
-                break;
-            }
-            let mut listed_names = HashSet::new();
-            for number in
-                first_number..self.catalog.volume_count.min(first_number + VOLUMES_PER_GROUP)
-            {
-                let volume = self.read_volume(number)?;
-                listed_names.extend(Part::ALL.map(|part| volume.get_name(part)));
-            }
-            for name in names.iter().filter(|name| !listed_names.contains(*name)) {
-                if Volume::parse_name(name).is_some_and(|(number, epoch)| {
-                    epoch < key_epoch || (epoch == key_epoch && number < volume_count)
-                }) {
-                    count += 1;
-                    if is_removed {
-                        self.archive.objects.delete_object(name).await?;
-                    }
-                }
-            }
-        }
-        Ok(count)
     }
 }

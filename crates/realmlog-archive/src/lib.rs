@@ -15,6 +15,7 @@ mod objects;
 mod reading;
 #[cfg(test)]
 mod tests;
+mod unlisted;
 mod volume;
 mod writing;
 

@@ -158,7 +158,7 @@ impl Session {
         Ok(extent)
     }
 
-    async fn read_commits(
+    pub async fn read_commits(
         &self,
         log: LogId,
         realm: RealmId,

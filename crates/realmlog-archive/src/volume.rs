@@ -42,6 +42,9 @@ pub struct Volume {
     /// Where the block descriptors begin in the commits.
     pub(crate) descriptor_offset: u64,
     pub(crate) index_entry_count: u64,
+    /// True only for a volume outside the catalog, whose content is then not authenticated.
+    #[borsh(skip)]
+    pub(crate) is_key_unknown: bool,
 }
 
 impl Volume {
@@ -62,6 +65,7 @@ impl Volume {
             lengths,
             descriptor_offset,
             index_entry_count,
+            is_key_unknown: false,
         }
     }
 
@@ -124,6 +128,7 @@ impl Volume {
         bytes: &'a [u8],
     ) -> Result<&'a [u8]> {
         match bytes.split_last_chunk() {
+            Some((content, _)) if self.is_key_unknown => Ok(content),
             Some((content, tag)) if *tag == self.compute_tag(part, offset, content) => Ok(content),
             _ => Err(self.describe_damage(part, offset)),
         }

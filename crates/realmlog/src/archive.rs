@@ -16,8 +16,8 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 pub enum Command {
     /// Read and verify every archived object
     Verify {
-        /// Then delete the objects that this station does not list. Backups that are newer than the
-        /// one it was restored from need them
+        /// Then delete the objects that this station does not list, unless they hold commits that it
+        /// lacks. Backups that are newer than the one it was restored from need them
         #[arg(long)]
         remove_unlisted: bool,
         #[command(flatten)]
@@ -38,8 +38,13 @@ pub async fn run(Command::Verify { remove_unlisted, config }: Command, json: boo
         ("verified events", report.event_count.to_string()),
         ("damaged volumes", report.damaged_volume_count.to_string()),
         (unlisted_name, report.unlisted_object_count.to_string()),
+        ("preserved objects", report.preserved_object_count.to_string()),
     ]);
-    Output { json }.print(&report, [&[fields][..], &report.errors].concat().join("\n"))?;
+    let losses = report.lost_commits.iter().map(|(realm, [first, last])| {
+        format!("realm {realm}: preserved objects hold commits that this station lacks, within {first} to {last}")
+    });
+    let lines = Vec::from_iter([fields].into_iter().chain(losses).chain(report.errors.clone()));
+    Output { json }.print(&report, lines.join("\n"))?;
     ensure!(is_intact, "the archive is damaged; see \"Damage\" in archive.md");
     Ok(())
 }

@@ -461,6 +461,30 @@ async fn realm_larger_than_the_budget_is_transferred_in() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn volumes_with_commits_that_a_restore_has_lost_are_named_and_preserved() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let realm = owner.create_realm("unshared", station.id()).await.unwrap();
+    post_text(owner, realm, "an old post").await;
+    wait_for_release(station.nodes(), "an old post").await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    let number = post_text(owner, realm, "a lost post").await.commit_number;
+    wait_for_text(directory.path(), "a lost post", true).await;
+    wait_for_release(station.nodes(), "a lost post").await;
+
+    restore_station(&partners).await;
+    post_text(owner, partners.realm, "after the restore").await;
+    let command = format_verification(station.node(0), "--remove-unlisted");
+    let expected = serde_json::json!({ realm.to_string(): [number, number] });
+    assert_eq!(partners.cli.run_json(&command).await["lost_commits"], expected);
+    // The new history uses the same commit number.
+    post_text(&create_reader(owner, station.node(0)), realm, "another post").await;
+    assert_eq!(partners.cli.run_json(&command).await["lost_commits"], expected);
+    assert!(!find_files_with_text(directory.path(), "a lost post").is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn record_values_closed_realms_and_retention_reach_the_archive() {
     let (directory, config) = create_archive_directory();
     let partners = start_partners(1, &config).await;
