@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{oneshot, watch};
@@ -213,6 +214,18 @@ impl Consensus {
         first_payload: Option<Bytes>,
     ) -> Result<(), ConsensusError> {
         first_payload.as_ref().map(check_payload_size).transpose()?;
+        // A node that has just started reports only once it has inspected its disk.
+        const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+        const POLL_INTERVAL: Duration = Duration::from_millis(20);
+        let lacks_report = || {
+            let reports = self.node.collect_reports();
+            self.get_health().leader.is_none()
+                && voters.iter().any(|voter| !reports.contains_key(voter))
+        };
+        let deadline = tokio::time::Instant::now() + REPORT_TIMEOUT;
+        while lacks_report() && tokio::time::Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         let voters = voters.iter().copied().collect();
         commands::route_command(&self.node, Command::ForceRecovery { voters, first_payload }).await
     }

@@ -191,6 +191,22 @@ async fn elected_node_with_a_damaged_snapshot_hands_over_before_its_first_commit
 }
 
 #[tokio::test]
+async fn forced_recovery_waits_for_nodes_that_have_just_started() {
+    let station = Station::start(3).await;
+    station.commit_payload("payload").await;
+    station.wait_until_converged().await;
+    station.cut_power(&[0, 1, 2]).await;
+    [0, 1].into_iter().for_each(|index| station.wipe_disk(index));
+    for index in 0..3 {
+        station.start_node_with(index, |config| config.is_restored = true).await;
+    }
+
+    station.get_node(2).consensus.force_recovery(&[0, 1, 2], None).await.unwrap();
+
+    assert!(station.commit_payload("after recovery").await >= 1);
+}
+
+#[tokio::test]
 async fn intact_restart_after_power_loss_restores_a_majority() {
     let station = Station::start(3).await;
     let [leader, second, third] = station.wait_for_roles().await;
