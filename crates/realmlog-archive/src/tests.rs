@@ -170,3 +170,21 @@ async fn volumes_of_deposed_leaders_are_refused_and_deleted() {
     assert_eq!(count_unlisted().await, 0);
     fixture.assert_archived_log(false);
 }
+
+#[tokio::test]
+async fn failed_attempt_is_deleted_although_nothing_is_left_to_archive() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.commit_posts(3, 10);
+    let commit_time = fixture.realm.time;
+    fixture.archive.prepare_update(&mut Round::new(commit_time, KEY_EPOCH)).await.unwrap();
+
+    fixture.realm.time = 0;
+    fixture.write_round().await;
+
+    let report = fixture.archive.verify_volumes(KEY_EPOCH, false).await.unwrap();
+    let unlisted_count = report.unlisted_object_count + report.preserved_object_count;
+    assert_eq!((report.volume_count, report.event_count, unlisted_count), (1, 0, 0));
+    fixture.realm.time = commit_time;
+    fixture.write_round().await;
+    fixture.assert_archived_log(false);
+}

@@ -73,7 +73,8 @@ impl Session {
             }
             remaining_realms.pop();
         }
-        if !builder.commits.is_empty() {
+        // Only a volume in the catalog proves that the other attempts at its number have failed.
+        if !builder.commits.is_empty() || self.has_attempts(&builder.volume).await? {
             return builder.write_volume().await.map(Some);
         }
         if let Some(sweep) = self.catalog.sweeps.first() {
@@ -100,6 +101,11 @@ impl Session {
             *self.archive.last_cleanup_time.lock() = Some(Instant::now());
         }
         objects.remove_partial_files(&volume.get_name(Part::Commits)).await
+    }
+
+    async fn has_attempts(&self, volume: &Volume) -> Result<bool> {
+        let names = self.archive.objects.list_objects(&volume.get_directory_name()).await?;
+        Ok(names.iter().any(|name| name.starts_with(&volume.get_epoch_prefix())))
     }
 
     /// Keeps the objects of other key epochs, which a newer backup may list.

@@ -454,7 +454,8 @@ async fn realm_larger_than_the_budget_is_transferred_in() {
     transfer_realm(&partners, 0).await;
     // The import can outlast `min_local_history`, and with it the basis of a waiting post.
     let post = || async {
-        Ok(owner.post_message(realm, realm.get_root_circle(), "after the transfer").await?)
+        let author = create_reader(owner, partners.organizations[0].node(0));
+        Ok(author.post_message(realm, realm.get_root_circle(), "after the transfer").await?)
     };
     retry_until_ok(TIMEOUT, post).await.unwrap();
     assert_eq!(read_text(owner, realm, old_post).await.unwrap(), "an old post");
