@@ -185,6 +185,7 @@ pub(crate) fn decode_response(payload: &[u8]) -> Result<Response> {
     match decode(payload)? {
         Response::NotFound => Err(FederationError::NotFound),
         Response::Unavailable => Err(FederationError::Unavailable),
+        Response::Dropped => Err(FederationError::Dropped),
         response => Ok(response),
     }
 }

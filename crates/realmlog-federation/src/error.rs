@@ -19,6 +19,8 @@ pub enum FederationError {
     NotFound,
     #[error("the peer is overloaded or cannot sign")]
     Unavailable,
+    #[error("the peer has dropped the commits")]
+    Dropped,
     #[error("the peer's response is invalid: {0}")]
     InvalidResponse(String),
     #[error("no reachable node supplied evidence {0}")]
@@ -48,6 +50,7 @@ impl FederationError {
             Self::Transport(_)
                 | Self::Ledger(_)
                 | Self::Unavailable
+                | Self::Dropped
                 | Self::EvidenceUnavailable(_)
                 | Self::EvidenceQuotaExceeded { .. }
         )

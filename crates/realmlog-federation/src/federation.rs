@@ -173,11 +173,12 @@ impl Federation {
     /// Asks `peer` for its heads of the realms that this organization governs, and copies what is
     /// beyond the governed ledger into the mirror ledger: commits, evidence and bodies.
     /// Own keys below `min_key_epoch` count as retired. Only the gateway can call it.
+    /// Returns the last commit number of each realm whose commits `peer` has dropped instead.
     pub async fn recover_from_peer(
         &self,
         peer: OrganizationId,
         min_key_epoch: KeyEpoch,
-    ) -> Result<()> {
+    ) -> Result<Vec<(RealmId, u64)>> {
         self.0.recover_from_peer(peer, min_key_epoch).await
     }
 

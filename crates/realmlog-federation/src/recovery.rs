@@ -13,7 +13,9 @@ use realmlog_transport::Link;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{AnnouncedHead, CertifiedHeaders, MAX_PAGE_BYTES, Message, Request, Response};
+use crate::wire::{
+    AnnouncedHead, CertifiedHeaders, MAX_PAGE_BYTES, Message, PageRequest, Request, Response,
+};
 use crate::workers::run_remote_read;
 
 const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,10 +27,12 @@ impl Context {
     /// Shows `station` its own certificates for commits that its complete `listing` lacks.
     pub fn report_commits_ahead(&self, station: OrganizationId, listing: &[AnnouncedHead]) {
         let listed: HashMap<_, _> = listing.iter().map(|head| (head.realm, head.number)).collect();
-        let heads = self.list_mirrored_heads(&station).into_iter();
-        let ahead = heads.filter(|head| listed.get(&head.realm) < Some(&head.number));
-        let chains =
-            ahead.filter_map(|head| self.read_certified_headers(&head.realm, head.number).ok()?);
+        let mut ahead = self.list_mirrored_heads(&station);
+        ahead.retain(|head| listed.get(&head.realm) < Some(&head.number));
+        self.set_heads_ahead(station, &ahead);
+        let chains = ahead
+            .iter()
+            .filter_map(|head| self.read_certified_headers(&head.realm, head.number).ok()?);
         let chains: Vec<_> = chains.take(MAX_CERTIFICATES_AHEAD).collect();
         if !chains.is_empty() {
             self.send_message(Link::Organization(station), &Message::CertificatesAhead(chains));
@@ -91,12 +95,13 @@ impl Context {
             .collect()
     }
 
-    /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified.
+    /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified. Returns
+    /// the head of each realm whose commits it has dropped instead.
     pub async fn recover_from_peer(
         self: &Arc<Self>,
         peer: OrganizationId,
         min_key_epoch: KeyEpoch,
-    ) -> Result<()> {
+    ) -> Result<Vec<(RealmId, u64)>> {
         let _recovering = self.recovery_lock.read().await;
         let link = Link::Organization(peer);
         self.transport.connect(link, HEADS_TIMEOUT).await?;
@@ -105,9 +110,19 @@ impl Context {
         else {
             return Err(build_variant_error());
         };
-        let recoveries = stream::iter(heads)
-            .map(|(realm, number)| self.clone().recover_realm(link, realm, number, min_key_epoch));
-        recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect().await
+        let recoveries = stream::iter(heads).map(|(realm, number)| async move {
+            match self.clone().recover_realm(link, realm, number, min_key_epoch).await {
+                Err(FederationError::Dropped) => {
+                    let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
+                    self.verify_own_certificate(realm, origin, number).await?;
+                    Ok(Some((realm, number)))
+                }
+                result => result.map(|()| None),
+            }
+        });
+        let dropped_heads: Vec<_> =
+            recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect().await?;
+        Ok(dropped_heads.into_iter().flatten().collect())
     }
 
     pub fn list_mirrored_heads(&self, station: &OrganizationId) -> Vec<RealmHead> {
@@ -187,6 +202,40 @@ impl Context {
         Ok(())
     }
 
+    /// Fails unless the peer shows that this station certified commit `number`. A realm stays closed
+    /// until it has that commit, so the peer's word is not enough.
+    async fn verify_own_certificate(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> Result<()> {
+        let request = PageRequest {
+            realm,
+            first_number: number,
+            last_number: number,
+            max_bytes: MAX_PAGE_BYTES,
+        };
+        let page = self.clone().fetch_page(origin, request).await;
+        let is_certified =
+            page.is_ok_and(|page| self.covers_history(origin.route, &page.run.certifier));
+        is_certified.then_some(()).ok_or_else(|| {
+            FederationError::InvalidResponse(format!(
+                "it has dropped commits of realm {realm}, and shows no valid certificate of commit {number}"
+            ))
+        })
+    }
+
+    fn build_recovery_origin(
+        &self,
+        link: Link,
+        realm: &RealmId,
+        min_key_epoch: KeyEpoch,
+    ) -> Origin {
+        let min_key_epoch = min_key_epoch.max(self.find_min_key_epoch(realm));
+        Origin { link, route: Route::Recovery { min_key_epoch } }
+    }
+
     async fn recover_realm(
         self: Arc<Self>,
         link: Link,
@@ -197,15 +246,16 @@ impl Context {
         if self.ledgers.governed.get_head(&realm).is_some_and(|head| head.number >= number) {
             return Ok(());
         }
-        let min_key_epoch = min_key_epoch.max(self.find_min_key_epoch(&realm));
-        let origin = Origin { link, route: Route::Recovery { min_key_epoch } };
+        let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
         loop {
             match self.pull_commits(realm, origin, number).await {
                 Err(FederationError::RetiredKey) => {}
                 // The peer may have dropped the commits that this station still has.
-                Err(FederationError::NotFound | FederationError::Unavailable)
-                    if self.copy_governed_commits(realm).await? =>
-                {
+                Err(
+                    FederationError::NotFound
+                    | FederationError::Unavailable
+                    | FederationError::Dropped,
+                ) if self.copy_governed_commits(realm).await? => {
                     continue;
                 }
                 result => break result?,

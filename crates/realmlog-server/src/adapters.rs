@@ -93,13 +93,13 @@ impl PeerServices for FederationAdapter {
         &self,
         peer: OrganizationId,
         min_key_epoch: KeyEpoch,
-    ) -> BoxFuture<'static, bool> {
+    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>> {
         let federation = self.0.clone();
         async move {
             let recovered = federation.recover_from_peer(peer, min_key_epoch).await;
             recovered
                 .inspect_err(|error| tracing::warn!(%peer, %error, "cannot recover from a peer"))
-                .is_ok()
+                .ok()
         }
         .boxed()
     }

@@ -51,11 +51,12 @@ pub trait PeerServices: Send + Sync + 'static {
     ) -> BoxFuture<'a, Option<u64>>;
 
     /// Copies the commits of this station's realms that `peer` holds and the governed ledger lacks
-    /// into the mirror ledger, with their evidence and bodies. Returns true once all are there.
-    /// Own keys below `min_key_epoch` have certified none of them.
+    /// into the mirror ledger, with their evidence and bodies. Own keys below `min_key_epoch` have
+    /// certified none of them. Returns `None` after a failure, and otherwise the last commit number
+    /// of each realm whose commits `peer` has dropped.
     fn recover_from_peer(
         &self,
         peer: OrganizationId,
         min_key_epoch: KeyEpoch,
-    ) -> BoxFuture<'static, bool>;
+    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>>;
 }

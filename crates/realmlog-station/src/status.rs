@@ -1,7 +1,7 @@
 //! What a station node reports about itself.
 
 use realmlog_consensus::NodeIndex;
-use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, Timestamp};
+use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, RealmId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::StationState;
@@ -39,6 +39,9 @@ pub struct StationStatus {
     pub is_halted: bool,
     /// Present while the station fetches lost data from its peers.
     pub recovery: Option<RecoveryStatus>,
+    /// The realms that take no commits, because a member has dropped commits that the station lost.
+    #[serde(default)]
+    pub realms_awaiting_commits: Vec<RealmId>,
 }
 
 /// The progress of a recovery.
@@ -57,6 +60,7 @@ impl Node {
         let station_time = self.consensus.get_status().time_ms;
         let is_upgrade_complete =
             self.has_machine_version(StationState::LATEST_VERSION) == Ok(true);
+        let realms_awaiting_commits = self.list_realms_awaiting_commits();
         let state = self.read_state();
         StationStatus {
             is_leader: health.is_leader(),
@@ -76,6 +80,7 @@ impl Node {
             queued_bytes: self.queue.get_unanswered_bytes(),
             is_halted: state.is_halted,
             recovery,
+            realms_awaiting_commits,
         }
     }
 }

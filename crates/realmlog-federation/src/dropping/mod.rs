@@ -8,8 +8,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use realmlog_ledger::{AppliedBatch, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey};
-use realmlog_protocol::RealmId;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_ledger::{
+    AppliedBatch, RealmHead, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
+};
+use realmlog_protocol::{OrganizationId, RealmId};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -23,6 +27,8 @@ pub(crate) struct Dropping {
     scan_lock: tokio::sync::Mutex<()>,
     /// Whether commits may have been refused for lack of space, and not been asked for again.
     has_paused: AtomicBool,
+    /// The heads that each station's last listing lacked. It may need their logs for a recovery.
+    heads_ahead: Mutex<HashMap<OrganizationId, HashMap<RealmId, u64>>>,
 }
 
 struct PeerHistory(Weak<Context>);
@@ -59,7 +65,13 @@ impl RemoteHistory for PeerHistory {
     }
 
     fn get_policy(&self, realm: &RealmId) -> ReleasePolicy {
-        self.0.upgrade().map_or(ReleasePolicy::Keep, |context| context.select_release_policy(realm))
+        let Some(context) = self.0.upgrade() else { return ReleasePolicy::Keep };
+        match context.select_release_policy(realm) {
+            ReleasePolicy::ReleaseWhenShort if context.is_ahead_of_station(realm) => {
+                ReleasePolicy::Keep
+            }
+            policy => policy,
+        }
     }
 }
 
@@ -70,6 +82,19 @@ impl Context {
         self.register_lookup_handler();
         self.ledgers.mirror.set_remote_history(Arc::new(PeerHistory(Arc::downgrade(self))));
         Ok(())
+    }
+
+    /// Keeps the realms of `heads` until they advance or `station` lists them.
+    pub fn set_heads_ahead(&self, station: OrganizationId, heads: &[RealmHead]) {
+        let numbers = heads.iter().map(|head| (head.realm, head.number)).collect();
+        self.dropping.heads_ahead.lock().insert(station, numbers);
+    }
+
+    fn is_ahead_of_station(&self, realm: &RealmId) -> bool {
+        self.ledgers.mirror.get_head(realm).is_some_and(|head| {
+            let heads = self.dropping.heads_ahead.lock();
+            heads.get(&head.station).and_then(|numbers| numbers.get(realm)) == Some(&head.number)
+        })
     }
 
     /// Returns whether the mirror takes no commits, because it cannot drop enough or fast enough.

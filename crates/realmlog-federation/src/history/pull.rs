@@ -104,7 +104,7 @@ impl Context {
         Ok(())
     }
 
-    pub(super) async fn fetch_page(
+    pub(crate) async fn fetch_page(
         self: Arc<Self>,
         origin: Origin,
         request: PageRequest,

@@ -2,8 +2,9 @@
 
 use foldhash::HashMap;
 use realmlog_core::is_bug_planted;
-use realmlog_ledger::{HistoryPage, HistoryRequest};
+use realmlog_ledger::{HistoryPage, HistoryRequest, LedgerError};
 use realmlog_protocol::{CertifiedRun, OrganizationId, RealmId};
+use realmlog_store::StoreError;
 
 use crate::bodies::is_entitled_to_circle;
 use crate::context::Context;
@@ -19,9 +20,23 @@ impl Context {
                 self.counters.history_bytes_served.add(bytes.len());
                 Response::History(bytes)
             }
+            Err(FederationError::Ledger(LedgerError::Store(StoreError::RemoteUnavailable(_))))
+                if self.has_certified_head(caller, &request.realm) =>
+            {
+                Response::Dropped
+            }
             Err(error) if error.is_transient() => Response::Unavailable,
             Err(_) => Response::NotFound,
         }
+    }
+
+    /// Returns whether `caller` certified the mirror's head. It asks for such a log only after a loss.
+    fn has_certified_head(&self, caller: &OrganizationId, realm: &RealmId) -> bool {
+        let station = self
+            .ledgers
+            .mirror
+            .read_membership(realm, |state| state.find_station_at(state.get_head()?.header.number));
+        station == Some(Some(*caller))
     }
 
     fn read_entitled_page(

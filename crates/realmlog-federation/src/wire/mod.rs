@@ -287,6 +287,8 @@ pub enum Response {
         is_genuine: bool,
     },
     TransferCertificate(CommitCertificate),
+    /// The node has dropped the caller's own commits, and no other node has supplied them.
+    Dropped,
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

@@ -405,7 +405,7 @@ async fn dry_run_finds_no_duplicate_in_commits_that_the_mirror_applies_meanwhile
     let min_key_epoch = KeyEpoch { root_generation: 0, counter: 1 };
     let recovery = node.federation.recover_from_peer(peer.local_node().organization, min_key_epoch);
     tokio::select! {
-        result = recovery => result.unwrap(),
+        result = recovery => assert!(result.unwrap().is_empty()),
         () = answer_requests => panic!("the mock peer has stopped"),
     }
 

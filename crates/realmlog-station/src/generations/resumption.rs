@@ -73,8 +73,10 @@ impl Node {
         let Some(before) = self.read_state().recovery.clone() else { return Ok(()) };
         let after = before.clone().advance(progress);
         let mut heads = self.ledgers.governed.list_heads();
+        let awaiting_realms = self.list_realms_awaiting_commits();
         heads.retain(|head| {
             head.station == self.organization
+                && !awaiting_realms.contains(&head.realm)
                 && !self.is_realm_open(Some(&before), &head.realm)
                 && self.is_realm_open(after.as_ref(), &head.realm)
         });

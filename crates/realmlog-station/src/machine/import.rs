@@ -71,6 +71,14 @@ impl Machine {
         Ok(())
     }
 
+    pub(super) fn await_commits(&self, realm: RealmId, last_number: u64) {
+        if self.ledger.get_head(&realm).is_some_and(|head| head.number < last_number) {
+            let mut state = self.shared.state.write();
+            let min_number = state.incomplete_realms.entry(realm).or_insert(0);
+            *min_number = last_number.max(*min_number);
+        }
+    }
+
     pub(super) fn release_realm(
         &self,
         batch: &mut LedgerBatch<'_>,

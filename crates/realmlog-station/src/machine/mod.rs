@@ -294,6 +294,7 @@ impl Machine {
                     .into());
                 }
             }
+            Command::AwaitCommits { realm, last_number } => self.await_commits(realm, last_number),
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

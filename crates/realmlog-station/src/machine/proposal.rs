@@ -87,6 +87,11 @@ pub(crate) enum Command {
     /// Sets the generation of each realm, governed or mirrored.
     PutGenerations(Vec<(RealmId, Generation)>),
     UpdateArchive(Box<CatalogUpdate>),
+    /// Marks a governed realm as incomplete until an import reaches commit `last_number`.
+    AwaitCommits {
+        realm: RealmId,
+        last_number: u64,
+    },
 }
 
 impl From<Command> for Proposal {

@@ -122,11 +122,13 @@ impl Node {
     async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
         self.recover_revocations(peer).await?;
         let peers = self.peers.get().expect("recovery starts once peer services are set");
-        require!(
-            peers.recover_from_peer(peer, self.read_halt_key_epoch()?).await,
-            StationUnavailable,
-            "organization {peer} has not returned this station's commits"
-        );
+        let dropped_heads = peers.recover_from_peer(peer, self.read_halt_key_epoch()?).await;
+        let dropped_heads = dropped_heads.ok_or_else(|| {
+            reject!(
+                StationUnavailable,
+                "organization {peer} has not returned this station's commits"
+            )
+        })?;
         // The lost data may hold a whole tenure, which must be known so that it is not begun again.
         let has_unknown_tenure = |head: &RealmHead| {
             let known_end =
@@ -155,10 +157,44 @@ impl Node {
                 self.replicate_command(Command::ReleaseRealm(head.realm), Priority::Normal).await?;
             }
         }
+        for (realm, last_number) in dropped_heads {
+            self.await_dropped_commits(peer, realm, last_number).await?;
+        }
         if !is_bug_planted("bodies_from_first_peer") {
             self.recover_bodies(peer).await?;
         }
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
+    }
+
+    /// Closes `realm` until it has been imported through `last_number`, so that `peer` can count as
+    /// reported and its other realms can go on.
+    async fn await_dropped_commits(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        last_number: u64,
+    ) -> Result<(), Rejection> {
+        tracing::error!(%peer, %realm, last_number, "a member has dropped commits that this station has lost");
+        let governed = &self.ledgers.governed;
+        if governed.get_head(&realm).is_none_or(|head| head.number >= last_number) {
+            return Ok(());
+        }
+        require!(
+            self.has_machine_version(StationState::ARCHIVE_VERSION)?,
+            StationUnavailable,
+            "organization {peer} has dropped the lost commits of realm {realm}"
+        );
+        let command = Command::AwaitCommits { realm, last_number };
+        self.replicate_command(command, Priority::High).await.map(drop)
+    }
+
+    /// Lists the realms that wait for lost commits which a member has dropped.
+    pub fn list_realms_awaiting_commits(&self) -> Vec<RealmId> {
+        let incomplete_realms = self.read_state().incomplete_realms.clone();
+        let is_awaiting = |(realm, min_number): &(RealmId, u64)| {
+            self.ledgers.governed.get_head(realm).is_some_and(|head| head.number < *min_number)
+        };
+        incomplete_realms.into_iter().filter(is_awaiting).map(|(realm, _)| realm).collect()
     }
 
     async fn verify_own_checkpoint(

@@ -34,7 +34,7 @@ impl Node {
         };
         let recover_commits = |peer| async move {
             for _ in 0..MAX_ATTEMPTS_PER_PEER {
-                if peers.recover_from_peer(peer, latest_epoch).await {
+                if peers.recover_from_peer(peer, latest_epoch).await.is_some() {
                     return;
                 }
             }

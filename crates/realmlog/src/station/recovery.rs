@@ -66,7 +66,18 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         text += &format!("; realms shared with these organizations wait for them: {names}");
     }
     nodes.submit_resumes(&key).await?;
-    output.print(&json!({ "key_epoch": key_epoch, "unreported_organizations": unreported }), text)
+    let awaiting_realms = get_station_status(node).await?.realms_awaiting_commits;
+    for realm in &awaiting_realms {
+        text += &format!(
+            "\nrealm {realm} takes no commits and serves no reads: it has commits after the backup, which its members have dropped"
+        );
+    }
+    let result = json!({
+        "key_epoch": key_epoch,
+        "unreported_organizations": unreported,
+        "realms_awaiting_commits": awaiting_realms,
+    });
+    output.print(&result, text)
 }
 
 /// Returns the organizations that have not reported after `timeout`.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use realmlog_client::{Client, Draft, EventOrder, EventQuery, EventView};
-use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, RealmId};
+use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, RealmId, Role};
 use realmlog_testkit::{Node, retry_until_ok};
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::partners::*;
@@ -76,6 +77,18 @@ async fn drop_history(partners: &Partners) -> [Arc<Node>; 2] {
         node
     };
     tokio::join!(drop_at(1), drop_at(2)).into()
+}
+
+/// Restores the station from `backup.bin`, and returns the output of `station recover`.
+async fn recover_from_backup(partners: &Partners) -> Value {
+    let station = partners.organizations[0].node(0);
+    station.kill().unwrap();
+    station.wipe_disk().unwrap();
+    partners.run_station_command(0, "restore backup.bin").await;
+    station.start().unwrap();
+    retry_until_ok(TIMEOUT, || station.get_status()).await.unwrap();
+    partners.certify_key(0, "key.json").await;
+    partners.run_station_command(0, "recover key.json").await
 }
 
 async fn list_contents(
@@ -160,13 +173,7 @@ async fn station_recovers_from_and_transfers_to_members_that_have_dropped_histor
     partners.wait_for_equal_heads().await;
     let body_count = station.operator().count_bodies(realm).await.unwrap().present;
 
-    station.kill().unwrap();
-    station.wipe_disk().unwrap();
-    partners.run_station_command(0, "restore backup.bin").await;
-    station.start().unwrap();
-    retry_until_ok(TIMEOUT, || station.get_status()).await.unwrap();
-    partners.certify_key(0, "key.json").await;
-    partners.run_station_command(0, "recover key.json").await;
+    recover_from_backup(&partners).await;
     transfer_realm(&partners, 1).await;
 
     partners.persons[1]
@@ -191,4 +198,28 @@ async fn leaving_frees_the_realm_and_former_members_are_told_so() {
     restart_with_config(node, "").await;
     let error = member.list_events(realm, &EventQuery::default()).await.unwrap_err();
     assert_eq!(error.code(), ErrorCode::NotRealmMember);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_commits_that_all_members_have_dropped_stop_only_their_realm() {
+    let partners = Partners::start(1).await;
+    let (realm, owner, station) =
+        (partners.realm, &partners.persons[0], partners.organizations[0].node(0));
+    let other =
+        owner.create_realm("other", owner.credential().identity().organization).await.unwrap();
+    let member = partners.persons[1].credential().identity();
+    let action = Action::MemberAdd { member, role: Role::Writer };
+    owner.send(other, other.get_root_circle(), action, "").await.unwrap();
+    partners.run_station_command(0, "backup backup.bin").await;
+    drop_history(&partners).await;
+
+    let result = recover_from_backup(&partners).await;
+
+    assert_eq!(result["realms_awaiting_commits"], json!([realm]));
+    let (resolved, circle) = owner.resolve_circle("other").await.unwrap();
+    assert_eq!(resolved, other);
+    partners.persons[1].post_message(other, circle, "after the recovery").await.unwrap();
+    let client = create_reader(owner, station);
+    let error = client.post_message(realm, realm.get_root_circle(), "a fork").await.unwrap_err();
+    assert!(error.to_string().contains("does not hold the whole log"), "{error}");
 }
