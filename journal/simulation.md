@@ -15,7 +15,7 @@ repeat, and several were fixed by reading alone ([fault-check.md](fault-check.md
 | Trap system calls with seccomp, and run threads as coroutines | Built. A trap costs 1.8 µs against 0.15 µs for a real call. `check faults` ran unchanged, with `posix_spawn`, SIGSTOP and SIGKILL |
 
 The product needed six small changes: the read pool and one lock moved from `static` items into the node, keys come from `getrandom` instead of AWS-LC's generator,
-the logger is installed once, SIGTERM has a simulated source, and hash maps take their seeds from entropy. The cost is about 2,000 lines that are specific to x86-64 Linux.
+the logger is installed once, SIGTERM has a simulated source, and hash maps take their seeds from entropy. The cost is about 2,300 lines that are specific to x86-64 Linux.
 
 The filter is an allowlist. An unknown call ends the run, so that a new dependency cannot make traces differ unnoticed through the kernel.
 
@@ -64,5 +64,19 @@ The default schedule failed about one seed in 1,000, where 200 runs of real proc
 | 218 of a schedule with short disks | A thread used a timer while the runtime shut down, and the node aborted | The process ends without that shutdown. Found by reading, and not reproduced after the change |
 | 5001 of a dense schedule | A mirror called itself corrupt at the second chunk of a dropped commit | 3b88bfb |
 | 780, 4091, 6220, 9290 | A full page still fetched dropped history, so an isolated organization served nothing | 3b88bfb |
+| Most restores | `station recover` right after the start failed once, because a node had not yet inspected its disk | It waits up to 3 s for the reports |
 
-Each seed belongs to the build on which it failed.
+Each seed belongs to the build on which it failed. The seeds of the fork and of the removal were not repeated with only their fixes applied; tests of the components cover both.
+
+## Runs of the default schedule
+
+| Build | Passed | Failed |
+|---|---|---|
+| 161aae2 | 1,599 of 1,600 | 1170 |
+| Shortly after it | 399 of 400 | 4344 |
+| 0e93d18 | 599 of 600 | 6470 |
+| Shortly before a3a47a7 | 6,154 of 6,160 | 780, 2969, 4091, 6220, 8375, 9290 |
+| **7e77f92** | **10,000 of 10,000** | |
+| b46e749, the first with archives in the check | 8,035 of 8,038, stopped there | 243 and 1617 lost archived bodies in a restore after a transfer. 2955 left a failed upload in the archive |
+
+Two runs of 120 dense seeds had equal schedules in all of them, and equal hashes in 119 before the directory's name was left out. On b46e749, 20 of 20 were equal.
