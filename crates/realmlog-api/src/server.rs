@@ -83,8 +83,13 @@ impl Api {
             request.extensions_mut().insert(connection.clone());
             match is_client_read(&request) {
                 true => {
-                    let response = self.state.read_pool.run_read(self.router.call(request)).await?;
-                    charge_response(response, connection, open_request).await
+                    // Otherwise responses would accumulate uncharged while this runtime is busy.
+                    let response = self.router.call(request);
+                    let read = async move {
+                        let Ok(response) = response.await;
+                        charge_response(response, connection, open_request).await
+                    };
+                    self.state.read_pool.run_read(read).await
                 }
                 false => Box::pin(self.router.call(request)).await?,
             }
