@@ -23,6 +23,6 @@ saw nothing: 600 stalled clients took 1,047 MiB. With vectored writes hyper keep
 ## Responses that waited to be charged
 
 A page was encoded on the threads for reads, and charged only when its connection's task ran again. While 1,000 new subscriptions kept the main runtime busy, pages accumulated outside the budget:
-seven runs of `bench isolation unread-responses` took 912 to 1,803 MiB. With the charge on the reading thread, three runs took 526 to 556 MiB.
+seven runs of `bench isolation unread-responses` took 912 to 1,803 MiB. With the charge on the reading thread, four runs took 526 to 586 MiB.
 
 Writes still stall for over a second in that case, and one run had elections. From reading the code, subscriptions that catch up render their 1 MiB messages on the runtime that also serves Raft.
