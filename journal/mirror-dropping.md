@@ -69,6 +69,8 @@ Blocks are fetched one at a time, so over a long link the round trip bounds the 
 - That pause stopped a joining mirror for good, because a non-member's copy was never dropped. A copy whose log does not end with the removal now is.
 - A member that had dropped a restored station's lost commits never reported, which stopped all their common realms. It now answers `Dropped` and shows the station's certificate of its head,
   and the station marks only that realm as incomplete.
+- A mirror without the basis window fetched an old basis with its bodies. One that a later commit had redacted was then missing everywhere, and the mirror never reached that commit.
+  Verification now fetches without bodies.
 - The budget is measured every 250 ms. On loopback a join brought 156 MiB in one or two such intervals, against a budget of 64 MiB, and kept them for `min_local_history`.
 
 ## The Raft log and a dead follower

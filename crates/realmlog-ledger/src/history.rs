@@ -72,7 +72,10 @@ impl<'a> LedgerHistory<'a> {
     }
 
     fn create_reader(&self) -> RealmReader<'a> {
-        RealmReader::new(self.content, self.view).with_remote_history()
+        // A mirror may learn why a body is missing only from the commits that it is verifying.
+        let mut reader = RealmReader::new(self.content, self.view).with_remote_history();
+        reader.needs_bodies = self.content.kind != LedgerKind::Mirror;
+        reader
     }
 
     fn find_local_event(&self, id: &EventId, basis_number: u64) -> Result<Option<Cursor>> {

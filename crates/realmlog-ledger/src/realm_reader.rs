@@ -73,6 +73,8 @@ pub(crate) struct RealmReader<'a> {
     pub reader: StoreReader<'a>,
     /// Whether released commits are fetched. Otherwise lookups miss them, and reads fail.
     pub may_fetch: bool,
+    /// If `false`, fetched commits may lack their bodies, so that none must be read.
+    pub needs_bodies: bool,
     /// Whether a scan only looks for the next position, for which it fetches nothing.
     pub is_page_full: bool,
     pub remote_block: Option<Arc<RemoteBlock>>,
@@ -92,6 +94,7 @@ impl<'a> RealmReader<'a> {
             view,
             reader,
             may_fetch: false,
+            needs_bodies: true,
             is_page_full: false,
             remote_block,
             first_fetch_time: None,

@@ -28,16 +28,7 @@ impl Context {
         let block = self.ledgers.mirror.locate_dropped_block(&realm, number)?;
         let circles = self.list_entitled_circles(&realm);
         let (station_links, other_links) = self.list_block_sources(&realm);
-        let mut sources = [&station_links[..], &other_links].concat();
-        sources.sort_by_key(|link| self.transport.get_session(*link).is_none());
-        let mut result = Err(FederationError::NotFound);
-        for link in sources {
-            result = self.fetch_verified_commits(link, realm, &block).await;
-            if result.is_ok() {
-                break;
-            }
-        }
-        let mut commits = result?;
+        let mut commits = self.fetch_first_copy(realm, &block).await?;
         self.apply_own_erasures(&realm, &mut commits, &circles)?;
         for link in station_links.iter().chain(&other_links) {
             if list_open_bodies(&mut commits, &circles).next().is_none() {
@@ -66,6 +57,38 @@ impl Context {
         }
         self.counters.dropped_blocks_fetched.add(1);
         Ok(commits)
+    }
+
+    /// Like [`Self::fetch_dropped_block`], but needs and keeps no body.
+    pub(super) async fn fetch_commits_without_bodies(
+        self: &Arc<Self>,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<Vec<RemoteCommit>> {
+        let block = self.ledgers.mirror.locate_dropped_block(&realm, number)?;
+        let mut commits = self.fetch_first_copy(realm, &block).await?;
+        let entries = commits.iter_mut().flat_map(|commit| &mut commit.entries);
+        entries.for_each(|(_, body)| *body = BodyStatus::Unavailable);
+        self.counters.dropped_blocks_fetched.add(1);
+        Ok(commits)
+    }
+
+    async fn fetch_first_copy(
+        self: &Arc<Self>,
+        realm: RealmId,
+        block: &DroppedBlock,
+    ) -> Result<Vec<RemoteCommit>> {
+        let (station_links, other_links) = self.list_block_sources(&realm);
+        let mut sources = [&station_links[..], &other_links].concat();
+        sources.sort_by_key(|link| self.transport.get_session(*link).is_none());
+        let mut result = Err(FederationError::NotFound);
+        for link in sources {
+            result = self.fetch_verified_commits(link, realm, block).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     fn list_entitled_circles(&self, realm: &RealmId) -> HashSet<CircleId> {

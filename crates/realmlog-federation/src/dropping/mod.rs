@@ -60,6 +60,14 @@ impl RemoteHistory for PeerHistory {
         self.run_query(async |context| context.fetch_dropped_block(*realm, number).await)
     }
 
+    fn read_commits_without_bodies(
+        &self,
+        realm: &RealmId,
+        number: u64,
+    ) -> Result<Vec<RemoteCommit>, String> {
+        self.run_query(async |context| context.fetch_commits_without_bodies(*realm, number).await)
+    }
+
     fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String> {
         self.run_query(async |context| context.find_dropped_commits(*realm, key).await)
     }

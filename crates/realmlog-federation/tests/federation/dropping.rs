@@ -8,7 +8,9 @@ use realmlog_ledger::{
     BodyStatus, EntryAccess, EntryRequest, HistoryRequest, Ledger, RunInput, StoredEntry,
     allow_remote_wait,
 };
-use realmlog_protocol::{Action, CircleId, Cursor, EventId, Hash, Role, Signable};
+use realmlog_protocol::{
+    Action, CircleId, Cursor, EventId, Hash, MessageReference, Role, Signable,
+};
 use realmlog_store::disk::DiskFaults;
 
 use crate::forged_history::transfer_with_conflicting_handoff;
@@ -234,6 +236,9 @@ async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
     let Organization { keys, person, .. } = &consortium.organizations[0];
     let event = realm.build_event(person, realm.get_root_circle(), Action::MessagePost);
     let delayed = keys.admit_event(event.sign(&person.key));
+    let root = realm.get_root_circle();
+    let post = EventId(consortium.append_action(&mut realm, 0, root, Action::MessagePost));
+    let redaction = Action::MessageRedact(MessageReference { author: person.get_identity(), post });
     consortium.commit_posts(&mut realm, 0, 20);
     consortium
         .wait_for_nodes(&[1], "has dropped history", |node| {
@@ -250,6 +255,8 @@ async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
         })
         .await;
     realm.commit_entry(delayed).unwrap();
+    // No source then has this body, for a reason that the mirror learns only after the old basis.
+    consortium.append_action(&mut realm, 0, root, redaction);
     consortium.commit_at_station(&mut realm, 0);
 
     consortium.wait_for_head(&realm, &[1]).await;

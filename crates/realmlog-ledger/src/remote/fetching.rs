@@ -87,6 +87,7 @@ impl RemoteBlock {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Query {
     Commit(u64),
+    CommitWithoutBodies(u64),
     /// With the length of the remote prefix, on which the result depends.
     Key(RemoteKey, u64),
 }
@@ -126,8 +127,15 @@ pub(crate) struct RemoteReads {
 
 impl RemoteReads {
     /// Returns a block that has commit `number`.
-    pub fn fetch_block(self: &Arc<Self>, realm: RealmId, number: u64) -> Result<Arc<RemoteBlock>> {
-        match self.fetch_answer(realm, Query::Commit(number))? {
+    pub fn fetch_block(
+        self: &Arc<Self>,
+        realm: RealmId,
+        number: u64,
+        needs_bodies: bool,
+    ) -> Result<Arc<RemoteBlock>> {
+        let query =
+            if needs_bodies { Query::Commit(number) } else { Query::CommitWithoutBodies(number) };
+        match self.fetch_answer(realm, query)? {
             Answer::Block(block) => Ok(block),
             Answer::Numbers(_) => unreachable!("a commit query has a block as its answer"),
         }
@@ -212,7 +220,7 @@ impl RemoteReads {
             if let Ok(Answer::Numbers(numbers)) = reads.run_query(realm, query)
                 && let Some(&number) = numbers.first()
             {
-                drop(allow_remote_wait((), || reads.fetch_block(realm, number)));
+                drop(allow_remote_wait((), || reads.fetch_block(realm, number, true)));
             }
         };
         if let Err(error) = std::thread::Builder::new().name("remote-fetch".into()).spawn(fetch) {
@@ -229,8 +237,11 @@ impl RemoteReads {
     fn call_source(&self, realm: RealmId, query: Query) -> Result<Answer, String> {
         let source = self.source.get().ok_or("this node has no archive or other source for it")?;
         match query {
-            Query::Commit(number) => {
-                let commits = source.read_commits(&realm, number)?;
+            Query::Commit(number) | Query::CommitWithoutBodies(number) => {
+                let commits = match query {
+                    Query::Commit(_) => source.read_commits(&realm, number)?,
+                    _ => source.read_commits_without_bodies(&realm, number)?,
+                };
                 let first_number = commits.first().map_or(0, |commit| commit.number);
                 let numbers = first_number..first_number + commits.len() as u64;
                 if !numbers.contains(&number) {
@@ -254,7 +265,10 @@ impl FetchState {
         self.evict_answers();
         let is_match = |cached: &&CachedAnswer| match (&cached.answer, query) {
             _ if cached.realm != realm => false,
-            (Answer::Block(block), Query::Commit(number)) => block.numbers.contains(&number),
+            (_, Query::Commit(_)) if matches!(cached.query, Query::CommitWithoutBodies(_)) => false,
+            (Answer::Block(block), Query::Commit(number) | Query::CommitWithoutBodies(number)) => {
+                block.numbers.contains(&number)
+            }
             _ => cached.query == query,
         };
         self.answers.iter().rfind(is_match).map(|cached| cached.answer.clone())

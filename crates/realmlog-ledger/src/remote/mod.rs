@@ -84,6 +84,15 @@ pub trait RemoteHistory: Send + Sync {
     /// Returns consecutive commits of `realm` that include `number`.
     fn read_commits(&self, realm: &RealmId, number: u64) -> Result<Vec<RemoteCommit>, String>;
 
+    /// Like [`Self::read_commits`], for a caller that ignores the bodies.
+    fn read_commits_without_bodies(
+        &self,
+        realm: &RealmId,
+        number: u64,
+    ) -> Result<Vec<RemoteCommit>, String> {
+        self.read_commits(realm, number)
+    }
+
     /// Returns the numbers of all commits in the remote prefix that match `key`, and maybe others.
     fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String>;
 

@@ -185,8 +185,11 @@ impl RealmReader<'_> {
             if !self.may_fetch || number >= self.view.remote_commit_count {
                 return Err(StoreError::NotLocal);
             }
-            self.remote_block =
-                Some(self.content.remote.fetch_block(self.view.head.realm, number)?);
+            self.remote_block = Some(self.content.remote.fetch_block(
+                self.view.head.realm,
+                number,
+                self.needs_bodies,
+            )?);
         }
         self.remote_block.clone().ok_or(StoreError::NotLocal)
     }
