@@ -149,3 +149,32 @@ Its state was nearly constant: 3,601 grants against 3,231 revocations, and 5,686
 
 **Descriptors grow with history.** Ledger segments stay open, about 9 more per million events on that node. Sockets do not grow.
 Memory grew much less with constant state, and the largest node stopped growing after minute 7. The mean still rose by 2 MiB in the last 1.2 million events, so a slow growth with history is not excluded.
+
+## Operator and new-user runs with a disk budget
+
+A model that had not read the product's source followed the docs on loopback: one organization of three nodes and two of one, 64 MiB budgets, `min_local_history = "10s"`,
+and an archive in a directory or in MinIO. Each main run wrote over 220 MiB, with bodies of up to 60 KB. It compared pages in both directions, subscriptions, records and
+an export with every recorded receipt and body, and sampled lookups, edits, proofs and retries. The builds were dev builds on a loaded machine.
+
+| Finding on `6b1c1aa` | Repeat |
+|---|---|
+| A station of `747dab0` that held more than its new budget never archived, because its nodes' version reports were refused as content | Fixed on `bf992f0` |
+| A quarter to a third of the proofs of archived events never finished | Fixed on `bf992f0`: 25 of 25 |
+| `record erase` failed on archived values, and left 106 of them readable | Fixed on `bf992f0` |
+| A leader change during a round left an unlisted volume, which kept redacted bodies | Not seen on `bf992f0`, which had such a change, or on `e4ce88e` |
+| A recovery replayed the whole realm into the mirror, filled the budget and never ended | Ends in 18 to 25 s on `bf992f0` and `e4ce88e`. One node used **191 MiB** |
+| A join of a 150 MiB realm used 156 MiB | **116 MiB** on `e4ce88e` |
+| A transfer larger than the target's budget never ended, and stopped the target's own realms | A new one ends on `e4ce88e`, with **105 MiB** and **93 s without writes** there. A target that was stuck before that build stayed stuck |
+| After a restore from a backup older than the only member's local history, recovery never ended, and every shared realm stalled | On `ebd1b57` the others continue. **That realm is unusable, and its 5,500 later events are unreadable**, as are 500 of a realm without other members. Their bodies are in the archive, which preserves them |
+| A full station refuses redactions and removals of members | Documented, not changed |
+
+These passed with no wrong answer: reads of every age at the station and at a mirror, exports, four transfers of one realm in a row, erasure in open and closed realms
+(the text remained only in Raft logs, within their stated period, and in MinIO's trash), leaving, denying and rejoining, retention, a frozen and an absent archive, ten kinds of damage to objects,
+kills, a lost node, `chown -R`, moving a stopped station, moving the archive under load, `--remove-unlisted` under load, and a restore from a recent backup.
+Of about 75 variants of the configuration, none gave a wrong size or duration. Five archive settings were wrongly refused, wrongly accepted or badly explained; their fixes were not checked.
+
+The tutorial, the Python and TypeScript workers (150 tasks, each completed once), MCP, display names and filters showed no leak on `6b1c1aa`. Three findings remain:
+
+- Without a worker name, `record get`, `get`, `put` makes every later write of that record fail until it has `--expect` or a worker name. One user at a terminal meets this.
+- Without a worker name, a `put --expect VERSION` uses up another script's read. After one more `get`, that script's `put` overwrites the value with no error.
+- Python's `since` and `until` take milliseconds. A time in seconds silently selects every event, or none.
