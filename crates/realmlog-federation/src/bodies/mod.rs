@@ -69,6 +69,13 @@ impl Context {
             && governed.get_head(realm).is_some()
         {
             stored = governed.read_entry(realm, cursor)?;
+            // After a restore, the archive has erased bodies that the next station holds.
+            if stored.as_ref().is_some_and(|stored| {
+                stored.body == BodyStatus::Unavailable && stored.entry.event.body.is_some()
+            }) && cursor.commit_number < governed.count_remote_commits(realm)
+            {
+                return Err(FederationError::Unavailable);
+            }
         }
         let Some(StoredEntry {
             body: BodyStatus::Present(body), entry, event_id, timestamp, ..

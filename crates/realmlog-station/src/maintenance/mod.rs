@@ -5,6 +5,7 @@ mod body_recovery;
 mod key_epochs;
 mod recovery;
 mod recovery_order;
+mod returned_realms;
 mod transfer_records;
 mod transfers;
 mod versions;

@@ -150,6 +150,7 @@ impl Node {
             if let Some(frontier) = frontier.flatten() {
                 self.recover_checkpoint(&frontier.checkpoint).await?;
             }
+            self.release_returned_realm(head).await?;
             self.import_realm(head).await?;
             let awaits_next_station =
                 self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);

@@ -380,7 +380,9 @@ async fn transfer_moves_archived_history_and_erases_the_former_archive() {
     let (owner, realm) = (&partners.persons[0], partners.realm);
     let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
     let post = owner.post_message(realm, circle, "a private post").await.unwrap().event_id;
-    wait_for_release(partners.organizations[0].nodes(), "a private post").await;
+    let shared_post = post_text(owner, realm, "a shared post").await.event_id;
+    wait_for_release(partners.organizations[0].nodes(), "a shared post").await;
+    partners.run_station_command(0, "backup backup.bin").await;
 
     for station in [1, 0] {
         transfer_realm(&partners, station).await;
@@ -391,6 +393,11 @@ async fn transfer_moves_archived_history_and_erases_the_former_archive() {
 
     wait_for_release(partners.organizations[0].nodes(), "at station 0").await;
     assert_eq!(read_text(owner, realm, post).await.unwrap(), "a private post");
+
+    // The first transfer has erased the volumes that the backup lists.
+    restore_station(&partners).await;
+    post_text(owner, realm, "after the restore").await;
+    assert_eq!(read_text(owner, realm, shared_post).await.unwrap(), "a shared post");
 }
 
 #[tokio::test(flavor = "multi_thread")]
