@@ -67,11 +67,13 @@ impl Archive {
 
     /// Reads and verifies every object. With `removes_unlisted`, it then deletes the objects that
     /// the catalog does not list, if no volume is damaged and they are not being written now.
-    /// `key_epoch` is the one that the station has committed.
+    /// `key_epoch` is the one that the station has committed. `moved_realms` has the last known
+    /// commit number of each realm that another station governs.
     pub async fn verify_volumes(
         self: &Arc<Self>,
         key_epoch: KeyEpoch,
         removes_unlisted: bool,
+        moved_realms: BTreeMap<RealmId, u64>,
     ) -> Result<ArchiveReport> {
         self.run_job(async move |session| {
             let mut report = ArchiveReport {
@@ -91,7 +93,9 @@ impl Archive {
                 }
             }
             let is_removed = removes_unlisted && report.damaged_volume_count == 0;
-            session.visit_unlisted_objects(key_epoch, is_removed, &mut report).await?;
+            session
+                .visit_unlisted_objects(key_epoch, is_removed, &moved_realms, &mut report)
+                .await?;
             Ok(report)
         })
         .await

@@ -176,7 +176,9 @@ impl Session {
         };
         // A restored catalog does not know that the bodies of a transferred realm were erased here.
         let station = self.governed.get_head(&realm).map(|head| head.station);
-        let erased_status = match station == Some(self.archive.organization) {
+        let erased_status = match station == Some(self.archive.organization)
+            && !self.archive.is_unsettled(&realm)
+        {
             true => BodyStatus::Gone,
             false => BodyStatus::Unavailable,
         };
@@ -231,6 +233,23 @@ impl ArchiveSource {
             tracing::warn!(%error, "cannot read from the archive");
             error.describe_for_client()
         })
+    }
+}
+
+impl Archive {
+    /// Returns whether the archived bodies of `realm` were erased after a transfer that the catalog
+    /// does not know of. That erasure begins with the body of commit 0, which no redaction can name.
+    pub async fn is_realm_swept(self: &Arc<Self>, realm: RealmId) -> Result<bool> {
+        self.run_job(async move |session| {
+            let log = session.governed.get_log_id(&realm);
+            let Some(log) = log.filter(|_| session.governed.count_remote_commits(&realm) > 0)
+            else {
+                return Ok(false);
+            };
+            let commits = session.read_commits(log, realm, 0).await?;
+            Ok(commits[0].entries[0].1.get_present().is_none())
+        })
+        .await
     }
 }
 

@@ -129,7 +129,10 @@ async fn every_commit_is_found_across_merged_indexes() {
 
     assert_eq!(Catalog::read(&fixture.ledger).volume_count, 36);
     fixture.assert_archived_log(false);
-    assert_eq!(fixture.archive.verify_volumes(KEY_EPOCH, false).await.unwrap().event_count, 36);
+    assert_eq!(
+        fixture.archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap().event_count,
+        36
+    );
 }
 
 #[tokio::test]
@@ -163,7 +166,12 @@ async fn volumes_of_deposed_leaders_are_refused_and_deleted() {
     assert!(!fixture.apply_update(&updates[0], KEY_EPOCH));
 
     let count_unlisted = async || {
-        fixture.archive.verify_volumes(KEY_EPOCH, false).await.unwrap().unlisted_object_count
+        fixture
+            .archive
+            .verify_volumes(KEY_EPOCH, false, [].into())
+            .await
+            .unwrap()
+            .unlisted_object_count
     };
     assert_eq!(count_unlisted().await, 4);
     fixture.write_round().await;
@@ -181,7 +189,7 @@ async fn failed_attempt_is_deleted_although_nothing_is_left_to_archive() {
     fixture.realm.time = 0;
     fixture.write_round().await;
 
-    let report = fixture.archive.verify_volumes(KEY_EPOCH, false).await.unwrap();
+    let report = fixture.archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
     let unlisted_count = report.unlisted_object_count + report.preserved_object_count;
     assert_eq!((report.volume_count, report.event_count, unlisted_count), (1, 0, 0));
     fixture.realm.time = commit_time;

@@ -20,6 +20,7 @@ impl Session {
         &self,
         key_epoch: KeyEpoch,
         is_removed: bool,
+        moved_realms: &BTreeMap<RealmId, u64>,
         report: &mut ArchiveReport,
     ) -> Result<()> {
         let (volume_count, objects) = (self.catalog.volume_count, &self.archive.objects);
@@ -48,7 +49,7 @@ impl Session {
             for names in volumes.into_values() {
                 let commits_name = names.iter().find(|name| name.ends_with(".commits"));
                 if let Some(name) = commits_name
-                    && self.report_lost_commits(name, report).await?
+                    && self.report_lost_commits(name, moved_realms, report).await?
                 {
                     report.preserved_object_count += names.len() as u64;
                     continue;
@@ -63,13 +64,20 @@ impl Session {
     }
 
     /// Returns whether the object `name` has, or may have, a commit that the ledger lacks.
-    async fn report_lost_commits(&self, name: &str, report: &mut ArchiveReport) -> Result<bool> {
+    async fn report_lost_commits(
+        &self,
+        name: &str,
+        moved_realms: &BTreeMap<RealmId, u64>,
+        report: &mut ArchiveReport,
+    ) -> Result<bool> {
         let object = self.archive.objects.read_object(name).await?;
         let Some(blocks) = decode_last_summaries(&object) else { return Ok(true) };
         let mut has_lost_commits = false;
         for (BlockDescriptor { realm, numbers, .. }, summary) in blocks {
             let last_number = numbers.end - 1;
-            if self.find_summary(realm, last_number).await? != Some(summary) {
+            let summary_in_log = self.find_summary(realm, last_number).await?;
+            let is_moved = moved_realms.get(&realm).is_some_and(|number| *number >= last_number);
+            if summary_in_log.map_or(!is_moved, |other| other != summary) {
                 let [first, last] =
                     report.lost_commits.entry(realm).or_insert([numbers.start, last_number]);
                 (*first, *last) = (numbers.start.min(*first), last_number.max(*last));

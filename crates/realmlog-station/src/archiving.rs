@@ -22,6 +22,7 @@ const URGENT_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 impl Station {
     /// Keeps `archive` current, for as long as the returned future is polled.
     pub async fn run_archiving(self, archive: Arc<Archive>) {
+        self.node.maintenance.archive.get_or_init(|| archive.clone());
         tokio::join!(confirm_volumes(&self.node, &archive), write_rounds(&self.node, &archive));
     }
 }
@@ -102,6 +103,7 @@ impl Node {
         let mut heads = ledger.list_heads();
         heads.retain(|head| {
             head.station != self.organization
+                || self.read_state().is_halted
                 || self.read_state().check_realm_complete(ledger, &head.realm).is_err()
         });
         let mut realms = Vec::from_iter(heads.into_iter().map(|head| head.realm));

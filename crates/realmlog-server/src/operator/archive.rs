@@ -29,8 +29,13 @@ pub(super) async fn verify_archive(
     let key_epoch = node.station.read_control_state(|control| {
         control.get_identity().map(|identity| identity.certificate.key_epoch)
     });
-    let report =
-        archive.verify_volumes(key_epoch.unwrap_or_default(), request.removes_unlisted).await;
+    let (organization, mut heads) =
+        (node.transport.local_node().organization, node.ledgers.mirror.list_heads());
+    heads.retain(|head| head.station != organization);
+    let moved_realms = heads.iter().map(|head| (head.realm, head.number)).collect();
+    let report = archive
+        .verify_volumes(key_epoch.unwrap_or_default(), request.removes_unlisted, moved_realms)
+        .await;
     Ok(Json(report.map_err(|error| reject!(StorageUnavailable, "{error}"))?))
 }
 

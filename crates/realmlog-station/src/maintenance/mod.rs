@@ -10,10 +10,11 @@ mod transfer_records;
 mod transfers;
 mod versions;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use realmlog_archive::Archive;
 use realmlog_protocol::{RealmId, Rejection};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
@@ -28,6 +29,7 @@ pub(crate) struct Maintenance {
     work_requested: watch::Sender<()>,
     /// Held while commits move between the mirror and the governed ledger.
     import_lock: Mutex<()>,
+    pub archive: OnceLock<Arc<Archive>>,
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
     head_checks: Arc<Semaphore>,
@@ -38,6 +40,7 @@ impl Default for Maintenance {
         Self {
             work_requested: watch::Sender::default(),
             import_lock: Mutex::default(),
+            archive: OnceLock::new(),
             transfer_failures: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
         }

@@ -1,4 +1,4 @@
-//! Recovers a realm that left this station and came back within the lost history.
+//! Recovers a realm that left this station in the lost history, and has come back.
 //!
 //! Its departure erased its bodies in the volumes that the restored catalog lists. So the recovery
 //! repeats the release, and imports the whole log with the bodies that the peers have supplied.
@@ -30,17 +30,21 @@ impl Node {
         let Some(number) = mirror.read_state(&realm, find_departure).flatten() else {
             return Ok(());
         };
-        if mirror_head.station != self.organization
-            || number >= mirror_head.number
-            || governed.count_remote_commits(&realm) == 0
-        {
+        let has_returned = mirror_head.station == self.organization && number < mirror_head.number;
+        let Some(archive) = self.maintenance.archive.get().filter(|_| has_returned) else {
+            return Ok(());
+        };
+        let is_swept = archive.is_realm_swept(realm).await;
+        if !is_swept.map_err(|error| reject!(StorageUnavailable, "{error}"))? {
             return Ok(());
         }
         let ledgers = self.ledgers.clone();
         let copy = move || allow_remote_wait((), || copy_bodies_to_mirror(&ledgers, realm));
         let result = tokio::task::spawn_blocking(copy).await;
         result.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
-        if mirror.count_remote_commits(&realm) > 0 {
+        // Until the handoff, the former station holds what the mirror has dropped.
+        let needs_handoff = mirror.read_state(&realm, RealmState::needs_handoff) == Some(true);
+        if !needs_handoff && mirror.count_remote_commits(&realm) > 0 {
             tracing::error!(%realm, "the mirror is too small to restore the archived bodies of a realm that was transferred away and back");
             return Ok(());
         }

@@ -80,6 +80,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
             "the former station has not sent all bodies of realm {realm}"
         ));
     }
+    node.release_returned_realm(mirror_head).await?;
     node.import_realm(mirror_head).await?;
     tracing::info!(%realm, commit_number = mirror_head.number, "this station has taken over a realm");
     Ok(())

@@ -11,7 +11,7 @@ use realmlog_protocol::{
     ErrorCode, EventId, ExpectedVersion, MessageReference, Outcome, RealmId, Role,
 };
 use realmlog_testkit::{
-    FederationOptions, LocalFederation, Node, OrganizationSpec, S3Server, retry_until_ok,
+    DiskUsage, FederationOptions, LocalFederation, Node, OrganizationSpec, S3Server, retry_until_ok,
 };
 use tempfile::TempDir;
 
@@ -457,11 +457,25 @@ async fn realm_larger_than_the_budget_is_transferred_in() {
     let old_post = post_text(owner, realm, "an old post").await.event_id;
     transfer_realm(&partners, 1).await;
     post_filler(owner, realm).await;
+    let last_post = post_text(owner, realm, "the last post").await;
+    owner.wait_for_commit(realm, last_post.commit_number).await.unwrap();
+    // A full station accepts no transfer.
+    let node = partners.organizations[0].node(0);
+    let require_room = || async {
+        let usage: DiskUsage = node.operator().get("/operator/disk").await?;
+        ensure!(
+            usage.mirror_bytes < usage.budget_bytes * 6 / 10,
+            "the mirror has {} bytes",
+            usage.mirror_bytes
+        );
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, require_room).await.unwrap();
 
     transfer_realm(&partners, 0).await;
     // The import can outlast `min_local_history`, and with it the basis of a waiting post.
     let post = || async {
-        let author = create_reader(owner, partners.organizations[0].node(0));
+        let author = create_reader(owner, node);
         Ok(author.post_message(realm, realm.get_root_circle(), "after the transfer").await?)
     };
     retry_until_ok(TIMEOUT, post).await.unwrap();
