@@ -171,7 +171,8 @@ an export with every recorded receipt and body, and sampled lookups, edits, proo
 These passed with no wrong answer: reads of every age at the station and at a mirror, exports, four transfers of one realm in a row, erasure in open and closed realms
 (the text remained only in Raft logs, within their stated period, and in MinIO's trash), leaving, denying and rejoining, retention, a frozen and an absent archive, ten kinds of damage to objects,
 kills, a lost node, `chown -R`, moving a stopped station, moving the archive under load, `--remove-unlisted` under load, and a restore from a recent backup.
-Of about 75 variants of the configuration, none gave a wrong size or duration. Five archive settings were wrongly refused, wrongly accepted or badly explained; their fixes were not checked.
+Of about 75 variants of the configuration, none gave a wrong size or duration. Five archive settings were wrongly refused, wrongly accepted or badly explained; all five are fixed on `ebd1b57`.
+With the default `min_local_history` and `interval` and a budget of 128 MiB, 108 MiB written in 26 minutes kept every node below 80 MiB, and all 8,350 events read back.
 
 The tutorial, the Python and TypeScript workers (150 tasks, each completed once), MCP, display names and filters showed no leak on `6b1c1aa`. Three findings remain:
 
