@@ -71,6 +71,8 @@ Blocks are fetched one at a time, so over a long link the round trip bounds the 
   and the station marks only that realm as incomplete.
 - A mirror without the basis window fetched an old basis with its bodies. One that a later commit had redacted was then missing everywhere, and the mirror never reached that commit.
   Verification now fetches without bodies.
+- A body that arrived after its commit lies in a later span, where a redaction missed it once the commit was dropped. The commit now stays as long as such a body.
+  A body that arrives during the very compaction that drops its commit is still missed until its own span is released.
 - The budget is measured every 250 ms. On loopback a join brought 156 MiB in one or two such intervals, against a budget of 64 MiB, and kept them for `min_local_history`.
 
 ## The Raft log and a dead follower

@@ -198,6 +198,7 @@ impl SpanPlan<'_> {
         }
         // The head's certificate proves the state.
         let mut is_kept = number == head.number
+            || self.has_late_body(header, records)?
             || peeked.iter().any(|entry| match entry.event.action {
                 Action::RealmTransfer(_) => true,
                 ref action => is_circle_creation(action),

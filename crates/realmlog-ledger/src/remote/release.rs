@@ -239,10 +239,12 @@ impl SpanPlan<'_> {
         if self.content.kind == LedgerKind::Mirror {
             return self.plan_dropped_commit(header, records);
         }
-        if header.commit_number >= realm.saved_commit_count {
+        let is_in_window = header.commit_number >= realm.saved_first_ids;
+        if header.commit_number >= realm.saved_commit_count
+            || self.has_late_body(header, records)?
+        {
             return self.keep_commit(id, records);
         }
-        let is_in_window = header.commit_number >= realm.saved_first_ids;
         let mut stubs = Vec::new();
         for record in records {
             let entries = self.peek_entries(id, record)?;
@@ -262,6 +264,24 @@ impl SpanPlan<'_> {
         }
         stubs.iter().for_each(|(record, payload)| self.kept.substitute_record(record, payload));
         Ok(())
+    }
+
+    /// Returns whether the files hold a body of the commit in `records` that arrived after it. That
+    /// body may be in a later span, and a redaction finds it only through the commit.
+    pub fn has_late_body(&mut self, header: &ChunkHeader, records: &[Record]) -> Result<bool> {
+        let view = &self.realms[&header.realm_start].view;
+        if !view.late_body_commits.contains(&header.commit_number) {
+            return Ok(false);
+        }
+        let (realm, reader) = (view.head.realm, RealmReader::new(self.content, view));
+        for record in records {
+            for entry in self.decode_chunk(realm, record)?.into_located_entries() {
+                if entry.stored.body.is_none() && reader.locate_body(&entry)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Reads no dictionary value, so only the kinds of the actions and the body digests are valid.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use realmlog_core::CheckError;
 use realmlog_ledger::*;
@@ -194,4 +195,37 @@ fn fetched_commit_is_read_whole_before_any_file_is_compacted() {
     });
 
     assert_eq!(page.unwrap().entries, fixture.expected_entries);
+}
+
+#[test]
+fn redaction_erases_a_late_body_that_is_stored_after_dropped_history() {
+    let mut fixture = Fixture::new();
+    let (realm, author) = (fixture.realm.id, fixture.owner.get_identity());
+    fixture.commit_action(Action::MessagePost, "a late body");
+    let post = fixture.expected_entries.last().unwrap().clone();
+    fixture.commit_posts(3, 1);
+    let (mut mirror, source) = (fixture.create_mirror(|_| {}), Arc::new(MemorySource::default()));
+    fixture.synchronize(&mirror, false);
+    mirror.options.span_bytes = 1;
+    mirror.options.maintenance_interval = Duration::from_millis(10);
+    mirror.write_checkpoint("");
+    mirror.reopen().unwrap();
+    // Meanwhile the first span is sealed. The recent commit keeps the second one from being released.
+    std::thread::sleep(Duration::from_secs(1));
+    fixture.realm.time += 3 * BASIS_WINDOW_MILLISECONDS;
+    fixture.commit_posts(1, 1);
+    fixture.synchronize(&mirror, true);
+    let body = post.body.get_present().unwrap().clone();
+    assert!(mirror.write_batch(|batch| batch.put_body(&realm, post.position, body)));
+    mirror.write_checkpoint("");
+    mirror.set_remote_history(source);
+    mirror.disk.get_budget().set_usage(u64::MAX, 1 << 40);
+    wait_until("the first span is released", || !mirror.list_files(".pack.records").is_empty());
+    assert!(mirror.has_text_on_disk("a late body"));
+
+    let message = MessageReference { author, post: post.event_id };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    fixture.synchronize(&mirror, true);
+
+    wait_until("the body is erased", || !mirror.has_text_on_disk("a late body"));
 }
