@@ -127,6 +127,13 @@ impl Context {
         let last_number = plan.commit_count - 1;
         let station = self.find_body_authority(&realm, last_number);
         let station = station.ok_or(FederationError::RealmStopped(realm))?;
+        // The own archive lacks the bodies of a realm that has left since the restored backup.
+        let governed = &self.ledgers.governed;
+        if station == self.organization
+            && (governed.get_head(&realm).is_none() || governed.count_remote_commits(&realm) > 0)
+        {
+            return Err(build_error("the next station has certified no commit".to_owned(), true));
+        }
         self.settle_bodies(realm, &plan, station).await.map_err(|error| {
             build_error(format!("organization {station} has not supplied them: {error}"), false)
         })
