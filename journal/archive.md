@@ -50,6 +50,8 @@ the only copy. The whole volume is now verified before the write.
 | Proofs and batches of redactions were repeated without waiting, and never ended once they needed more than the cache | A proof waits on its thread. A redaction's target has a cache of its own, and its request is deferred |
 | A recovery replays a realm from commit 0 into the mirror, which kept all of it | The mirror may drop what the governed ledger has |
 | A former leader finished its upload after the cleanup, so redacted bodies stayed | The cleanup covers the last 1,000 volumes or more |
+| After a transfer away, a restored backup listed only erased bodies and called them gone | While a realm is unsettled they count as in transit. A realm that has come back is released and imported again. The erased body of commit 0 marks such a realm |
+| A failed upload stayed when nothing was archived after it | An empty volume takes its number. Deleting it directly could hit the upload of a newer leader |
 
 Not solved: a restore cannot adopt the volumes written after its backup. Their keys are only in the lost catalog, and applying their commits needs evidence, which volumes do not hold.
 Adopting them needs a certificate per block and the own evidence in each volume, and the own revocation log rebuilt from that. It must also choose between the volumes of two lost histories,
