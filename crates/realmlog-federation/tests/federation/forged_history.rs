@@ -2,13 +2,13 @@
 
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{Head, SignaturePolicy, Verifier};
-use realmlog_federation::RealmCondition;
+use realmlog_federation::{FederationError, RealmCondition};
 use realmlog_federation::wire::{
     CommitReference, Message, Request, Response, RunWithBodies, STREAM_CHANNEL, encode_page,
 };
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, Signable,
+    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, RealmId, Signable,
     Transfer, decode, encode,
 };
 use realmlog_transport::Link;
@@ -660,4 +660,61 @@ async fn unknown_rules_version_in_a_retired_tenure_requires_an_upgrade() {
 #[tokio::test]
 async fn unknown_rules_version_that_only_a_retired_key_certified_pauses_no_realm() {
     assert_eq!(offer_retired_upgrade(false).await, None);
+}
+
+/// Lets the station recover from a mock peer that claims to have dropped commits through 1,000, and
+/// that certifies that commit with `keys`. Own keys below `min_key_epoch` were retired before the loss.
+async fn report_dropped_commits(
+    fixture: &Fixture,
+    keys: &TestOrganization,
+    min_key_epoch: KeyEpoch,
+) -> Result<Vec<(RealmId, u64)>, FederationError> {
+    let (station, realm) = (fixture.consortium.get_gateway(STATION), fixture.realm.id);
+    station.store_evidence(&keys.evidence);
+    let mut run = fixture.log.run.clone();
+    (run.first_number, run.commits) = (1_000, run.commits.split_off(2));
+    let page = RunWithBodies { certified: keys.certify_run(run), bodies: vec![None] };
+    let (peer, mut requests) = fixture.consortium.start_mock_peer();
+    let answer_requests = async {
+        while let Some(frame) = requests.recv().await {
+            let response = match decode(&frame.payload).unwrap() {
+                Request::MirroredHeads => Response::MirroredHeads(vec![(realm, 1_000)]),
+                Request::History(request) if request.first_number == 1_000 => {
+                    Response::History(encode_page(&page))
+                }
+                Request::History(_) => Response::Dropped,
+                _ => Response::NotFound,
+            };
+            frame.responder.unwrap().respond(&encode(&response));
+        }
+    };
+    let peer = peer.local_node().organization;
+    tokio::select! {
+        result = station.federation.recover_from_peer(peer, min_key_epoch) => result,
+        () = answer_requests => panic!("the mock peer has stopped"),
+    }
+}
+
+#[tokio::test]
+async fn report_of_dropped_commits_needs_a_key_that_the_recovery_accepts() {
+    for case_index in 0..4 {
+        let fixture = Fixture::start().await;
+        let Fixture { consortium, realm, retired_keys, .. } = &fixture;
+        let keys = consortium.get_keys(STATION);
+        let conflicting = retired_keys.fork_lineage(9, 1);
+        let (keys, min_key_epoch, is_accepted) = [
+            (retired_keys, keys.identity.certificate.key_epoch, false),
+            (&conflicting, KeyEpoch::default(), false),
+            (consortium.get_keys(FORGER), KeyEpoch::default(), false),
+            (retired_keys, KeyEpoch::default(), true),
+        ][case_index];
+
+        match report_dropped_commits(&fixture, keys, min_key_epoch).await {
+            Ok(heads) => assert!(is_accepted && heads == [(realm.id, 1_000)], "{case_index}"),
+            Err(error) => assert!(
+                !is_accepted && error.to_string().contains("shows no valid certificate"),
+                "{case_index}: {error}"
+            ),
+        }
+    }
 }

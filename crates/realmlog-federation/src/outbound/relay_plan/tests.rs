@@ -188,6 +188,8 @@ fn a_member_that_leaves_changes_only_its_group() {
     for member in [targets[3], relay] {
         let before = simulation.assignments.clone();
         simulation.send_input(Input::Disconnected(member));
+        assert!(!simulation.assignments.contains_key(&member));
+        simulation.assert_coverage();
         simulation.members.retain(|other| *other != member);
         simulation.send_members();
         assert_eq!(simulation.count_changed_groups(&before), 1);
