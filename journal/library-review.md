@@ -162,3 +162,32 @@ and the leader reads each object back first. Every block, descriptor, index page
 | After a transfer away and back, a backup from before both lists only erased bodies, and the restored station reports them as gone. | Open, and stated in `docs/archive.md`. Only read. |
 | A realm is archived once its current members have reported. A body that only a former member returns later is then refused. | Open. Only read. |
 | An erasure in a directory that times out keeps running without its lock, and can rename the retry's partial file into place. | Open. Only read. |
+
+## Fifth review: recovery from a peer that has dropped commits
+
+A fifth model that wrote none of the code read `0abfc2e`, `be06944`, `2193557`, `0d2a207` and `77aa5bd`, with the dry run, transfer confirmation,
+`Resume`, fork verdicts, the key judgment and the handshake. It did not read the directory's gossip. **It found two further cases, both from `77aa5bd`.**
+
+| Case | State |
+|---|---|
+| A report of dropped commits was ignored if the governed ledger lacked the realm, as after a creation or transfer that followed the backup. A later peer's prefix of the log, or the genesis submitted again, then opened the realm. The station served an older state and reused certified positions. No stolen key was needed. | Fixed: the station records the commit number, and each import and genesis checks it. `later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log` and `genesis_of_a_dropped_realm_does_not_commit_again` failed before. |
+| A key that was retired only after the backup can certify any commit number in such a report, which closes that realm for good. Its holder need not be a member. | Not fixed, and now a limit in `docs/keys.md`. The genuine report has the same signer, no chain to check, and can come from a member that joined after the backup. `report_of_dropped_commits_needs_a_key_that_the_recovery_accepts` shows it, and that no other key can. |
+
+Marking the absent realm as incomplete was rejected: that mark also closes the mirror, so the second case would have reached other stations' realms.
+
+Open, and only read: a peer that has reported dropped commits is not asked again, and no shorter log is imported meanwhile. If one member has only
+the start of the lost commits and another only the rest, their order decides whether the realm opens without a second recovery.
+
+The dry run has no further case. The reducer checks the number, station and previous hash before the `rules_version`, so the commits that are
+followed by hash alone still chain to the mirror's head. A recovery's tolerated fork can never be applied. A station that lists fewer commits makes
+a gateway keep its realm, which it could already do by disconnecting.
+
+| Changed test | Verdict |
+|---|---|
+| `recovery_takes_no_commit_of_a_conflicting_lineage`, `no_current_key_covers_a_transfer_that_a_conflicting_lineage_certified`, `dry_run_finds_no_duplicate_in_commits_that_the_mirror_applies_meanwhile` | Stricter: exact heads, the forged hash, and an empty report. |
+| The shared setups of `2193557` and `0d2a207` | As strict. The recovered head is now read from the mirror alone. |
+| `a_member_that_leaves_changes_only_its_group` | Weaker: a new member list hid whether a disconnection alone replaces a relay. It checks that again. |
+| `slow_relays_are_replaced_by_fast_members_and_other_groups_stay` | As strict. The list's first six members are now all relays, and the former selection fails. Every tenth member gives the former mix, under the same assertions. |
+| `reports_about_one_relay_leave_other_groups_unchanged` | As strict: an exact assignment, for a changed rule. |
+| `start_relayed_realm` | As strict: the station has a second node, and the plan's shape is still awaited. |
+| `interval_follows_the_round_trip_within_the_latency_budget` | As strict: exact values of a changed formula, with a case for the round trip, the budget and the floor. |

@@ -2,14 +2,14 @@
 
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{Head, SignaturePolicy, Verifier};
-use realmlog_federation::{FederationError, RealmCondition};
 use realmlog_federation::wire::{
     CommitReference, Message, Request, Response, RunWithBodies, STREAM_CHANNEL, encode_page,
 };
+use realmlog_federation::{FederationError, RealmCondition};
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, RealmId, Signable,
-    Transfer, decode, encode,
+    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, RealmId,
+    Signable, Transfer, decode, encode,
 };
 use realmlog_transport::Link;
 

@@ -101,6 +101,13 @@ impl Machine {
             if observes_refused_entries {
                 self.observe_entry(&mut state, entry)?;
             }
+            // Only a genesis can commit in a realm that the ledger lacks.
+            if member.rules_version.is_some() && self.has_lost_realm(realm)? {
+                return Ok(Err(reject!(
+                    StationUnavailable,
+                    "this station has lost realm {realm}, and a member has dropped its commits"
+                )));
+            }
             Ok(self
                 .check_against_kept(&state, entry)?
                 .and_then(|()| self.check_availability(&state, realm, member.rules_version))

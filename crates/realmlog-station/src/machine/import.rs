@@ -1,11 +1,20 @@
 //! Appends commits that were certified elsewhere: before a transfer, or before a loss of data.
 
+use bytes::Buf;
 use realmlog_archive::Catalog;
 use realmlog_core::{CommitError, RunError, SignaturePolicy, Unverified, VerifiedRun, Verifier};
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{Body, CertifiedRun, Commit, Cursor, RealmId, reject};
 
-use super::{Failure, Machine};
+use super::{Failure, Machine, RecordKey, StationState};
+
+impl StationState {
+    /// Closes `realm` until an import reaches at least commit `min_number`.
+    fn mark_incomplete(&mut self, realm: RealmId, min_number: u64) {
+        let stored = self.incomplete_realms.entry(realm).or_insert(0);
+        *stored = min_number.max(*stored);
+    }
+}
 
 impl Machine {
     pub(super) fn import_run(
@@ -31,12 +40,13 @@ impl Machine {
             batch.set_own_station(&realm, &self.organization)?;
             let needs_handoff =
                 self.ledger.read_state_with_history(&realm, |state, _| state.needs_handoff())?;
+            let awaited_number = self.read_awaited_number(realm)?.unwrap_or(0);
             let mut state = self.shared.state.write();
             match needs_handoff {
                 true => state.handoffs.insert(realm, certificate),
                 false => state.handoffs.remove(&realm),
             };
-            state.incomplete_realms.entry(realm).or_insert(0);
+            state.mark_incomplete(realm, awaited_number);
         }
         match outcome.failure {
             Some(CommitError::Pending(pending)) => return Err(LedgerError::from(pending).into()),
@@ -71,12 +81,33 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn await_commits(&self, realm: RealmId, last_number: u64) {
-        if self.ledger.get_head(&realm).is_some_and(|head| head.number < last_number) {
-            let mut state = self.shared.state.write();
-            let min_number = state.incomplete_realms.entry(realm).or_insert(0);
-            *min_number = last_number.max(*min_number);
+    pub(super) fn await_commits(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+        last_number: u64,
+    ) -> Result<(), LedgerError> {
+        match self.ledger.get_head(&realm) {
+            Some(head) if head.number < last_number => {
+                self.shared.state.write().mark_incomplete(realm, last_number)
+            }
+            // A mark would also close the mirror, and the realm may be another station's.
+            None if self.read_awaited_number(realm)? < Some(last_number) => {
+                RecordKey::AwaitedCommit(realm).write_value(batch, &last_number.to_le_bytes())?
+            }
+            _ => {}
         }
+        Ok(())
+    }
+
+    fn read_awaited_number(&self, realm: RealmId) -> Result<Option<u64>, LedgerError> {
+        let value = RecordKey::AwaitedCommit(realm).read_value(&self.ledger)?;
+        Ok(value.map(|mut value| value.get_u64_le()))
+    }
+
+    /// Returns whether the station has certified commits of `realm` and holds none of them.
+    pub(super) fn has_lost_realm(&self, realm: &RealmId) -> Result<bool, LedgerError> {
+        Ok(self.ledger.get_head(realm).is_none() && self.read_awaited_number(*realm)?.is_some())
     }
 
     pub(super) fn release_realm(
@@ -88,8 +119,7 @@ impl Machine {
             self.ledger.get_head(&realm).filter(|head| head.station != self.organization)
         {
             let mut state = self.shared.state.write();
-            let min_number = state.incomplete_realms.entry(realm).or_insert(0);
-            *min_number = (head.number + 1).max(*min_number);
+            state.mark_incomplete(realm, head.number + 1);
             state.handoffs.remove(&realm);
             Catalog::schedule_sweep(&self.ledger, batch, realm)?;
             batch.drop_realm(&realm)?;

@@ -294,7 +294,9 @@ impl Machine {
                     .into());
                 }
             }
-            Command::AwaitCommits { realm, last_number } => self.await_commits(realm, last_number),
+            Command::AwaitCommits { realm, last_number } => {
+                self.await_commits(batch, realm, last_number)?
+            }
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

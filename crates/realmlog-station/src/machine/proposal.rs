@@ -87,7 +87,7 @@ pub(crate) enum Command {
     /// Sets the generation of each realm, governed or mirrored.
     PutGenerations(Vec<(RealmId, Generation)>),
     UpdateArchive(Box<CatalogUpdate>),
-    /// Marks a governed realm as incomplete until an import reaches commit `last_number`.
+    /// Keeps a realm closed until an import reaches commit `last_number`, also if none has begun.
     AwaitCommits {
         realm: RealmId,
         last_number: u64,

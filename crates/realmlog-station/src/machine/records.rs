@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{Domain, GrantId, Hash, Rejection, decode, encode, reject};
+use realmlog_protocol::{Domain, GrantId, Hash, RealmId, Rejection, decode, encode, reject};
 
 use super::Machine;
 
@@ -22,9 +22,11 @@ pub(crate) enum RecordKey {
     Revocation(GrantId),
     /// Empty. From here on, proposals are applied by the rules of this version.
     MachineVersion(u32),
-    /// The key epoch in which the station last halted without an unfinished recovery. It is the only
-    /// record that is written again. A replica that an earlier build halted has a lower value or none.
+    /// The key epoch in which the station last halted without an unfinished recovery. It is written
+    /// again at each such halt. A replica that an earlier build halted has a lower value or none.
     HaltKeyEpoch,
+    /// The highest commit number that a peer showed of this realm while the station held none of it.
+    AwaitedCommit(RealmId),
 }
 
 impl RecordKey {

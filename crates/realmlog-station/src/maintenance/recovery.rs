@@ -177,7 +177,7 @@ impl Node {
     ) -> Result<(), Rejection> {
         tracing::error!(%peer, %realm, last_number, "a member has dropped commits that this station has lost");
         let governed = &self.ledgers.governed;
-        if governed.get_head(&realm).is_none_or(|head| head.number >= last_number) {
+        if governed.get_head(&realm).is_some_and(|head| head.number >= last_number) {
             return Ok(());
         }
         require!(

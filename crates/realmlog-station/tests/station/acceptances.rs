@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_protocol::*;
 
@@ -26,6 +26,21 @@ pub fn mirror_commits(node: &TestNode, realm: &mut TestRealm, station: &TestOrga
     let outcome = batch.apply_commits(&realm.id, run.commits, Vec::new(), Some(run.certificate));
     assert_eq!(outcome.unwrap().failure, None);
     batch.finish().unwrap();
+}
+
+/// Appends a transfer that the first key of `cluster` has accepted.
+pub fn transfer_to_cluster(
+    cluster: &Cluster,
+    realm: &mut TestRealm,
+    owner: &TestSigner,
+    former: &TestOrganization,
+) {
+    let (station, key) = (cluster.keys.identity.verify().unwrap(), &cluster.keys.signing_key);
+    let leaves = [Transfer::hash_acceptance(realm.id, station.organization, 1)];
+    let acceptance = StationSignature::sign_leaves(key, station.certificate_id, &leaves).remove(0);
+    let transfer = Box::new(Transfer { station: station.organization, tenure: 1, acceptance });
+    let root = realm.get_root_circle();
+    realm.submit_action(owner, former, root, Action::RealmTransfer(transfer)).unwrap();
 }
 
 #[tokio::test]
@@ -77,13 +92,7 @@ async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_acce
     };
     wait_for("the retirement of the first key", async || is_retired().then_some(())).await;
     for (realm, owner) in &mut realms {
-        let leaves = [Transfer::hash_acceptance(realm.id, station.organization, 1)];
-        let key = &cluster.keys.signing_key;
-        let acceptance =
-            StationSignature::sign_leaves(key, station.certificate_id, &leaves).remove(0);
-        let transfer = Box::new(Transfer { station: station.organization, tenure: 1, acceptance });
-        let root = realm.get_root_circle();
-        realm.submit_action(owner, &former, root, Action::RealmTransfer(transfer)).unwrap();
+        transfer_to_cluster(&cluster, realm, owner, &former);
         mirror_commits(node, realm, &former);
     }
     let wait_for_cause = async |realm, cause| {

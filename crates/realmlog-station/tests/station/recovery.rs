@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_protocol::*;
-use realmlog_station::StationKeys;
+use realmlog_station::{ClientId, StationKeys};
 use realmlog_transport::{Channel, Frame, Priority, Session, Transport};
 
-use crate::acceptances::mirror_commits;
+use crate::acceptances::{mirror_commits, transfer_to_cluster};
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 
@@ -62,9 +62,11 @@ fn sign_revocation(node: &TestNode, keys: &StationKeys, grant: GrantId) -> (Even
 }
 
 /// Starts another organization, which answers each request for checkpoints with `response`.
-fn start_partner(cluster: &Cluster, response: Vec<u8>) -> Transport {
-    let TestOrganization { identity, station_key, .. } = TestOrganization::new(1, &Arc::default());
-    let partner = cluster.network.add_organization("partner", identity, station_key, 1).remove(0);
+fn start_partner(cluster: &Cluster, seed: u64, response: Vec<u8>) -> Transport {
+    let TestOrganization { identity, station_key, .. } =
+        TestOrganization::new(seed, &Arc::default());
+    let name = format!("partner-{seed}");
+    let partner = cluster.network.add_organization(&name, identity, station_key, 1).remove(0);
     let return_checkpoints = move |_: &Session, frames: Vec<Frame>| {
         for responder in frames.into_iter().filter_map(|frame| frame.responder) {
             responder.respond(&response);
@@ -87,7 +89,7 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
         sign_revocation(node, &cluster.keys, victim.grant_id),
         sign_revocation(node, &lost_keys, leaver.grant_id),
     ]);
-    let _partner = start_partner(&cluster, response);
+    let _partner = start_partner(&cluster, 1, response);
 
     // Neither recovery can ask a peer before the station has its peer services.
     for counter in [2, 3] {
@@ -116,7 +118,7 @@ async fn recovery_asks_for_the_commits_of_the_latest_key_before_those_of_the_bac
     batch.put_evidence(&evidence).unwrap();
     batch.finish().unwrap();
     let response = encode(&vec![sign_revocation(node, &lost_keys, leaver.grant_id)]);
-    let _partner = start_partner(&cluster, response);
+    let _partner = start_partner(&cluster, 1, response);
 
     commit_key(&cluster, 2, true).await;
     node.station.set_peer_services(peers.clone());
@@ -150,4 +152,58 @@ async fn certificate_of_a_commit_that_a_recovery_has_yet_to_import_halts_nothing
     node.station.read_authority().await.unwrap();
     node.station.report_peer_ahead(realm.id, 1, key_epoch);
     wait_for("the halt", async || node.station.read_authority().await.err()).await;
+}
+
+/// Recovers from a peer that has dropped commits 0 to 9 of `realm`, and then, after
+/// `return_commits`, from another.
+async fn recover_dropped_realm(cluster: &Cluster, realm: RealmId, return_commits: impl FnOnce()) {
+    let (node, peers) = (&cluster.nodes[0], Arc::<UnreachablePeers>::default());
+    let partners = [1, 2].map(|seed| start_partner(cluster, seed, encode(&Vec::<u8>::new())));
+    for partner in &partners {
+        let entry = partner.directory().get_own_organization().entry.clone();
+        node.transport.directory().insert_entry(entry).unwrap();
+    }
+    let [first, second] = partners.each_ref().map(|partner| partner.local_node().organization);
+    commit_key(cluster, 1, true).await;
+    peers.reports.lock().unwrap().insert(first, vec![(realm, 9)]);
+    node.station.set_peer_services(peers.clone());
+    let get_recovery = || node.station.get_status().recovery;
+    let has_first_report = || get_recovery().unwrap().unreported_organizations == [second];
+    wait_for("the first report", async || has_first_report().then_some(())).await;
+    return_commits();
+    peers.reports.lock().unwrap().insert(second, Vec::new());
+    wait_for("the end of the recovery", async || get_recovery().is_none().then_some(())).await;
+}
+
+#[tokio::test]
+async fn later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log() {
+    let cluster = Cluster::start(1).await;
+    let (node, station) =
+        (cluster.wait_for_leader().await, cluster.keys.identity.verify().unwrap());
+    let mut former = TestOrganization::new(3, &Arc::default());
+    former.publish_evidence(cluster.keys.identity.list_evidence());
+    let owner = former.add_person();
+    let mut realm = TestRealm::create(&former, &owner, &former);
+    transfer_to_cluster(&cluster, &mut realm, &owner, &former);
+    let id = realm.id;
+
+    recover_dropped_realm(&cluster, id, || mirror_commits(node, &mut realm, &former)).await;
+
+    let head = node.ledgers.governed.get_head(&id).unwrap();
+    assert_eq!((head.number, head.station), (1, station.organization));
+    assert_eq!(node.station.get_status().realms_awaiting_commits, [id]);
+}
+
+#[tokio::test]
+async fn genesis_of_a_dropped_realm_does_not_commit_again() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.wait_for_leader().await;
+    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+    let realm = RealmId(genesis.event.compute_id().0);
+
+    recover_dropped_realm(&cluster, realm, || {}).await;
+
+    let outcome = node.station.submit(ClientId::generate(), vec![genesis]).await;
+    assert!(format!("{outcome:?}").contains("has dropped"), "{outcome:?}");
+    assert!(node.ledgers.governed.get_head(&realm).is_none());
 }
