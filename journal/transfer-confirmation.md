@@ -31,6 +31,9 @@ V9 cannot refuse a retired key: a verdict must not depend on the directory. A ne
 station need not have one. So an honest station refuses to order the transfer, and the new station takes the realm over only if the key is current or it has
 recorded the acceptance. Without the record, a rotation between the commit and the takeover would stop an honest realm.
 
+Refusing every retired key's acceptance also refused the honest order "accept, rotate, transfer", which an independent scenario and the previous release both use. The realm's station
+now asks the new one for that record, on a session that only its current key can open.
+
 ## Recovery
 
 The first peer to answer used to win, so a key stolen after the backup could displace real commits of the next key. A recovery now first takes what the latest

@@ -16,7 +16,7 @@ use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{ResponsePool, UndecidedEvents};
+use crate::pipeline::{AcceptanceAnswers, ResponsePool, UndecidedEvents};
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
@@ -40,6 +40,7 @@ pub(crate) struct Node {
     pub auxiliary_workers: Workers,
     pub deferred_proposals: DeferredProposals,
     pub response_pool: ResponsePool,
+    pub acceptance_answers: AcceptanceAnswers,
     pub send_windows: SendWindows,
     /// Bounds the events that wait for each unreachable station, so that it delays no other.
     pub retry_budget: Arc<Budget<OrganizationId>>,

@@ -5,7 +5,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use realmlog_consensus::Priority;
 use realmlog_protocol::{
-    Action, Domain, Hash, KeyStanding, RealmId, Rejection, Transfer, reject, require,
+    Action, Domain, Hash, KeyEpoch, KeyStanding, RealmId, Rejection, Transfer, reject, require,
 };
 
 use crate::Station;
@@ -57,19 +57,41 @@ impl Node {
         Ok(())
     }
 
-    /// Fails if `action` is a transfer whose acceptance has a retired or conflicting key. Rule V9
-    /// reports an acceptance that is invalid.
-    pub fn check_acceptance_key(&self, action: &Action) -> Result<(), Rejection> {
-        let Action::RealmTransfer(transfer) = action else { return Ok(()) };
+    /// Returns whether this station's operator has accepted the transfer with the hash `leaf`.
+    pub fn has_acceptance_record(&self, leaf: Hash) -> Result<bool, Rejection> {
+        self.has_signature_record(SignedLeaf::Acceptance(leaf))
+    }
+
+    /// Returns `None` unless `action` is a transfer whose acceptance has a valid certificate.
+    fn judge_acceptance_key(
+        &self,
+        action: &Action,
+    ) -> Result<Option<(KeyEpoch, KeyStanding)>, Rejection> {
+        let Action::RealmTransfer(transfer) = action else { return Ok(None) };
         let certificate_id = transfer.acceptance.station_certificate;
         self.load_evidence(&certificate_id)?;
-        let Some(key) = self.evidence.find_station(&certificate_id) else { return Ok(()) };
-        let standing = self.judge_key(&key);
+        Ok(self
+            .evidence
+            .find_station(&certificate_id)
+            .map(|key| (key.key_epoch, self.judge_key(&key))))
+    }
+
+    pub fn has_retired_acceptance(&self, action: &Action) -> bool {
+        matches!(self.judge_acceptance_key(action), Ok(Some((_, KeyStanding::Retired))))
+    }
+
+    /// Fails if `action` is a transfer whose acceptance has a conflicting key, or a retired one unless
+    /// `is_confirmed`. Rule V9 reports an acceptance that is invalid.
+    pub fn check_acceptance_key(
+        &self,
+        action: &Action,
+        is_confirmed: bool,
+    ) -> Result<(), Rejection> {
+        let Some((key_epoch, standing)) = self.judge_acceptance_key(action)? else { return Ok(()) };
         require!(
-            standing == KeyStanding::Current,
+            standing == KeyStanding::Current || (standing == KeyStanding::Retired && is_confirmed),
             InvalidTransfer,
-            "the acceptance's key {} is {standing}; run `realmlog station accept-transfer` again",
-            key.key_epoch
+            "the acceptance's key {key_epoch} is {standing}; run `realmlog station accept-transfer` again"
         );
         Ok(())
     }
@@ -90,10 +112,10 @@ impl Node {
             return Err(reject!(ReplicaBehind, "commit {number} of realm {realm} has no transfer"));
         };
         let leaf = Transfer::hash_acceptance(realm, transfer.station, transfer.tenure);
-        if self.has_signature_record(SignedLeaf::Acceptance(leaf))? {
+        if self.has_acceptance_record(leaf)? {
             Ok(())
         } else {
-            self.check_acceptance_key(action)
+            self.check_acceptance_key(action, false)
         }
     }
 }

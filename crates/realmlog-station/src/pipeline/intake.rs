@@ -27,6 +27,7 @@ pub(crate) fn register_intake(node: &Arc<Node>) {
         }
     };
     node.transport.register(EVENT_CHANNEL, Arc::new(handle_frames));
+    super::retired_acceptances::register_acceptance_handler(node);
 }
 
 /// Dropping a malformed frame's responder tells the peer that there is no response.

@@ -10,6 +10,7 @@ mod forwarding;
 mod intake;
 mod receipts;
 mod responses;
+mod retired_acceptances;
 mod sequencing;
 mod verification;
 pub(crate) mod wire;
@@ -27,6 +28,7 @@ use realmlog_protocol::{Rejection, SignedEvent, Timestamp};
 use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
 pub(crate) use responses::ResponsePool;
+pub(crate) use retired_acceptances::AcceptanceAnswers;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
 
@@ -236,6 +238,7 @@ fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     let ids = intake::list_evidence_ids(&batch.requests);
     let _pin = node.evidence.pin_evidence(ids.clone());
     intake::defer_requests_without_evidence(node, &mut batch.requests, &ids);
+    retired_acceptances::defer_transfers(node, &mut batch.requests);
     let mut cycle = Cycle::new(batch);
     verification::verify_peer_entries(node, &mut cycle);
     intake::refuse_noncurrent_keys(node, &mut cycle);

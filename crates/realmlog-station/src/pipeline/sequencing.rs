@@ -53,7 +53,13 @@ pub(super) fn build_sequence(
             continue;
         }
         let verdict = check_redaction_target(node, entry.get_event())
-            .and_then(|()| node.check_acceptance_key(&entry.get_event().action))
+            .and_then(|()| {
+                let event = entry.get_event();
+                node.check_acceptance_key(
+                    &event.action,
+                    node.acceptance_answers.is_confirmed(event),
+                )
+            })
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
             if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {

@@ -20,6 +20,10 @@ pub async fn transfer_realm(partners: &Partners, new_station: usize) {
             &format!("accept-transfer {} --output acceptance.json", partners.realm),
         )
         .await;
+    submit_transfer(partners).await;
+}
+
+async fn submit_transfer(partners: &Partners) {
     let endpoint = partners.organizations[0].node(0).client_url();
     partners
         .cli
@@ -79,6 +83,24 @@ async fn realm_moves_between_stations_and_back_with_every_event_and_body() {
         Ok(())
     };
     retry_until_ok(TIMEOUT, has_private_bodies).await.unwrap();
+}
+
+#[tokio::test]
+async fn acceptance_stays_valid_after_the_new_station_rotates_its_key() {
+    let partners = Partners::start(1).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    owner.credential().save(partners.cli.directory().join("owner.json")).unwrap();
+    let accept = format!("accept-transfer {realm} --output acceptance.json");
+    partners.run_station_command(1, &accept).await;
+    partners.certify_key(1, "key.json").await;
+    partners.run_station_command(1, "install-key key.json").await;
+    // Its admission shows the new key to the realm's station.
+    partners.persons[1].post_message(realm, realm.get_root_circle(), "rotated").await.unwrap();
+
+    submit_transfer(&partners).await;
+
+    owner.post_message(realm, realm.get_root_circle(), "transferred").await.unwrap();
+    assert_eq!(owner.get_head(realm).await.unwrap().station, partners.organizations[1].id());
 }
 
 #[tokio::test]
