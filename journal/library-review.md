@@ -159,7 +159,7 @@ and the leader reads each object back first. Every block, descriptor, index page
 |---|---|
 | A mirror refused a dropped block that ends with a handoff of a conflicting key, from every source. | Fixed: it leaves that certificate out. `block_that_ends_with_a_conflicting_handoff_is_readable` |
 | Retention deleted an object before the catalog recorded that. A redaction in it then stopped every round. | Fixed by a tombstone. |
-| After a transfer away and back, a backup from before both lists only erased bodies, and the restored station reports them as gone. | Open, and stated in `docs/archive.md`. Only read. |
+| After a transfer away and back, a backup from before both lists only erased bodies, and the restored station reports them as gone. | Fixed, according to its author, except for bodies that no member holds: `transfer_moves_archived_history_and_erases_the_former_archive`. |
 | A realm is archived once its current members have reported. A body that only a former member returns later is then refused. | Open. Only read. |
 | An erasure in a directory that times out keeps running without its lock, and can rename the retry's partial file into place. | Open. Only read. |
 
