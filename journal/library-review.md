@@ -166,7 +166,7 @@ and the leader reads each object back first. Every block, descriptor, index page
 ## Fifth review: recovery from a peer that has dropped commits
 
 A fifth model that wrote none of the code read `0abfc2e`, `be06944`, `2193557`, `0d2a207` and `77aa5bd`, with the dry run, transfer confirmation,
-`Resume`, fork verdicts, the key judgment and the handshake. It did not read the directory's gossip. **It found two further cases, both from `77aa5bd`.**
+`Resume`, fork verdicts, the key judgment and the handshake. It did not read the directory's gossip. **It found two further cases in `77aa5bd`**, and a missing bound in `fd7b847`.
 
 | Case | State |
 |---|---|
@@ -191,3 +191,8 @@ a gateway keep its realm, which it could already do by disconnecting.
 | `reports_about_one_relay_leave_other_groups_unchanged` | As strict: an exact assignment, for a changed rule. |
 | `start_relayed_realm` | As strict: the station has a second node, and the plan's shape is still awaited. |
 | `interval_follows_the_round_trip_within_the_latency_budget` | As strict: exact values of a changed formula, with a case for the round trip, the budget and the floor. |
+
+`fd7b847`, which lets the next station confirm a retired key's acceptance, lets no key take over a realm: the hash names the station that is asked, and a conflicting
+key is still refused. But the question precedes the signature check, and each invented station id left a link that the transport dialed for ever. Only organizations in the
+directory are now asked. `station_orders_no_transfer_that_a_retired_key_has_accepted` failed before, and also covers a denial in both directions. Open, and only read: a request of
+many forged transfers is scanned again for up to 2 s, and can empty the cache of answers. An honest transfer is then refused, and must be submitted again.

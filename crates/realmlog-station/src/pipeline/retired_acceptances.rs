@@ -80,7 +80,11 @@ pub(super) fn defer_transfers(node: &Arc<Node>, requests: &mut Vec<Request>) {
             Work::Lookup(_) => None,
         });
         let retired = events.filter(|event| node.has_retired_acceptance(&event.action));
-        let acceptances = retired.filter_map(find_acceptance);
+        // The events are unverified, and the transport keeps dialing each organization that it has called.
+        let is_listed =
+            |station: &_| node.transport.directory().get_organization(station).is_some();
+        let acceptances =
+            retired.filter_map(find_acceptance).filter(|(station, _)| is_listed(station));
         acceptances.filter(|(_, leaf)| node.acceptance_answers.get_answer(leaf).is_none()).collect()
     };
     let is_young = |request: &Request| {

@@ -1,14 +1,20 @@
 //! Acceptances of a transfer whose key is no longer current.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_protocol::*;
+use realmlog_transport::{Channel, Frame, Link, Priority, Session};
 
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 use crate::recovery::commit_key;
+
+const ACCEPTANCE_CHANNEL: Channel = Channel::new(24, Priority::Normal);
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
     node.ledgers.mirror.get_evidence_cache().verify_and_insert(objects);
@@ -63,6 +69,33 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
     };
 
     assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
+    let question_count = Arc::new(AtomicUsize::new(0));
+    let counter = question_count.clone();
+    let deny_acceptances = move |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            counter.fetch_add(1, Ordering::Relaxed);
+            responder.respond(&encode(&false));
+        }
+    };
+    target.register(ACCEPTANCE_CHANNEL, Arc::new(deny_acceptances));
+    [&node.transport, &target].into_iter().for_each(|gateway| gateway.set_gateway(Some(0), 1));
+    cluster.network.start(&target);
+    let link = Link::Organization(node.transport.local_node().organization);
+    let session = target.connect(link, CALL_TIMEOUT).await.unwrap();
+    wait_for("a refusal after the target's denial", async || {
+        assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
+        (question_count.load(Ordering::Relaxed) > 0).then_some(())
+    })
+    .await;
+    // The station itself confirms no acceptance that its operator has not made.
+    let leaf = Transfer::hash_acceptance(head.realm, node.transport.local_node().organization, 2);
+    let response = session.call(ACCEPTANCE_CHANNEL, &encode(&leaf), CALL_TIMEOUT).await.unwrap();
+    assert_eq!(decode(&response), Ok(false));
+    let mut unlisted = retired.clone();
+    unlisted.id = OrganizationId(Hash([7; 32]));
+    expect_refusal(submit_transfer(&unlisted).await);
+    let links = node.transport.list_links();
+    assert!(links.iter().all(|status| status.link != Link::Organization(unlisted.id)));
     expect_receipt(submit_transfer(&current).await);
 }
 
