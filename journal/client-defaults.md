@@ -45,6 +45,12 @@ The remembered versions were per credential, so a late worker used the version o
 
 The cost: without a name, `get`, `get`, `put`, `get`, `put` is refused, because two workers produce the same commands.
 
+An independent run showed that this cost was too high: that is the ordinary sequence at a terminal, and the refusal was permanent. It also lost an update, because a `put --expect` used up another worker's read. Rejecting the parent process was a wrong guess: its two faults can be handled.
+
+Each observation now updates an entry for every ancestor process, and a write uses the nearest that has one, which covers `$(...)` and pipelines. A shell's direct commands are one worker's. All other entries keep the counting rule, which covers threads, and commands with `--expect` no longer count. A shell can `exec` its last command, which would then look like a direct command of the outer shell, so recent callers are recorded. Handing an ended process's versions to its parent was rejected: a script would then write with the version of a finished background worker. Outdated claims no longer block a new claim, or two abandoned claims would block every later worker under one terminal.
+
+What remains: under one program that is not a shell, `get`, `put`, `get`, `put` is accepted, although the first `put` could be a second thread's that never read. Refusing it would refuse every sequential program.
+
 ## What the server can enforce of an invitation
 
 No event opens more than the circle that it names: `member.add` in a nested circle is refused with `not_parent_member`, on every server. The leak came from the 0.1 command, which sent a separate `member.add` for each ancestor first. That request has the same bytes as a deliberate `member add`, and comes before anything that names the nested circle. Refusing it would need a mark of consent that only new clients send, and would break every earlier program that adds a reader. Refusing a batch with both additions would catch no released client. So the content check stays in `invite`.

@@ -16,6 +16,9 @@ use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::RealmSource;
 use crate::scan::{ScanRequest, check_cursor, find_cursor_before, find_start};
 
+/// March 1973 in milliseconds. Any earlier time bound other than 0 is a time in seconds.
+const MIN_TIME_BOUND: u64 = 100_000_000_000;
+
 /// A validated query.
 #[derive(Clone, Copy)]
 pub(crate) struct PageRequest {
@@ -40,6 +43,14 @@ impl PageRequest {
             InvalidRequest,
             "`message` cannot be combined with `author`, `action`, `since` or `until`"
         );
+        for (name, bound) in [("since", query.since), ("until", query.until)] {
+            let time = bound.unwrap_or(0);
+            require!(
+                time == 0 || time >= MIN_TIME_BOUND,
+                InvalidRequest,
+                "`{name}` is {time}, which is before March 1973; pass milliseconds since the Unix epoch, not seconds"
+            );
+        }
         Ok(Self { query, start: find_start(query.after)?, max_events: resolve_limit(query.limit)? })
     }
 }

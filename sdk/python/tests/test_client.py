@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from contextlib import aclosing
+from datetime import datetime, timedelta, timezone
 
 from support import expect_error, kill_leader, read_log, run_cli
 
@@ -138,6 +139,17 @@ asyncio.run(main())
 """
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
     assert (result.stdout, result.stderr) == ("3\n", "")
+
+
+async def test_time_bounds_accept_aware_datetimes(circle):
+    await circle.post_message("text")
+    now, hour = datetime.now(timezone(timedelta(hours=9))), timedelta(hours=1)
+    page = await circle.list_events(action="message.post", since=now - hour, until=now + hour)
+    assert [event.text for event in page.events] == ["text"]
+    assert (await circle.list_events(since=now + hour)).events == []
+    assert (await circle.list_events(until=now - hour)).events == []
+    with expect_error("invalid_request"):
+        await circle.list_events(since=now.replace(tzinfo=None))
 
 
 async def test_leader_failure_loses_and_repeats_nothing(circle):

@@ -1,6 +1,7 @@
 /** Pages of events, in either direction and with filters. */
 
 import type { Query } from "./connection.js";
+import { RealmlogError } from "./errors.js";
 import type { Action, Identity } from "./protocol.js";
 import type { RealmSession } from "./session.js";
 import { type EventPage, type EventView, parseEvent, type RealmEvent } from "./types.js";
@@ -19,10 +20,10 @@ export interface ListEventsOptions {
   /** Only events of this person and their agents. */
   author?: Identity;
   action?: Action["type"];
-  /** Only events committed at or after this time. */
-  since?: number;
+  /** Only events committed at or after this time. A number is milliseconds since the Unix epoch. */
+  since?: number | Date;
   /** Only events committed before this time. */
-  until?: number;
+  until?: number | Date;
   /** Only the post with this event id, its edits and its redaction. */
   message?: string;
   /** Includes every circle of the realm that the signer may read. */
@@ -30,6 +31,14 @@ export interface ListEventsOptions {
 }
 
 type PageView = Omit<EventPage, "events"> & { events: EventView[] };
+
+function encodeTimeBound(name: string, time: number | Date | undefined): number | undefined {
+  if (!(time instanceof Date)) return time;
+  if (Number.isNaN(time.getTime())) {
+    throw new RealmlogError("invalid_request", `\`${name}\` is an invalid Date`);
+  }
+  return Math.max(time.getTime(), 0);
+}
 
 /** Joins the node's pages, which can be short, until there are `limit` events or no more. */
 export async function fetchEvents(
@@ -40,6 +49,8 @@ export async function fetchEvents(
   const events: RealmEvent[] = [];
   const query: Query = {
     ...filters,
+    since: encodeTimeBound("since", filters.since),
+    until: encodeTimeBound("until", filters.until),
     order: newestFirst ? "newest" : "oldest",
     circle: allCircles ? undefined : circle,
     author: author && `${author.person}@${author.organization}`,

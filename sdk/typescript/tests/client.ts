@@ -133,6 +133,18 @@ test("a client follows a credential file that the CLI renews", async (context) =
   assert.notEqual(agent.credential.grantId, credential.grantId);
 });
 
+test("time bounds accept dates", async (context) => {
+  const { circle } = await createProject(context);
+  await circle.postMessage("text");
+  const past = new Date(Date.now() - 3_600_000);
+  const future = new Date(Date.now() + 3_600_000);
+  const page = await circle.listEvents({ action: "message.post", since: past, until: future });
+  assert.equal(page.events.length, 1);
+  assert.deepEqual((await circle.listEvents({ since: future })).events, []);
+  assert.deepEqual((await circle.listEvents({ until: past })).events, []);
+  await assert.rejects(circle.listEvents({ since: new Date("text") }), { code: "invalid_request" });
+});
+
 test("a leader failure loses and repeats nothing", async (context) => {
   const { circle } = await createProject(context);
   const confirmed = new Set();

@@ -1,5 +1,6 @@
 //! The commands of people and agents, which `docs/cli.md` describes. They use only the SDK.
 
+mod callers;
 mod circle;
 pub mod completions;
 mod console;

@@ -110,7 +110,7 @@ fn parse_version(text: &str) -> Result<ExpectedVersion, &'static str> {
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
-    let (client, seen_versions) = (session.create_client()?, session.create_seen_versions());
+    let (client, seen_versions) = (session.create_client()?, session.create_seen_versions(false));
     let (Command::List { circle, .. }
     | Command::Get(RecordReference { circle, .. })
     | Command::Erase(RecordReference { circle, .. })

@@ -12,6 +12,7 @@ use realmlog_protocol::{
     Action, CircleId, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
 };
 
+use super::callers::truncate_hash;
 use super::seen_version::{Observation, SeenVersion, Source};
 use super::seen_versions::SeenVersions;
 
@@ -36,6 +37,14 @@ pub struct ClaimOptions {
     pub hold: Duration,
     /// Continues the caller's claim instead of starting one.
     pub is_extension: bool,
+}
+
+struct WriteOrigin {
+    seen: Option<SeenVersion>,
+    /// Whether the caller passed the expected version.
+    is_explicit: bool,
+    /// Whether a write with a hold continues a claim at the expected version.
+    is_extension: bool,
 }
 
 impl RecordAccess<'_> {
@@ -79,22 +88,21 @@ impl RecordAccess<'_> {
     ) -> Result<Committed> {
         let WriteOptions { expected, hold, override_hold } = options;
         let seen = self.find_seen_version(key, expected.is_none())?;
-        check_ambiguity(
+        self.check_ambiguity(
             key,
             expected.is_none() && seen.is_some_and(|seen| seen.is_ambiguous_for_write()),
         )?;
+        let origin = WriteOrigin { seen, is_explicit: expected.is_some(), is_extension: true };
         let expected = expected.or(seen.map(|seen| seen.version)).unwrap_or(ExpectedVersion::Any);
-        self.send_write(key, value, RecordWrite { expected, hold, override_hold }, seen, true).await
+        self.send_write(key, value, RecordWrite { expected, hold, override_hold }, origin).await
     }
 
-    /// `is_extension` says whether a write with a hold continues a claim at the expected version.
     async fn send_write(
         &self,
         key: &str,
         value: Option<Bytes>,
         write: RecordWrite,
-        seen: Option<SeenVersion>,
-        is_extension: bool,
+        WriteOrigin { seen, is_explicit, is_extension }: WriteOrigin,
     ) -> Result<Committed> {
         let RecordWrite { expected, hold, .. } = write;
         let result = match value.clone() {
@@ -102,25 +110,30 @@ impl RecordAccess<'_> {
             None => self.client.delete_record(self.realm, self.circle, key, write).await,
         };
         match (&result, seen) {
-            (Ok(committed), _) if hold.is_some() || seen.is_some() => {
+            (Ok(committed), _) => {
                 let version = ExpectedVersion::Exact(committed.get_record_version());
                 let version = value.map_or(ExpectedVersion::Absent, |_| version);
                 let observation = match hold {
-                    Some(_) => {
-                        Observation::Claim { version, extended: is_extension.then_some(expected) }
-                    }
-                    None => Observation::Write { version, expected },
+                    Some(_) => Observation::Claim {
+                        version,
+                        extended: is_extension.then_some(expected),
+                        is_explicit,
+                    },
+                    None => Observation::Write { version, expected, is_explicit },
                 };
                 self.store_observation(key, observation);
             }
             (Err(error), Some(seen))
                 if error.code() == ErrorCode::VersionConflict && expected == seen.version =>
             {
-                return Err(self.report_conflict(key, seen));
+                return Err(self.report_conflict(key, seen, is_explicit));
             }
             // The version is of a lost history. A read may replace it, as after a conflict.
             (Err(error), Some(seen)) if error.code() == ErrorCode::InvalidCursor => {
-                self.store_observation(key, Observation::Conflict { expected: seen.version });
+                self.store_observation(
+                    key,
+                    Observation::Conflict { expected: seen.version, is_explicit },
+                );
             }
             _ => {}
         }
@@ -139,7 +152,12 @@ impl RecordAccess<'_> {
         self.check_claim(key, &view, &options, seen)?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
-        let claim = self.send_write(key, Some(value.0.clone()), write, seen, options.is_extension);
+        let origin = WriteOrigin {
+            seen,
+            is_explicit: options.expected.is_some(),
+            is_extension: options.is_extension,
+        };
+        let claim = self.send_write(key, Some(value.0.clone()), write, origin);
         Ok((claim.await?, value))
     }
 
@@ -168,7 +186,7 @@ impl RecordAccess<'_> {
             true => seen.is_ambiguous_for_write(),
             false => seen.is_ambiguous_for_claim(),
         };
-        check_ambiguity(key, seen.is_some_and(is_ambiguous))?;
+        self.check_ambiguity(key, seen.is_some_and(is_ambiguous))?;
         let is_outdated = |seen: &SeenVersion| match seen.source {
             _ if options.is_extension => seen.version != ExpectedVersion::Exact(version),
             // An abandoned claim changes the version but not the task.
@@ -179,7 +197,7 @@ impl RecordAccess<'_> {
             Source::Claim | Source::Other => false,
         };
         if let Some(seen) = seen.filter(is_outdated) {
-            return Err(self.report_conflict(key, seen));
+            return Err(self.report_conflict(key, seen, false));
         }
         let is_own_claim =
             options.expected.is_some() || seen.is_some_and(|seen| seen.source == Source::Claim);
@@ -191,11 +209,26 @@ impl RecordAccess<'_> {
         Ok(())
     }
 
-    fn report_conflict(&self, key: &str, seen: SeenVersion) -> anyhow::Error {
-        self.store_observation(key, Observation::Conflict { expected: seen.version });
+    fn report_conflict(&self, key: &str, seen: SeenVersion, is_explicit: bool) -> anyhow::Error {
+        self.store_observation(key, Observation::Conflict { expected: seen.version, is_explicit });
         let message =
             "was written after you last read or claimed it; read it again before you write";
         reject!(VersionConflict, "record {key:?} {message}").into()
+    }
+
+    fn check_ambiguity(&self, key: &str, is_ambiguous: bool) -> Result<()> {
+        if is_ambiguous {
+            self.store_observation(key, Observation::Refusal);
+        }
+        require!(
+            !is_ambiguous,
+            InvalidRequest,
+            "commands under the calling process have read or claimed several versions of record \
+             {key:?}, so it is unknown which is yours; run `record get` and this command directly \
+             from one shell, pass --expect VERSION, or give each worker its own --worker NAME or \
+             REALMLOG_WORKER"
+        );
+        Ok(())
     }
 
     fn find_seen_version(&self, key: &str, is_required: bool) -> Result<Option<SeenVersion>> {
@@ -232,17 +265,6 @@ pub fn require_value(key: &str, view: Option<RecordView>) -> Result<(RecordView,
     Ok((view, value))
 }
 
-fn check_ambiguity(key: &str, is_ambiguous: bool) -> Result<()> {
-    require!(
-        !is_ambiguous,
-        InvalidRequest,
-        "commands with this credential and home directory have read or claimed several versions of \
-         record {key:?}, so it is unknown which is yours; pass --expect VERSION, or give each \
-         worker its own --worker NAME or REALMLOG_WORKER"
-    );
-    Ok(())
-}
-
 fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
     Observation::Read {
         version: record
@@ -252,6 +274,5 @@ fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
 }
 
 fn compute_fingerprint(value: &Option<Content>) -> u64 {
-    let hash = Domain::Body.hash(&value.as_ref().map(|value| &value.0));
-    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+    truncate_hash(Domain::Body.hash(&value.as_ref().map(|value| &value.0)))
 }

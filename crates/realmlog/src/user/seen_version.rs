@@ -1,7 +1,7 @@
 //! What has been seen of one record, and how each read, claim and write changes that.
 //!
-//! Commands without a worker name may belong to different workers, and a write does not say which
-//! read or claim it follows. Their entry therefore records when several could be meant.
+//! The commands under one process may belong to different workers, and a write does not say which
+//! read or claim it follows. That process's entry therefore records when several could be meant.
 
 use realmlog_protocol::ExpectedVersion;
 use serde::{Deserialize, Serialize};
@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 pub struct SeenVersion {
     pub version: ExpectedVersion,
     pub source: Source,
-    /// Reads that no claim or write has followed. Zero in the entry of one worker.
-    #[serde(default)]
+    /// Reads that no claim or write has followed. A single worker has at most one.
     read_count: u8,
-    #[serde(default)]
-    ambiguity: Ambiguity,
+    /// Whether a worker may still act on an outdated read. It can be paused for any time.
+    has_outdated_read: bool,
+    /// The same for a claim.
+    has_outdated_claim: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,17 +29,6 @@ pub enum Source {
     Other,
 }
 
-/// What a worker may still act on although it is outdated. It never decreases, because that
-/// worker can be paused for any time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Ambiguity {
-    #[default]
-    None,
-    Read,
-    Claim,
-}
-
 #[derive(Clone, Copy, Debug)]
 pub enum Observation {
     Read {
@@ -49,30 +39,36 @@ pub enum Observation {
     Claim {
         version: ExpectedVersion,
         extended: Option<ExpectedVersion>,
+        is_explicit: bool,
     },
+    /// `is_explicit` means that the caller passed `expected`, so it may have read nothing.
     Write {
         version: ExpectedVersion,
         expected: ExpectedVersion,
+        is_explicit: bool,
     },
     Conflict {
         expected: ExpectedVersion,
+        is_explicit: bool,
     },
+    /// A command was refused as ambiguous.
+    Refusal,
 }
 
 impl SeenVersion {
     fn new(version: ExpectedVersion, source: Source) -> Self {
-        Self { version, source, read_count: 0, ambiguity: Ambiguity::None }
+        let read_count = matches!(source, Source::Read(_)).into();
+        Self { version, source, read_count, has_outdated_read: false, has_outdated_claim: false }
     }
 
     /// Returns whether a new claim may follow another read than the latest.
     pub fn is_ambiguous_for_claim(&self) -> bool {
-        self.ambiguity != Ambiguity::None
+        self.has_outdated_read
     }
 
     /// Returns whether a write may follow another read or claim than the latest.
     pub fn is_ambiguous_for_write(&self) -> bool {
-        self.ambiguity == Ambiguity::Claim
-            || (self.ambiguity == Ambiguity::Read && self.source != Source::Claim)
+        self.has_outdated_claim || (self.has_outdated_read && self.source != Source::Claim)
     }
 }
 
@@ -80,47 +76,63 @@ impl Observation {
     /// Returns the new entry of a single worker, whose latest read, claim or write counts.
     pub fn update_own_entry(self, old: Option<SeenVersion>) -> Option<SeenVersion> {
         match self {
-            Self::Read { .. } if old.is_some_and(|old| old.source == Source::Claim) => old,
+            Self::Read { .. }
+                if old.is_some_and(|old| old.source == Source::Claim || old.has_outdated_claim) =>
+            {
+                old
+            }
             Self::Read { version, fingerprint } => {
                 Some(SeenVersion::new(version, Source::Read(fingerprint)))
             }
             Self::Claim { version, .. } => Some(SeenVersion::new(version, Source::Claim)),
             Self::Write { version, .. } => old.map(|_| SeenVersion::new(version, Source::Other)),
             // The outdated version stays, so that a repeated write fails too.
-            Self::Conflict { expected } => Some(SeenVersion::new(expected, Source::Other)),
+            Self::Conflict { expected, .. } => Some(SeenVersion::new(expected, Source::Other)),
+            // The next read replaces the entry, as after a conflict.
+            Self::Refusal => old.map(|old| SeenVersion {
+                has_outdated_read: true,
+                ..SeenVersion::new(old.version, Source::Other)
+            }),
         }
     }
 
     /// Returns the new entry of any number of workers. A write's own version is not kept, since
     /// the next write may be another worker's.
     pub fn update_shared_entry(self, old: Option<SeenVersion>) -> Option<SeenVersion> {
-        let is_claimed = old.is_some_and(|old| old.source == Source::Claim);
-        let (read_count, ambiguity) =
-            old.map_or_else(Default::default, |old| (old.read_count, old.ambiguity));
+        let Some(old) = old else {
+            return self.update_own_entry(None).filter(|_| !matches!(self, Self::Conflict { .. }));
+        };
+        let is_claimed = old.source == Source::Claim;
         // A claim or write accounts for one read, but not for one made during the claim.
-        let has_other_reader = read_count > u8::from(!is_claimed);
-        let (new, read_count, has_outdated_read) = match self {
-            Self::Read { fingerprint, .. } => {
-                let is_changed = old.is_some_and(|old| old.source != Source::Read(fingerprint));
-                let new = self.update_own_entry(old)?;
-                (new, read_count.saturating_add(1), read_count > 0 && is_changed)
-            }
-            Self::Claim { .. } => (self.update_own_entry(old)?, 0, has_other_reader),
-            Self::Write { expected, .. } | Self::Conflict { expected } => {
-                if old?.version != expected {
-                    return old;
+        let has_other_reader =
+            |is_explicit: bool| old.read_count > u8::from(!is_claimed && !is_explicit);
+        let mut new = old;
+        match self {
+            Self::Read { version, fingerprint } => {
+                if !is_claimed {
+                    (new.version, new.source) = (version, Source::Read(fingerprint));
                 }
-                (SeenVersion::new(expected, Source::Other), 0, has_other_reader)
+                new.read_count = old.read_count.saturating_add(1);
+                new.has_outdated_read |=
+                    old.read_count > 0 && old.source != Source::Read(fingerprint);
             }
-        };
-        let added_ambiguity = match self {
-            Self::Claim { extended, .. } if is_claimed && extended != Some(old?.version) => {
-                Ambiguity::Claim
+            Self::Claim { version, extended, is_explicit } => {
+                (new.version, new.source, new.read_count) = (version, Source::Claim, 0);
+                new.has_outdated_read |= has_other_reader(is_explicit);
+                new.has_outdated_claim |=
+                    is_claimed && (is_explicit || extended != Some(old.version));
             }
-            _ if has_outdated_read => Ambiguity::Read,
-            _ => Ambiguity::None,
-        };
-        Some(SeenVersion { read_count, ambiguity: ambiguity.max(added_ambiguity), ..new })
+            Self::Write { expected, is_explicit: false, .. }
+            | Self::Conflict { expected, is_explicit: false }
+                if expected == old.version =>
+            {
+                (new.source, new.read_count) = (Source::Other, 0);
+                new.has_outdated_read |= has_other_reader(false);
+                new.has_outdated_claim |= is_claimed && has_other_reader(false);
+            }
+            Self::Write { .. } | Self::Conflict { .. } | Self::Refusal => {}
+        }
+        Some(new)
     }
 }
 
@@ -164,17 +176,17 @@ mod tests {
                     }
                     (self.version, self.workers[index].1) = (self.version + 1, self.value);
                     let version = ExpectedVersion::Exact(self.version);
-                    Some(Observation::Claim { version, extended: None })
+                    Some(Observation::Claim { version, extended: None, is_explicit: false })
                 }
                 Step::Write if seen?.is_ambiguous_for_write() => None,
                 Step::Write if seen?.version != current => {
-                    Some(Observation::Conflict { expected: seen?.version })
+                    Some(Observation::Conflict { expected: seen?.version, is_explicit: false })
                 }
                 Step::Write => {
                     assert_eq!(self.workers[index].1, self.value, "a result was overwritten");
                     (self.version, self.value) = (self.version + 1, self.value + 1);
                     let version = ExpectedVersion::Exact(self.version);
-                    Some(Observation::Write { version, expected: current })
+                    Some(Observation::Write { version, expected: current, is_explicit: false })
                 }
             }
         }

@@ -79,8 +79,8 @@ impl Session {
         Ok(Connection::new(options)?)
     }
 
-    pub fn create_seen_versions(&self) -> SeenVersions {
-        SeenVersions::for_worker(self.arguments.worker.clone())
+    pub fn create_seen_versions(&self, is_server: bool) -> SeenVersions {
+        SeenVersions::for_worker(self.arguments.worker.clone(), is_server)
     }
 
     pub fn create_client(&self) -> Result<Client> {

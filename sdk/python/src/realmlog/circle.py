@@ -4,13 +4,14 @@ import asyncio
 import secrets
 import sys
 from collections.abc import AsyncGenerator, Callable
+from datetime import datetime
 from typing import Literal
 
 from .claims import claim_pending_records
 from .connection import Request
 from .errors import RealmlogError
 from .names import check_circle_name, check_record_key, encode_text, parse_id
-from .pages import fetch_events
+from .pages import encode_time_bound, fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
 from .records import fetch_record, fetch_records, follow_records
 from .session import RealmSession
@@ -132,16 +133,17 @@ class Circle:
         before: str | None = None,
         author: Identity | None = None,
         action: str | None = None,
-        since: int | None = None,
-        until: int | None = None,
+        since: int | datetime | None = None,
+        until: int | datetime | None = None,
         message: str | None = None,
         all_circles: bool = False,
     ) -> EventPage:
         """Return the first `limit` events between the cursors `after` and `before` that match.
 
         `author` includes the person's agents, and `action` is a type such as `message.post`. The
-        commit time is at least `since` and below `until`. `message` is a post's event id, and
-        selects the post, its edits and its redaction.
+        commit time is at least `since` and below `until`, each an aware datetime or milliseconds
+        since the Unix epoch. `message` is a post's event id, and selects the post, its edits and
+        its redaction.
         """
         return await fetch_events(
             self._session,
@@ -152,8 +154,8 @@ class Circle:
             circle=None if all_circles else self.id,
             author=author and f"{author['person']}@{author['organization']}",
             action=action,
-            since=since,
-            until=until,
+            since=encode_time_bound("since", since),
+            until=encode_time_bound("until", until),
             message=message,
         )
 

@@ -1,11 +1,22 @@
 """Pages of events, in either direction and with filters."""
 
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
+from .errors import RealmlogError
 from .session import RealmSession
 from .types import Event, EventPage, parse_event
 
 MAX_PAGE_ITEMS = 10_000
+
+
+def encode_time_bound(name: str, time: int | datetime | None) -> int | None:
+    """Convert an aware datetime to milliseconds since the Unix epoch."""
+    if not isinstance(time, datetime):
+        return time
+    if time.utcoffset() is None:
+        raise RealmlogError("invalid_request", f"`{name}` is a naive datetime; set its tzinfo")
+    return max((time - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1), 0)
 
 
 async def fetch_events(

@@ -51,7 +51,7 @@ struct AgentTools {
 
 pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
     let tools = AgentTools {
-        seen_versions: session.create_seen_versions(),
+        seen_versions: session.create_seen_versions(true),
         client: session.create_client()?,
         budget: Budget(arguments.max_result_bytes as usize),
     };

@@ -24,6 +24,7 @@ mod sdk;
 mod staleness;
 mod subscriptions;
 mod tampering;
+mod workers;
 
 use std::time::Duration;
 
