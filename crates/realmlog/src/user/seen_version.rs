@@ -3,10 +3,10 @@
 //! The commands under one process may belong to different workers, and a write does not say which
 //! read or claim it follows. That process's entry therefore records when several could be meant.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::ExpectedVersion;
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeenVersion {
     pub version: ExpectedVersion,
     pub source: Source,
@@ -18,8 +18,7 @@ pub struct SeenVersion {
     has_outdated_claim: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Source {
     /// A read, with a fingerprint of the value.
     Read(u64),

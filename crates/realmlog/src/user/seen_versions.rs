@@ -118,7 +118,7 @@ fn load_caller_entries(id: Hash) -> io::Result<CallerEntries> {
 }
 
 fn get_file_name(id: &Hash) -> String {
-    format!("{:02x}.json", id.0[0])
+    format!("{:02x}.bin", id.0[0])
 }
 
 fn lock_directory() -> io::Result<(PathBuf, File)> {
@@ -133,7 +133,7 @@ fn lock_directory() -> io::Result<(PathBuf, File)> {
 fn read_entries(path: &Path) -> io::Result<Vec<(Hash, CallerEntries)>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        content => Ok(serde_json::from_slice(&content?).unwrap_or_default()),
+        content => Ok(borsh::from_slice(&content?).unwrap_or_default()),
     }
 }
 
@@ -172,6 +172,6 @@ fn update_file(
         records.push((*id, entries));
     }
     let temporary_path = path.with_extension("new");
-    fs::write(&temporary_path, serde_json::to_vec(&records)?)?;
+    fs::write(&temporary_path, borsh::to_vec(&records)?)?;
     fs::rename(temporary_path, path)
 }
