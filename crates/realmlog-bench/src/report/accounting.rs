@@ -135,12 +135,16 @@ impl Accounting<'_> {
             self.result
                 .commit_series
                 .record(scheduled_time, answer_time.saturating_sub(scheduled_time));
-            if let Some(latency) = self.measure_steady_latency(&path, scheduled_time, answer_time) {
+            let Some(latency) = self.measure_latency(&path, scheduled_time, answer_time) else {
+                continue;
+            };
+            self.result.healthy_commit_series.record(scheduled_time, latency);
+            if !self.schedule.is_in_burst(scheduled_time) {
                 self.result.commit_latencies.record(latency);
+                let limit_ms = self.model.workload.scale.limits.commit_p99_ms;
+                self.result.count_if_late(&path, latency, limit_ms);
             }
-            if is_join_target
-                && let Some(latency) = self.measure_latency(&path, scheduled_time, answer_time)
-            {
+            if is_join_target {
                 self.result.join_commit_series.record(scheduled_time, latency);
             }
         }
@@ -185,14 +189,17 @@ impl Accounting<'_> {
             self.result
                 .delivery_series
                 .record(scheduled_time, apply_time.saturating_sub(scheduled_time));
-            match (
-                self.measure_latency(&path, scheduled_time, apply_time),
-                self.schedule.is_in_burst(scheduled_time),
-            ) {
-                (Some(latency), true) => self.result.burst_delivery_latencies.record(latency),
-                (Some(latency), false) => latencies.record(latency),
-                (None, _) => {}
-            }
+            let Some(latency) = self.measure_latency(&path, scheduled_time, apply_time) else {
+                continue;
+            };
+            self.result.healthy_delivery_series.record(scheduled_time, latency);
+            let limits = &self.model.workload.scale.limits;
+            let (histogram, limit_ms) = match self.schedule.is_in_burst(scheduled_time) {
+                true => (&mut self.result.burst_delivery_latencies, limits.burst_delivery_p99_ms),
+                false => (&mut latencies, limits.delivery_p99_ms),
+            };
+            histogram.record(latency);
+            self.result.count_if_late(&path, latency, limit_ms);
         }
         self.result.delivery_latencies_by_receiver.insert(receiver, latencies);
     }
@@ -232,8 +239,7 @@ impl Accounting<'_> {
         if let Some(end) =
             self.schedule.faults.iter().filter(has_delayed).map(|fault| fault.interval.end).max()
         {
-            self.result.catch_up_duration =
-                self.result.catch_up_duration.max(apply_time.saturating_sub(end));
+            self.result.record_catch_up(path, apply_time.saturating_sub(end));
         }
     }
 
@@ -454,6 +460,19 @@ mod tests {
         let result = account_for_events(0, &events);
         assert_eq!(result.commit_latencies.get_count(), 0);
         assert_eq!(result.first_events_after_crash["0.0"], (15_000_000, 16_200_000));
-        assert_eq!(result.catch_up_duration, 2_000_000);
+        assert_eq!((result.catch_up_duration, result.catch_up_path), (2_000_000, vec![1, 0, 2]));
+    }
+
+    #[test]
+    fn late_events_count_against_their_path_unless_it_is_faulted() {
+        let events = [(4000, 4050, Some(4100)), (15_100, 16_200, Some(21_000))];
+        let (healthy, faulted) = (account_for_events(3, &events), account_for_events(0, &events));
+        assert_eq!(healthy.late_counts, [(1, [2, 0, 0]), (2, [0, 0, 1]), (3, [0, 2, 0])].into());
+        assert!(faulted.late_counts.is_empty());
+        for (result, expected_count) in [(healthy, 2), (faulted, 1)] {
+            for series in [result.healthy_commit_series, result.healthy_delivery_series] {
+                assert_eq!(series.combine_intervals(0, 30_000_000).get_count(), expected_count);
+            }
+        }
     }
 }

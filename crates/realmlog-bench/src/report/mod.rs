@@ -48,6 +48,7 @@ pub struct Report {
     pub model: TrafficProfile,
     pub start_unix_seconds: f64,
     pub timeline: Vec<TimelineInterval>,
+    pub late_counts: BTreeMap<usize, [u64; 3]>,
     pub counters: BTreeMap<String, u64>,
     pub nodes: Vec<NodeUsage>,
 }
@@ -100,6 +101,7 @@ pub struct RecoveryFigures {
     pub unanswered_backlog_count: u64,
     pub failover_seconds: f64,
     pub catch_up_seconds: f64,
+    pub catch_up_path: Vec<usize>,
     /// `None` if an organization never became current, and 0 without a join.
     pub join_seconds: Option<f64>,
     /// `None` without a control run.
@@ -116,7 +118,7 @@ pub struct ObservedFault {
     pub node_count: usize,
 }
 
-/// All events that were scheduled in one interval, those on faulted paths included.
+/// All events that were scheduled in one interval. Only the `healthy` figures omit faulted paths.
 #[derive(Clone, Debug, Serialize)]
 pub struct TimelineInterval {
     /// Relative to the start of the warmup.
@@ -127,6 +129,8 @@ pub struct TimelineInterval {
     pub delivery_p50_ms: f64,
     pub delivery_p99_ms: f64,
     pub delivery_max_ms: f64,
+    pub healthy_commit_p99_ms: f64,
+    pub healthy_delivery_p99_ms: f64,
 }
 
 impl Report {
@@ -167,6 +171,7 @@ impl Report {
             latency: LatencyFigures::compute(&load),
             recovery: RecoveryFigures::compute(model, &load, control_load.as_ref()),
             timeline: build_timeline(&load),
+            late_counts: load.late_counts,
             violations: load.violations,
             node_problems: parts
                 .iter()
@@ -327,6 +332,7 @@ impl RecoveryFigures {
                     .unwrap_or(0),
             ),
             catch_up_seconds: to_seconds(load.catch_up_duration),
+            catch_up_path: load.catch_up_path.clone(),
             join_seconds: join_duration.map(to_seconds),
             join_commit_p99_ratio: control_load
                 .map(|control| divide_or_zero(compute_join_p99(load), compute_join_p99(control))),
@@ -338,6 +344,8 @@ fn build_timeline(load: &LoadResult) -> Vec<TimelineInterval> {
     let empty = LatencyHistogram::default();
     let summarize = |(index, commits): (usize, &LatencyHistogram)| {
         let deliveries = load.delivery_series.0.get(index).unwrap_or(&empty);
+        let compute_p99 =
+            |series: &LatencySeries| series.0.get(index).unwrap_or(&empty).get_quantile_ms(0.99);
         TimelineInterval {
             start_seconds: to_seconds(index as Micros * SERIES_INTERVAL),
             event_count: commits.get_count(),
@@ -346,6 +354,8 @@ fn build_timeline(load: &LoadResult) -> Vec<TimelineInterval> {
             delivery_p50_ms: deliveries.get_quantile_ms(0.5),
             delivery_p99_ms: deliveries.get_quantile_ms(0.99),
             delivery_max_ms: deliveries.get_quantile_ms(1.0),
+            healthy_commit_p99_ms: compute_p99(&load.healthy_commit_series),
+            healthy_delivery_p99_ms: compute_p99(&load.healthy_delivery_series),
         }
     };
     load.commit_series.0.iter().enumerate().map(summarize).collect()

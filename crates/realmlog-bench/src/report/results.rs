@@ -52,6 +52,11 @@ pub struct LoadResult {
     /// All latencies, those of faulted paths included.
     pub commit_series: LatencySeries,
     pub delivery_series: LatencySeries,
+    /// The same without faulted paths.
+    pub healthy_commit_series: LatencySeries,
+    pub healthy_delivery_series: LatencySeries,
+    /// By organization: the latencies above their limit, with it as signer, station and receiver.
+    pub late_counts: BTreeMap<usize, [u64; 3]>,
     /// Commit latencies of the realms that `server_join` targets, without faulted paths.
     pub join_commit_series: LatencySeries,
     pub revocation_commit_latencies: LatencyHistogram,
@@ -59,6 +64,8 @@ pub struct LoadResult {
     /// By `FAULT_INDEX.ORGANIZATION`: the earliest scheduled time and the earliest receipt among the events after a leader crash.
     pub first_events_after_crash: BTreeMap<String, (Micros, Micros)>,
     pub catch_up_duration: Micros,
+    /// The signer, station and, for a delivery, receiver of the event that ended the catch-up.
+    pub catch_up_path: Vec<usize>,
     /// `None` without `--external-faults`. Every part has the same.
     pub external_faults: Option<Vec<ExternalFault>>,
     /// The time that each joining organization took to become current, or `None` if it never did.
@@ -92,6 +99,12 @@ impl LoadResult {
         self.subscribed_delivery_latencies.merge(&other.subscribed_delivery_latencies);
         self.commit_series.merge(&other.commit_series);
         self.delivery_series.merge(&other.delivery_series);
+        self.healthy_commit_series.merge(&other.healthy_commit_series);
+        self.healthy_delivery_series.merge(&other.healthy_delivery_series);
+        for (organization, counts) in &other.late_counts {
+            let totals = self.late_counts.entry(*organization).or_default();
+            totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+        }
         self.join_commit_series.merge(&other.join_commit_series);
         self.revocation_commit_latencies.merge(&other.revocation_commit_latencies);
         self.revocation_enforcement = self.revocation_enforcement.max(other.revocation_enforcement);
@@ -99,7 +112,7 @@ impl LoadResult {
             .first_events_after_crash
             .iter()
             .for_each(|(crash, times)| self.record_event_after_crash(crash, *times));
-        self.catch_up_duration = self.catch_up_duration.max(other.catch_up_duration);
+        self.record_catch_up(&other.catch_up_path, other.catch_up_duration);
         self.external_faults.clone_from(&other.external_faults);
         self.join_durations.extend(&other.join_durations);
         self.valid_commit_count += other.valid_commit_count;
@@ -112,6 +125,21 @@ impl LoadResult {
         self.max_dispatch_delay = self.max_dispatch_delay.max(other.max_dispatch_delay);
         self.violations.merge(&other.violations);
         self.convergence_problems.extend_from_slice(&other.convergence_problems);
+    }
+
+    pub(super) fn record_catch_up(&mut self, path: &[usize], duration: Micros) {
+        if duration > self.catch_up_duration {
+            (self.catch_up_duration, self.catch_up_path) = (duration, path.to_vec());
+        }
+    }
+
+    /// Counts `latency` against the organizations of `path` if it exceeds `limit_ms`, unless that is 0.
+    pub(super) fn count_if_late(&mut self, path: &[usize], latency: Micros, limit_ms: f64) {
+        if limit_ms > 0.0 && latency as f64 > limit_ms * 1000.0 {
+            for (role, organization) in path.iter().enumerate() {
+                self.late_counts.entry(*organization).or_default()[role] += 1;
+            }
+        }
     }
 
     pub(super) fn record_event_after_crash(&mut self, crash: &str, times: (Micros, Micros)) {
