@@ -37,6 +37,6 @@ pub use realm::{
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{
-    BoxedEntry, RunError, Unverified, VerifiedCommit, VerifiedEntry, VerifiedEvent, VerifiedRun,
-    Verifier,
+    BoxedEntry, RunError, Unverified, UnverifiedRun, VerifiedCommit, VerifiedEntry, VerifiedEvent,
+    VerifiedRun, Verifier,
 };

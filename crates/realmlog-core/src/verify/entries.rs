@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use realmlog_crypto::prefetch_value;
-use realmlog_protocol::{BatchSignature, Domain, Entry, EventId, Hash, RealmId, reject};
+use realmlog_protocol::{
+    BatchSignature, Domain, Entry, Event, EventId, Hash, RealmId, Signable, reject,
+};
 
 use super::{
     Unverified, VerifiedEntry, Verifier,
@@ -25,14 +27,25 @@ const GROUP_LENGTH: usize = 64;
 pub(super) struct ResolvedEntry {
     event: ResolvedEvent,
     attestation_hash: Hash,
-    /// What the admission's signature must cover; zero if it is trusted. `None` if its path is
-    /// malformed or it names another organization than the signer's.
+    /// See [`EntryHashes::admission_message`].
     admission_message: Option<Hash>,
+    /// Whether the admission names the signer's organization.
+    is_admitted_by_signer: bool,
     /// Whether no other event shares the admission's signature.
     is_admitted_alone: bool,
     /// Whether this node has verified or made both signatures before.
     pub has_known_signatures: bool,
     checkpoint: Result<Arc<VerifiedCheckpoint>, Box<CheckError>>,
+}
+
+/// What is derived from an entry without any evidence.
+#[derive(Clone, Copy)]
+struct EntryHashes {
+    event_id: EventId,
+    attestation_hash: Hash,
+    /// What the admission's signature must cover; zero if it is trusted. `None` if its path is
+    /// malformed.
+    admission_message: Option<Hash>,
 }
 
 /// The producer signature and the admission signature of one entry.
@@ -70,46 +83,88 @@ impl Verifier<'_> {
 
     pub(super) fn resolve_entries(&self, entries: &[LoggedEntry<'_>]) -> Vec<ResolvedEntry> {
         let mut resolved = Vec::with_capacity(entries.len());
-        entries.chunks(GROUP_LENGTH).for_each(|group| self.resolve_group(group, &mut resolved));
+        for group in entries.chunks(GROUP_LENGTH) {
+            resolved.extend(self.resolve_group(group, &self.hash_group(group)));
+        }
         resolved
     }
 
-    fn resolve_group(&self, group: &[LoggedEntry<'_>], resolved: &mut Vec<ResolvedEntry>) {
+    /// Looks up the evidence that `resolved`, an earlier result for `entries`, has lacked.
+    pub(super) fn resolve_entries_again(
+        &self,
+        entries: &[LoggedEntry<'_>],
+        resolved: &mut [ResolvedEntry],
+    ) {
+        let indexes: Vec<_> =
+            (0..resolved.len()).filter(|index| resolved[*index].lacks_evidence()).collect();
+        for indexes in indexes.chunks(GROUP_LENGTH) {
+            let copy_input = |index: &usize| {
+                let ResolvedEntry { ref event, attestation_hash, admission_message, .. } =
+                    resolved[*index];
+                let hashes =
+                    EntryHashes { event_id: event.id, attestation_hash, admission_message };
+                (entries[*index], hashes)
+            };
+            let (group, hashes): (Vec<_>, Vec<_>) = indexes.iter().map(copy_input).unzip();
+            group.iter().for_each(|(entry, _)| prefetch_value(*entry));
+            for (index, entry) in indexes.iter().zip(self.resolve_group(&group, &hashes)) {
+                resolved[*index] = entry;
+            }
+        }
+    }
+
+    fn hash_group(&self, group: &[LoggedEntry<'_>]) -> Vec<EntryHashes> {
         let entries = group.iter().map(|(entry, _)| *entry);
         entries.clone().for_each(prefetch_value);
-        let events =
-            self.resolve_events(group.iter().map(|(entry, realm)| (&*entry.event, *realm)));
+        let ids = Event::DOMAIN.hash_batch(entries.clone().map(|entry| &entry.event.content));
+        let attestation_hashes = Entry::compute_attestation_hashes(entries);
+        let messages = self.compute_admission_messages(group, &ids);
+        let build_hashes = |((id, attestation_hash), admission_message)| EntryHashes {
+            event_id: EventId(id),
+            attestation_hash,
+            admission_message,
+        };
+        ids.into_iter().zip(attestation_hashes).zip(messages).map(build_hashes).collect()
+    }
+
+    fn resolve_group(
+        &self,
+        group: &[LoggedEntry<'_>],
+        hashes: &[EntryHashes],
+    ) -> impl Iterator<Item = ResolvedEntry> {
+        let inputs = group.iter().zip(hashes);
+        let events = self.resolve_events(
+            inputs.clone().map(|((entry, realm), hashes)| (&*entry.event, hashes.event_id, *realm)),
+        );
         let checkpoints = self
             .evidence
-            .resolve_checkpoints(entries.clone().map(|entry| &entry.admission.checkpoint));
-        let attestation_hashes = Entry::compute_attestation_hashes(entries.clone());
-        let hashes = events.iter().map(|event| event.id).zip(attestation_hashes.iter().copied());
+            .resolve_checkpoints(group.iter().map(|(entry, _)| &entry.admission.checkpoint));
         let admitted_here = match self.policy {
-            SignaturePolicy::Verify => self.evidence.find_admitted_entries(entries.zip(hashes)),
+            SignaturePolicy::Verify => {
+                self.evidence.find_admitted_entries(inputs.map(|((entry, _), hashes)| {
+                    (*entry, (hashes.event_id, hashes.attestation_hash))
+                }))
+            }
             SignaturePolicy::Trusted => Vec::new(),
         };
-        let messages = self.compute_admission_messages(group, &events);
-        resolved.extend(events.into_iter().zip(checkpoints).enumerate().map(
-            |(index, (event, checkpoint))| {
-                let admission = &group[index].0.admission;
-                let admission_message =
-                    messages[index].filter(|_| event.is_from(&admission.checkpoint.organization));
-                ResolvedEntry {
-                    event,
-                    attestation_hash: attestation_hashes[index],
-                    is_admitted_alone: admission.batch.path.siblings.is_empty(),
-                    has_known_signatures: admitted_here.get(index) == Some(&true),
-                    admission_message,
-                    checkpoint,
-                }
-            },
-        ));
+        events.into_iter().zip(checkpoints).enumerate().map(move |(index, (event, checkpoint))| {
+            let admission = &group[index].0.admission;
+            ResolvedEntry {
+                attestation_hash: hashes[index].attestation_hash,
+                admission_message: hashes[index].admission_message,
+                is_admitted_by_signer: event.is_from(&admission.checkpoint.organization),
+                is_admitted_alone: admission.batch.path.siblings.is_empty(),
+                has_known_signatures: admitted_here.get(index) == Some(&true),
+                event,
+                checkpoint,
+            }
+        })
     }
 
     fn compute_admission_messages(
         &self,
         group: &[LoggedEntry<'_>],
-        events: &[ResolvedEvent],
+        event_ids: &[Hash],
     ) -> Vec<Option<Hash>> {
         if self.policy == SignaturePolicy::Trusted {
             return vec![Some(Hash::ZERO); group.len()];
@@ -117,8 +172,8 @@ impl Verifier<'_> {
         let admissions = group.iter().map(|(entry, _)| &entry.admission);
         let preimages = admissions
             .clone()
-            .zip(events)
-            .map(|(admission, event)| admission.get_leaf_preimage(event.id));
+            .zip(event_ids)
+            .map(|(admission, id)| admission.get_leaf_preimage(EventId(*id)));
         let leaves = Domain::Admission.hash_batch(preimages);
         BatchSignature::compute_messages(admissions.map(|admission| &admission.batch).zip(&leaves))
     }
@@ -128,6 +183,10 @@ impl ResolvedEntry {
     /// Returns the event id and the attestation hash.
     pub fn get_hashes(&self) -> (EventId, Hash) {
         (self.event.id, self.attestation_hash)
+    }
+
+    fn lacks_evidence(&self) -> bool {
+        self.list_errors().any(|error| matches!(error, CheckError::Pending(_)))
     }
 
     /// Returns the errors that are known before any signature is verified.
@@ -147,7 +206,7 @@ impl ResolvedEntry {
         }
         let producer_slot = self.event.queue_signature(&entry.event, batch);
         let admission_slot = match (self.admission_message, &self.checkpoint) {
-            (Some(message), Ok(checkpoint)) => {
+            (Some(message), Ok(checkpoint)) if self.is_admitted_by_signer => {
                 let key = &checkpoint.get_station().station_key;
                 match self.is_admitted_alone {
                     true => batch.add_signature(key, message, &entry.admission.batch.signature),

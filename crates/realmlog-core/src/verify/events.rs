@@ -37,7 +37,10 @@ impl Verifier<'_> {
         &self,
         events: Vec<Box<SignedEvent>>,
     ) -> Vec<Result<VerifiedEvent, Box<Unverified<SignedEvent>>>> {
-        let resolved = self.resolve_events(events.iter().map(|event| (&event.content, None)));
+        let ids = Event::DOMAIN.hash_batch(events.iter().map(|event| &event.content));
+        let inputs =
+            events.iter().zip(&ids).map(|(event, id)| (&event.content, EventId(*id), None));
+        let resolved = self.resolve_events(inputs);
         let mut batch = SignatureBatch::with_capacity(self.policy, events.len());
         let slots: Vec<_> = events
             .iter()
@@ -54,19 +57,18 @@ impl Verifier<'_> {
         verdicts.collect()
     }
 
-    /// Each event comes with the realm in whose log it appears, if any.
+    /// Each event comes with its id, and the realm in whose log it appears, if any.
     pub(super) fn resolve_events<'a>(
         &self,
-        inputs: impl ExactSizeIterator<Item = (&'a Event, Option<&'a RealmId>)> + Clone,
+        inputs: impl Iterator<Item = (&'a Event, EventId, Option<&'a RealmId>)> + Clone,
     ) -> Vec<ResolvedEvent> {
-        let events = inputs.clone().map(|(event, _)| event);
-        let ids = Event::DOMAIN.hash_batch(events.clone()).into_iter().map(EventId);
-        let bundles = self.evidence.find_bundles(events.map(|event| &event.evidence_id));
-        let resolve_event = |(((event, realm), id), bundle)| ResolvedEvent {
+        let bundles =
+            self.evidence.find_bundles(inputs.clone().map(|(event, ..)| &event.evidence_id));
+        let resolve_event = |((event, id, realm), bundle)| ResolvedEvent {
             id,
             facts: self.resolve_event(event, id, realm, bundle).map_err(Box::new),
         };
-        inputs.zip(ids).zip(bundles).map(resolve_event).collect()
+        inputs.zip(bundles).map(resolve_event).collect()
     }
 
     /// Rules V1 and V2. `bundle` is the event's, if the cache holds it.

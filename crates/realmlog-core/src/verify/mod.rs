@@ -4,6 +4,7 @@ mod commit_hashes;
 mod entries;
 mod events;
 mod runs;
+mod unverified_run;
 mod verified;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 pub(crate) use events::check_target_realm;
 use realmlog_protocol::{ErrorCode, Hash, Rejection, Resume, Signed, StationSignature, require};
 pub use runs::{RunError, VerifiedRun};
+pub use unverified_run::UnverifiedRun;
 pub(crate) use verified::EventFacts;
 pub use verified::{BoxedEntry, VerifiedCommit, VerifiedEntry, VerifiedEvent};
 

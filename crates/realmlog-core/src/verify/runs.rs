@@ -13,6 +13,7 @@ use super::{
     commit_hashes::{CommitHashes, hash_commits},
     entries::{EntrySlots, ResolvedEntry},
     events::UNUSED_SLOT,
+    unverified_run::{EarlierAttempt, UnverifiedRun},
     verified::BoxedEntry,
 };
 use crate::{
@@ -113,24 +114,36 @@ struct BatchSignatures {
 }
 
 type Certifier = Result<Arc<VerifiedStation>, CheckError>;
-type RunResult = Result<VerifiedRun, Box<Unverified<CertifiedRun, RunError>>>;
+type RunResult<Input> = Result<VerifiedRun, Box<Unverified<Input, RunError>>>;
 
 impl Verifier<'_> {
     /// Verifies runs of any realms and returns one result per run, in order.
-    pub fn verify_runs(&self, inputs: Vec<CertifiedRun>) -> Vec<RunResult> {
-        self.verify_runs_except(inputs, |_, _, _| false)
+    pub fn verify_runs(&self, inputs: Vec<CertifiedRun>) -> Vec<RunResult<CertifiedRun>> {
+        let inputs = inputs.into_iter().map(UnverifiedRun::from).collect();
+        let results = self.verify_runs_except(inputs, |_, _, _| false).into_iter();
+        let unwrap_input = |unverified: Box<Unverified<UnverifiedRun, _>>| {
+            Box::new(Unverified { input: unverified.input.certified, error: unverified.error })
+        };
+        results.map(|result| result.map_err(unwrap_input)).collect()
     }
 
     /// Like [`Self::verify_runs`], but skips the entries' signatures of each commit whose run index,
     /// number and hash satisfy `is_known`. That hash must have passed without a defect before.
+    ///
+    /// A run that lacks evidence keeps its hashes, which a later call with only that run reuses.
     pub fn verify_runs_except(
         &self,
-        inputs: Vec<CertifiedRun>,
+        mut inputs: Vec<UnverifiedRun>,
         is_known: impl Fn(usize, u64, &Hash) -> bool,
-    ) -> Vec<RunResult> {
-        let mut batch = self.resolve_runs(&Vec::from_iter(inputs.iter().map(|input| &input.run)));
+    ) -> Vec<RunResult<UnverifiedRun>> {
+        let earlier = match inputs.as_mut_slice() {
+            [input] => input.attempt.take().filter(|attempt| attempt.policy == self.policy),
+            _ => None,
+        };
+        let runs = Vec::from_iter(inputs.iter().map(|input| &input.run));
+        let mut batch = self.resolve_runs(&runs, earlier);
         batch.mark_known_entries(&inputs, is_known);
-        let get_certifier = |input: &CertifiedRun| {
+        let get_certifier = |input: &UnverifiedRun| {
             self.evidence.get_station(&input.certificate.station_certificate)
         };
         let certifiers: Vec<_> = inputs.iter().map(get_certifier).collect();
@@ -140,7 +153,7 @@ impl Verifier<'_> {
         let mut entries = batch.entries.into_iter().zip(entry_slots.iter().copied());
         let mut verdicts = Vec::with_capacity(inputs.len());
         let certificates = certifiers.into_iter().zip(certificate_slots);
-        for ((input, mut run), (certifier, slot)) in
+        for ((UnverifiedRun { certified: input, .. }, mut run), (certifier, slot)) in
             inputs.into_iter().zip(batch.runs).zip(certificates)
         {
             let missing_ids = std::mem::take(&mut run.missing_ids);
@@ -163,7 +176,13 @@ impl Verifier<'_> {
                         })
                     }
                     Err(error) => {
-                        entries.by_ref().take(run.entry_range.len()).for_each(drop);
+                        let entries = entries.by_ref().take(run.entry_range.len());
+                        let attempt = Some(Box::new(EarlierAttempt {
+                            policy: self.policy,
+                            commits: batch.commits[run.commit_range].to_vec(),
+                            entries: entries.map(|(entry, _)| entry).collect(),
+                        }));
+                        let input = UnverifiedRun { certified: input, attempt };
                         Err(Box::new(Unverified { input, error }))
                     }
                 },
@@ -180,7 +199,7 @@ impl Verifier<'_> {
         input: CommitRun,
     ) -> Result<Vec<VerifiedCommit>, Unverified<CommitRun, Vec<EvidenceId>>> {
         let ResolvedBatch { mut runs, commits, entries } =
-            Verifier::new(evidence, SignaturePolicy::Trusted).resolve_runs(&[&input]);
+            Verifier::new(evidence, SignaturePolicy::Trusted).resolve_runs(&[&input], None);
         let run = runs.swap_remove(0);
         if !run.missing_ids.is_empty() {
             return Err(Unverified { input, error: run.missing_ids });
@@ -192,7 +211,12 @@ impl Verifier<'_> {
         Ok(run.into_commits(input, &commits, &mut entries.into_iter().zip(slots), &results))
     }
 
-    fn resolve_runs(&self, inputs: &[&CommitRun]) -> ResolvedBatch {
+    /// `earlier` must be an attempt on exactly `inputs`.
+    fn resolve_runs(
+        &self,
+        inputs: &[&CommitRun],
+        earlier: Option<Box<EarlierAttempt>>,
+    ) -> ResolvedBatch {
         let mut entries = Vec::with_capacity(inputs.iter().map(|run| run.commits.len()).sum());
         let (mut runs, mut commit_range) = (Vec::with_capacity(inputs.len()), 0..0);
         for input in inputs {
@@ -209,8 +233,16 @@ impl Verifier<'_> {
                 known_entry_count: 0,
             });
         }
-        let entries = self.resolve_entries(&entries);
-        let commits = hash_commits(inputs, &entries);
+        let (commits, entries) = match earlier {
+            Some(mut earlier) => {
+                self.resolve_entries_again(&entries, &mut earlier.entries);
+                (earlier.commits, earlier.entries)
+            }
+            None => {
+                let entries = self.resolve_entries(&entries);
+                (hash_commits(inputs, &entries), entries)
+            }
+        };
         for (run, input) in runs.iter_mut().zip(inputs) {
             self.resolve_handoffs(run, input, &commits);
             let errors =
@@ -241,7 +273,7 @@ impl Verifier<'_> {
 
     fn verify_signatures(
         &self,
-        inputs: &[CertifiedRun],
+        inputs: &[UnverifiedRun],
         batch: &ResolvedBatch,
         certifiers: &[Certifier],
     ) -> BatchSignatures {
@@ -271,7 +303,7 @@ impl Verifier<'_> {
 
     fn compute_certificate_messages(
         &self,
-        inputs: &[CertifiedRun],
+        inputs: &[UnverifiedRun],
         batch: &ResolvedBatch,
     ) -> Vec<Option<Hash>> {
         if self.policy == SignaturePolicy::Trusted {
@@ -291,7 +323,7 @@ impl Verifier<'_> {
 impl ResolvedBatch {
     fn mark_known_entries(
         &mut self,
-        inputs: &[CertifiedRun],
+        inputs: &[UnverifiedRun],
         is_known: impl Fn(usize, u64, &Hash) -> bool,
     ) {
         for (index, (input, run)) in inputs.iter().zip(&mut self.runs).enumerate() {

@@ -123,3 +123,53 @@ fn commits_that_are_built_together_equal_those_built_alone() {
         assert!(encode(&realms[index].0.state) == encode(&expected.state), "realm {index}");
     }
 }
+
+#[test]
+fn a_run_that_has_waited_for_evidence_gets_the_verdict_of_a_single_attempt() {
+    let cache = Arc::default();
+    let (mut generator, genesis) = ChurnGenerator::new(3, &cache);
+    let runs = Vec::from_iter(
+        [genesis].into_iter().chain((0..300).flat_map(|_| generator.generate_runs())),
+    );
+    let objects = generator.organizations.iter().flat_map(|organization| &organization.evidence);
+    let objects = Vec::from_iter(objects.cloned());
+    let late_cache = EvidenceCache::default();
+    let mut waiting = Vec::from_iter(runs.iter().cloned().map(UnverifiedRun::from).enumerate());
+    let (mut miss_count, mut defect_count) = (0, 0);
+
+    for (round, slice) in objects.chunks(objects.len().div_ceil(6)).enumerate() {
+        late_cache.verify_and_insert(slice);
+        for (index, mut run) in std::mem::take(&mut waiting) {
+            let verify = |cache: &EvidenceCache, policy, run| {
+                Verifier::new(cache, policy)
+                    .verify_runs_except(vec![run], |_, _, _| false)
+                    .remove(0)
+            };
+            if round == 0 && index % 2 == 0 {
+                // An attempt under this policy has computed no admission's message.
+                run = verify(&EvidenceCache::default(), SignaturePolicy::Trusted, run)
+                    .unwrap_err()
+                    .input;
+            }
+            let describe = |run: VerifiedRun| {
+                let commits = run.commits.iter();
+                let commits = commits.map(|commit| (commit.get_hash(), commit.to_commit()));
+                (Vec::from_iter(commits), run.original)
+            };
+            let actual = match verify(&late_cache, SignaturePolicy::Verify, run) {
+                Err(unverified) if matches!(unverified.error, RunError::MissingEvidence { .. }) => {
+                    miss_count += 1;
+                    waiting.push((index, unverified.input));
+                    continue;
+                }
+                result => result.map(describe).map_err(|unverified| unverified.error),
+            };
+            let expected = verify(&cache, SignaturePolicy::Verify, runs[index].clone().into());
+            assert_eq!(actual, expected.map(describe).map_err(|unverified| unverified.error));
+            defect_count += usize::from(actual.is_ok_and(|(_, original)| original.is_some()));
+        }
+    }
+
+    assert!(miss_count > runs.len() && defect_count > 0, "{miss_count} misses, {defect_count}");
+    assert!(waiting.len() < runs.len() / 10, "{} of {} runs wait", waiting.len(), runs.len());
+}

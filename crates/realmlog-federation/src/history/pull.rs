@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use realmlog_ledger::HistoryRequest;
 use realmlog_protocol::{RealmId, encode};
 use realmlog_transport::{Link, Priority};
@@ -17,7 +18,9 @@ use super::page_plan::{MIN_PAGE_LIMIT_BYTES, PagePlan};
 use crate::context::{Context, build_variant_error, decode_response};
 use crate::error::{FederationError, Result};
 use crate::intake::{Delivery, Origin, VerifiedDelivery};
-use crate::wire::{MAX_PAGE_BYTES, PageRequest, REQUEST_CHANNEL, Request, Response, decode_page};
+use crate::wire::{
+    ByteMessage, MAX_PAGE_BYTES, PageRequest, REQUEST_CHANNEL, Request, decode_shared_page,
+};
 
 /// Verified pages that the applying thread can take without waiting for the runtime.
 const MAX_READY_PAGES: usize = 6;
@@ -119,12 +122,11 @@ impl Context {
     ) -> Result<Delivery> {
         let is_small = u64::from(request.max_bytes) == MIN_PAGE_LIMIT_BYTES;
         let timeout = if is_small { SMALL_PAGE_TIMEOUT } else { LARGE_PAGE_TIMEOUT };
-        let response = if origin.link == Link::Bulk(self.transport.local_node()) {
+        let bytes = if origin.link == Link::Bulk(self.transport.local_node()) {
             // A former station starts its mirror from its own governed ledger.
             let context = self.clone();
-            self.workers
-                .run_job(true, move || context.serve_history(&context.organization, request))
-                .await
+            let serve = move || encode(&context.serve_history(&context.organization, request));
+            extract_page(self.workers.run_job(true, serve).await.into())?
         } else {
             let source = self.get_link_organization(origin.link);
             let _permit = self.page_budgets.reserve_request(source, request.max_bytes).await;
@@ -139,13 +141,12 @@ impl Context {
             let session = self.get_call_session(origin.link, timeout).await?;
             let call =
                 session.call(channel, &encode(&Request::History(request)), MAX_PAGE_DURATION);
-            let call = async { decode_response(&call.await?) };
+            let call = async { extract_page(call.await?) };
             self.page_budgets.wait_for_page(origin.link, timeout, call).await?
         };
-        let Response::History(bytes) = response else { return Err(build_variant_error()) };
         self.counters.history_pages_fetched.add(1);
         let is_large = bytes.len() > MAX_INLINE_PAGE_BYTES || self.catch_up.is_busy();
-        let page = self.workers.run_job(is_large, move || decode_page(&bytes));
+        let page = self.workers.run_job(is_large, move || decode_shared_page(&bytes));
         let page =
             page.await.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
         let run = &page.certified.run;
@@ -156,6 +157,14 @@ impl Context {
             )));
         }
         Ok(Delivery::new(origin, page))
+    }
+}
+
+/// Returns the page in the encoded response `payload`, without copying it.
+fn extract_page(payload: Bytes) -> Result<Bytes> {
+    match ByteMessage::History.extract_content(&payload) {
+        Some(page) => Ok(page),
+        None => Err(decode_response(&payload).err().unwrap_or_else(build_variant_error)),
     }
 }
 

@@ -15,7 +15,7 @@ mod verify;
 
 pub(crate) use live::LiveRuns;
 pub(crate) use queue::{IntakeQueue, PushedData};
-use realmlog_core::VerifiedRun;
+use realmlog_core::{UnverifiedRun, VerifiedRun};
 use realmlog_protocol::{Body, KeyEpoch, RealmId};
 use realmlog_transport::Link;
 pub(crate) use reorder::ReorderBuffer;
@@ -63,13 +63,14 @@ impl From<Link> for Origin {
 /// A run before stage 1.
 pub(crate) struct Delivery {
     pub origin: Origin,
-    pub run: RunWithBodies,
+    pub run: RunWithBodies<UnverifiedRun>,
     /// The invalid objects that the run names. No ledger stores them, but a proof needs them.
     pub invalid_evidence: Vec<SharedObject>,
 }
 
 impl Delivery {
-    pub fn new(origin: Origin, run: RunWithBodies) -> Self {
+    pub fn new(origin: Origin, RunWithBodies { certified, bodies }: RunWithBodies) -> Self {
+        let run = RunWithBodies { certified: certified.into(), bodies };
         Self { origin, run, invalid_evidence: Vec::new() }
     }
 

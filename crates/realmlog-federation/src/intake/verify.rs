@@ -73,7 +73,7 @@ impl Context {
                     outcomes.push(Ok(VerifiedDelivery { origin, run, bodies, invalid_evidence }));
                     continue;
                 }
-                Ok(run) => (run.to_certified_run(), true, Vec::new()),
+                Ok(run) => (run.to_certified_run().into(), true, Vec::new()),
                 Err(unverified) => match unverified.error {
                     RunError::MissingEvidence { is_certified, ids } => {
                         (unverified.input, is_certified, ids)

@@ -1,13 +1,15 @@
-//! Builds and reads the two messages that hold one byte string, without copying it.
+//! Builds and reads the messages and the response that hold one byte string, without copying it.
 
 use bytes::Bytes;
 
 /// The variant index and the string's length.
 const HEADER_BYTES: usize = 5;
 
-/// The variants of [`super::Message`] that hold one byte string, with their Borsh indexes.
+/// The variants of [`super::Message`] and [`super::Response`] that hold one byte string, with their
+/// Borsh indexes.
 #[derive(Clone, Copy)]
 pub(crate) enum ByteMessage {
+    History = 0,
     CompactRuns = 4,
     CopiedRuns = 13,
 }
@@ -60,20 +62,21 @@ mod tests {
     use realmlog_protocol::encode;
 
     use super::*;
-    use crate::wire::Message;
+    use crate::wire::{Message, Response};
 
     #[test]
     fn payloads_equal_the_borsh_encoding() {
         let content = vec![1, 2, 3];
         let cases = [
-            (ByteMessage::CompactRuns, Message::CompactRuns(content.clone())),
-            (ByteMessage::CopiedRuns, Message::CopiedRuns(content.clone())),
+            (ByteMessage::History, encode(&Response::History(content.clone()))),
+            (ByteMessage::CompactRuns, encode(&Message::CompactRuns(content.clone()))),
+            (ByteMessage::CopiedRuns, encode(&Message::CopiedRuns(content.clone()))),
         ];
-        for (variant, message) in cases {
+        for (variant, payload) in cases {
             let mut buffer = MessageBuffer::default();
             buffer.get_output().extend(&content);
-            assert_eq!(buffer.finish_payload(variant), encode(&message));
-            assert_eq!(variant.extract_content(&encode(&message).into()).unwrap(), content);
+            assert_eq!(buffer.finish_payload(variant), payload);
+            assert_eq!(variant.extract_content(&payload.into()).unwrap(), content);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The compact encoding of runs with bodies.
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -41,20 +42,30 @@ pub(crate) fn decode_compact_run(
     decoder: &mut impl DecodeDictionary,
     budget: &mut ItemBudget,
 ) -> Result<RunWithBodies, CodecError> {
+    decode_run_with(input, decoder, budget, Bytes::copy_from_slice)
+}
+
+/// `build_content` receives the content of each body, which is a part of `input`.
+pub(super) fn decode_run_with(
+    input: &mut &[u8],
+    decoder: &mut impl DecodeDictionary,
+    budget: &mut ItemBudget,
+    build_content: impl Fn(&[u8]) -> Bytes,
+) -> Result<RunWithBodies, CodecError> {
     let run = decode_bounded_run(input, decoder, budget)?;
     let certified = CertifiedRun { run, certificate: decode_certificate(input, decoder)? };
     let entry_count = count_entries(&certified);
     let mut bodies = Vec::with_capacity(entry_count);
     for _ in 0..entry_count {
-        bodies.push(decode_body(input)?);
+        bodies.push(decode_body(input, &build_content)?);
     }
     Ok(RunWithBodies { certified, bodies })
 }
 
-impl RunWithBodies {
+impl<Run: Borrow<CertifiedRun>> RunWithBodies<Run> {
     /// Returns the number of entries in all commits.
     pub fn count_entries(&self) -> usize {
-        count_entries(&self.certified)
+        count_entries(self.certified.borrow())
     }
 }
 
@@ -89,10 +100,13 @@ fn encode_body(body: Option<&Body>, output: &mut Vec<u8>) {
     output.extend_from_slice(&body.content);
 }
 
-fn decode_body(input: &mut &[u8]) -> Result<Option<Body>, CodecError> {
+fn decode_body(
+    input: &mut &[u8],
+    build_content: impl Fn(&[u8]) -> Bytes,
+) -> Result<Option<Body>, CodecError> {
     let tag = read_bounded_varint(input, "body length plus one", MAX_BODY_BYTES as u64 + 1)?;
     let Some(length) = (tag as usize).checked_sub(1) else { return Ok(None) };
     let salt = read_array(input)?;
     let content = input.split_off(..length).ok_or(CodecError::Truncated)?;
-    Ok(Some(Body { salt, content: Bytes::copy_from_slice(content) }))
+    Ok(Some(Body { salt, content: build_content(content) }))
 }

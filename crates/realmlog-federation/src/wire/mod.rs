@@ -13,6 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use bounds::create_frame_budget;
 pub(crate) use byte_message::{ByteMessage, MessageBuffer};
+use bytes::Bytes;
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
 pub use erasure::{
@@ -125,8 +126,8 @@ impl From<&RealmHead> for AnnouncedHead {
 
 /// Commits, and the bodies to which the receiver is entitled.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct RunWithBodies {
-    pub certified: CertifiedRun,
+pub struct RunWithBodies<Run = CertifiedRun> {
+    pub certified: Run,
     /// One per entry, in order. Missing items count as `None`.
     pub bodies: Vec<Option<Body>>,
 }
@@ -300,10 +301,23 @@ pub fn encode_page(page: &RunWithBodies) -> Vec<u8> {
 
 /// Reverses [`encode_page`].
 pub fn decode_page(input: &[u8]) -> Result<RunWithBodies, CodecError> {
-    let runs =
-        decode_compact_runs(input, &mut StreamDecoder::with_capacity(StreamCapacity::LARGE))?;
-    let value = runs.len() as u64;
-    let [page] =
-        runs.try_into().map_err(|_| CodecError::InvalidValue { field: "run count", value })?;
-    Ok(page)
+    decode_page_with(input, Bytes::copy_from_slice)
+}
+
+/// Like [`decode_page`], but each body keeps all of `input` in memory instead of a copy of its part.
+pub(crate) fn decode_shared_page(input: &Bytes) -> Result<RunWithBodies, CodecError> {
+    decode_page_with(input, |content| input.slice_ref(content))
+}
+
+fn decode_page_with(
+    mut input: &[u8],
+    build_content: impl Fn(&[u8]) -> Bytes,
+) -> Result<RunWithBodies, CodecError> {
+    let (decoder, budget) =
+        (&mut StreamDecoder::with_capacity(StreamCapacity::LARGE), &mut create_frame_budget());
+    let page = compact::decode_run_with(&mut input, decoder, budget, build_content)?;
+    match input.len() as u64 {
+        0 => Ok(page),
+        value => Err(CodecError::InvalidValue { field: "bytes after the page", value }),
+    }
 }
