@@ -79,7 +79,7 @@ The same 32-CPU VM with data on its disk. No other benchmark or compilation ran 
 | Commit 79ce6bb with frame pointers, profiled for 5 s | 101 | 681 | 0.99x |
 | Commit 70cfd27 at 1 Gbit/s | 107 | 845 | 1.01x |
 | Commit 634a77f | 94 | **1,067** | 1.00x |
-| The same with `experiments/limit-mirror-pacing.patch` | 99 | 577 | 1.02x |
+| The same with a patch that limits the pacing (applied later) | 99 | 577 | 1.02x |
 
 **The 120 s are met without new work on the replay path**: the earlier 164 s came from the overloaded machine. The joiner spends 9.3 to 10.6 µs per event.
 The serial stage is busy 94% of the time at about 2.9 µs per event, 60% of it in the reducer, and a fifth of the four cores is idle.

@@ -16,6 +16,9 @@ const MIN_PAUSE: Duration = Duration::from_millis(3);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
 /// However slow the device is, the permitted backlog falls linearly to zero within this time.
 const MAX_DURATION: Duration = Duration::from_secs(30);
+/// It also falls to zero as this many index keys arrive, which stay in memory until the next
+/// checkpoint. A replay adds 500,000 per second, of up to 48 bytes each.
+const MAX_NEW_KEY_COUNT: usize = 2_000_000;
 /// What the permitted backlog initially exceeds the actual one by.
 const INITIAL_SLACK_BYTES: u64 = 384 << 20;
 
@@ -35,8 +38,7 @@ impl Store {
         let started_at = Instant::now();
         let initial_limit = self.measure_backlog(logs.clone()) + INITIAL_SLACK_BYTES;
         loop {
-            let remaining_fraction = 1.0 - started_at.elapsed().div_duration_f64(MAX_DURATION);
-            let limit = (initial_limit as f64 * remaining_fraction) as u64;
+            let limit = (initial_limit as f64 * self.compute_remaining_fraction(started_at)) as u64;
             let (step_bytes, pause) =
                 plan_step(self.directory.disk.pacing.get_recent_sync_latency());
             let kept_bytes = self.compute_kept_bytes(logs.clone(), step_bytes).min(limit);
@@ -46,6 +48,13 @@ impl Store {
             }
             std::thread::sleep(pause);
         }
+    }
+
+    /// Returns the part of its initial limit that the backlog may still have. It can be negative.
+    fn compute_remaining_fraction(&self, started_at: Instant) -> f64 {
+        let key_fraction =
+            self.state.lock().memtable.count_keys() as f64 / MAX_NEW_KEY_COUNT as f64;
+        1.0 - started_at.elapsed().div_duration_f64(MAX_DURATION).max(key_fraction)
     }
 
     /// Returns the backlog that a step of `step_bytes` leaves.
@@ -110,6 +119,19 @@ mod tests {
         assert_eq!(plan_for(0), (STEP_BYTES, MIN_PAUSE));
         assert_eq!(plan_for(1), (STEP_BYTES, Duration::from_millis(80)));
         assert_eq!(plan_for(10), (STEP_BYTES / 4, MAX_PAUSE));
+    }
+
+    #[test]
+    fn the_permitted_backlog_falls_as_index_keys_accumulate() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+        let mut writer = store.lock_writer();
+        for index in 0..MAX_NEW_KEY_COUNT as u64 / 4 {
+            writer.insert_key(crate::IndexKey(index.reverse_bits()), index);
+        }
+        drop(writer);
+
+        assert!(store.compute_remaining_fraction(Instant::now()) < 0.76);
     }
 
     #[test]

@@ -83,7 +83,7 @@ impl Memtable {
         Self { initial_slot_count: (7 * self.count_keys() / 4) >> SHARD_BITS, ..Self::default() }
     }
 
-    fn count_keys(&self) -> usize {
+    pub fn count_keys(&self) -> usize {
         self.shards.iter().map(|shard| shard.key_count).sum()
     }
 
