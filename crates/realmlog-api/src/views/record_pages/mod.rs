@@ -104,13 +104,19 @@ impl RealmSource<'_> {
     fn resolve_token(&self, request: &RecordPageRequest) -> Result<Option<SortKey>> {
         let Some(id) = request.after.filter(|id| id.0 != self.realm.0) else { return Ok(None) };
         let entry = self.ledger.read_event(&self.realm, &id)?;
+        // A mirror can lag behind the node that issued the token.
+        require!(
+            entry.is_some() || self.api.get_own_head_number(self.realm).is_some(),
+            ReplicaBehind,
+            "`after` is {id}, an event that this node has not received"
+        );
         let entry = entry.filter(|entry| entry.entry.event.circle == request.circle);
         let is_put =
             |entry: &StoredEntry| matches!(entry.entry.event.action, Action::RecordPut { .. });
         let entry = entry.filter(is_put).ok_or_else(|| {
             reject!(
                 InvalidCursor,
-                "`after` is {id}, expected the `next` value of a page of this circle; if another node gave it, pass that page's commit as `min_commit`"
+                "`after` is {id}, expected the `next` value of a page of this circle"
             )
         })?;
         // Only the current values of a closed realm are listed without their erased keys.

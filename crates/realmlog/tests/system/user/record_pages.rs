@@ -6,7 +6,8 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use realmlog_client::{Client, RecordListQuery, RecordPage};
-use realmlog_protocol::{Action, CircleId, ErrorCode, ExpectedVersion, RealmId};
+use realmlog_protocol::{Action, CircleId, ErrorCode, EventId, ExpectedVersion, Hash, RealmId};
+use realmlog_testkit::partition_nodes;
 
 use super::{Project, get_error_code};
 
@@ -125,4 +126,29 @@ async fn command_continues_after_a_deleted_record_and_takes_no_token_of_another_
     let query = RecordListQuery { after: Some(hidden.event_id), ..Default::default() };
     let result = bob.collect_records(*realm, *tasks, &query, 1).await;
     assert_eq!(get_error_code(result), ErrorCode::InvalidCursor);
+}
+
+#[tokio::test]
+async fn lagging_mirror_answers_a_newer_token_with_a_retryable_error() {
+    let project = Project::start(1).await;
+    let Project { federation, alice, bob, realm, tasks, .. } = &project;
+    let put = async |key| alice.put_record(*realm, *tasks, key, "", ExpectedVersion::Any).await;
+    bob.wait_for_commit(*realm, put("b").await.unwrap().commit_number).await.unwrap();
+    assert_eq!(list_pages(bob, (*realm, *tasks), "", 1).await.len(), 1);
+    let [station, member] = [0, 1].map(|index| federation.organization(index));
+    partition_nodes(station.nodes(), member.nodes()).await.unwrap();
+    let token = put("a").await.unwrap().event_id;
+    let read_error_code = async |reader, after: EventId| {
+        let path = format!("/v1/realms/{realm}/circles/{tasks}/records?after={after}");
+        let response = project.build_request(reader, "GET", &path).send().await.unwrap();
+        response.json::<serde_json::Value>().await.unwrap()["code"].take()
+    };
+
+    assert_eq!(read_error_code(bob, token).await, "replica_behind");
+    assert_eq!(read_error_code(alice, EventId(Hash([7; 32]))).await, "invalid_cursor");
+
+    federation.heal_partitions().await.unwrap();
+    let query = RecordListQuery { after: Some(token), ..Default::default() };
+    let page = bob.collect_records(*realm, *tasks, &query, 1).await.unwrap();
+    assert_eq!(page.records[0].key.as_deref(), Some("b"));
 }
