@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use realmlog_store::disk::Disk;
 use tokio::sync::watch;
 
-use crate::records::{LogId, Membership};
+use crate::records::{LogId, Membership, get_next_index};
 use crate::{CheckpointJob, CommittedProposal, Snapshot, StateMachine, StateMachineError};
 
 /// A [`StateMachine::Context`] or [`StateMachine::Output`].
@@ -46,7 +46,9 @@ impl AppliedState {
 
     /// Returns the membership in force, given the last one in the log.
     pub fn select_membership(&self, logged: Option<Arc<Membership>>) -> Arc<Membership> {
-        let newer = logged.filter(|logged| logged.log_id > self.last);
+        // By index, because a snapshot can replace uncommitted entries of a higher term.
+        let newer =
+            logged.filter(|logged| get_next_index(logged.log_id) > get_next_index(self.last));
         newer.unwrap_or_else(|| Arc::clone(&self.membership))
     }
 }

@@ -259,7 +259,10 @@ impl Wal {
         }
         self.update_range(|state| {
             state.purged = Some(purged);
-            state.last = state.last.max(state.purged);
+            // By index, because a snapshot can replace uncommitted entries of a higher term.
+            if get_next_index(state.last) <= get_next_index(state.purged) {
+                state.last = state.purged;
+            }
         });
         drop(self.sync());
         Ok(())

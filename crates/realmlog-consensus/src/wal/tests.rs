@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use super::batch::SECTOR_BYTES;
 use super::*;
+use crate::machine_host::AppliedState;
 use crate::records::{Ballot, Proposal};
 
 fn load_log(directory: &TempDir) -> LoadedLog {
@@ -272,5 +273,27 @@ async fn changed_times_are_excused_only_if_no_reboot_ended_the_last_run() {
             fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
         }
         assert_eq!(load_log(&directory).is_copy, has_rebooted && is_changed);
+    }
+}
+
+/// An uncommitted entry of a failed leader can have a greater log id than a later committed one.
+#[tokio::test]
+async fn snapshot_replaces_a_shorter_log_of_a_higher_term() {
+    let directory = tempfile::tempdir().unwrap();
+    let wal = open_wal(&directory, LoadedLog::default());
+    let log_id = LogId { ballot: Ballot { term: 5, leader: 1 }, index: 0 };
+    let uncommitted = Membership { log_id: Some(log_id), ..Membership::default() };
+    let entry = Entry { log_id, content: EntryContent::Membership(uncommitted) };
+    wal.append_entries([entry], Box::new(|| {}));
+    let last = LogId { ballot: Ballot { term: 4, leader: 2 }, index: 20 };
+    let snapshot = AppliedState { last: Some(last), ..AppliedState::default() };
+
+    wal.purge_through(last).await.unwrap();
+    wal.close().unwrap();
+
+    let log = load_log(&directory);
+    assert_eq!((&log.damage, log.state.last), (&None, Some(last)));
+    for logged in [wal.get_last_membership(), log.get_last_membership()] {
+        assert_eq!(snapshot.select_membership(logged), snapshot.membership);
     }
 }
