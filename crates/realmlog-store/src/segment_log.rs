@@ -201,6 +201,18 @@ impl SegmentLog {
         Ok(())
     }
 
+    /// Writes the bytes from `start` on again, so that the next fsync covers them. After a failed
+    /// fsync, Linux keeps the unwritten pages readable and marks them clean.
+    pub fn rewrite_from(&mut self, mut start: u64) -> Result<()> {
+        while let LogSlice::Written { file, offset, length: length @ 1.. } =
+            self.locate(start, RETAINED_BUFFER_BYTES)?
+        {
+            file.write_all_at(&read_required(&file, offset, length)?, offset)?;
+            start += length as u64;
+        }
+        Ok(())
+    }
+
     /// Starts a new segment with the next write, unless the current one is short. The fsync that
     /// erases a checkpointed body then has no recent appends to write back.
     pub fn end_long_segment(&mut self) {

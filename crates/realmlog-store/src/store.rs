@@ -184,8 +184,10 @@ impl Store {
         let mut kept_names: HashSet<_> =
             self.manifest.lock().list_files().map(|file| file.name).collect();
         kept_names.insert(MANIFEST_NAME.to_owned());
-        for (log, end) in self.state.lock().logs.iter_mut().zip(ends.0) {
-            log.truncate(end)?;
+        let tail_starts = self.get_checkpoint_ends().0;
+        for (index, log) in self.state.lock().logs.iter_mut().enumerate() {
+            log.truncate(ends.0[index])?;
+            log.rewrite_from(tail_starts[index])?;
             let starts = &log.get_written_extent().segment_starts;
             kept_names.extend(starts.iter().map(|start| log.get_name(*start)));
         }

@@ -55,7 +55,9 @@ impl FloorFile {
             tracing::warn!(path = %self.path.display(), "the file of served positions is damaged");
             return Ok(Some(Default::default()));
         };
-        // A killed process can leave the file's records and name unsynced.
+        // A killed process can leave the file's records and name unsynced, and the pages of a failed
+        // fsync are clean until they are written again.
+        file.write_all_at(&content[..used_bytes], 0)?;
         file.sync()?;
         self.path.parent().map_or(Ok(()), |parent| self.disk.sync_directory(parent))?;
         self.space = Some((file, used_bytes as u64..content.len() as u64));
@@ -168,5 +170,18 @@ mod tests {
             std::fs::write(&path, damaged).unwrap();
             assert_eq!(load_floors(directory.path()), Some(Default::default()));
         }
+    }
+
+    #[test]
+    fn loaded_floors_are_written_again() {
+        let directory = tempfile::tempdir().unwrap();
+        FloorFile::new(directory.path(), Disk::new()).replace_floors(HEADER, &FLOORS).unwrap();
+        let file = std::fs::File::open(directory.path().join(FILE_NAME)).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+
+        load_floors(directory.path());
+
+        assert!(file.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH);
+        assert_eq!(load_floors(directory.path()), Some((HEADER, FLOORS.to_vec())));
     }
 }

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use realmlog_store::disk::{Disk, DiskFaults};
 use realmlog_store::{BodyLog, DEFAULT_SEGMENT_BYTES, Store, StoreError};
@@ -93,4 +95,34 @@ fn segments_stay_open_until_a_checkpoint_has_synced_them() {
     store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
 
     assert!(count_open_segments() < SEGMENT_COUNT / 2);
+}
+
+/// After a failed fsync, Linux keeps the unwritten pages readable, and no later fsync writes them.
+#[test]
+fn kept_tail_is_written_again_and_checkpointed_segments_are_not() {
+    const SEGMENT_BYTES: u64 = 8;
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(directory.path(), Disk::new(), SEGMENT_BYTES).unwrap();
+    let store = open_store();
+    let append_body = |content: &[u8]| {
+        let body = store.lock_writer().append_body(BodyLog::Messages, &[content]);
+        store.flush().unwrap();
+        (body, directory.path().join(format!("{:016x}.messages", body.location)))
+    };
+    let checkpointed = append_body(b"checkpointed");
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    let long_content = vec![7; 600_000];
+    let bodies = [checkpointed, append_body(b"first"), append_body(&long_content)];
+    drop(store);
+    for (_, path) in &bodies {
+        fs::File::open(path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+
+    let store = open_store();
+    store.discard_tail(store.get_ends()).unwrap();
+
+    let is_written =
+        |(_, path): &(_, PathBuf)| path.metadata().unwrap().modified().unwrap() > UNIX_EPOCH;
+    assert_eq!(bodies.each_ref().map(is_written), [false, true, true]);
+    assert_eq!(store.create_reader().read_body(&bodies[2].0).unwrap().unwrap(), long_content);
 }
