@@ -150,7 +150,7 @@ impl Download {
     fn finish(self) -> Result<()> {
         self.file.as_file().sync_all()?;
         self.file.persist_noclobber(&self.output_path)?;
-        Ok(())
+        Ok(File::open(std::path::absolute(&self.output_path)?.with_file_name(""))?.sync_all()?)
     }
 }
 
