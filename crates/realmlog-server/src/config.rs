@@ -19,6 +19,7 @@ use crate::identity::IdentityDirectory;
 
 /// The name of the configuration file in a node's directory.
 pub const CONFIG_FILE_NAME: &str = "node.toml";
+const MAX_IO_THREADS: usize = 8;
 
 /// The settings of one node. Relative paths start at the configuration file's directory.
 #[derive(Clone, Debug, Deserialize)]
@@ -33,7 +34,7 @@ pub struct NodeConfig {
     /// Keys, the operator token and the consortium directory.
     #[serde(default = "get_default_identity_directory")]
     pub identity_directory: PathBuf,
-    /// The default is one per available core, at most 8.
+    /// The cores for which the node sizes its thread pools. The default is all available ones.
     pub worker_threads: Option<Bounded<1, 256>>,
     /// Another limit on the interval between ticks.
     pub max_flush_interval_ms: Option<Bounded<0, 1000>>,
@@ -165,6 +166,16 @@ impl NodeConfig {
         let interval = convert(self.max_cycle_interval_ms).unwrap_or(DEFAULT_MAX_TICK_INTERVAL);
         let publish_limit = Duration::from_millis(self.federation.max_publish_interval_ms.into());
         interval.min(publish_limit).min(convert(self.max_flush_interval_ms).unwrap_or(interval))
+    }
+
+    /// Returns the threads that relieve a saturated event loop. With 2 cores, the second one is
+    /// needed for large batches.
+    pub(crate) fn get_io_thread_count(&self) -> usize {
+        let core_count = match self.worker_threads {
+            Some(count) => count.0 as usize,
+            None => std::thread::available_parallelism().map_or(1, usize::from),
+        };
+        (core_count.saturating_sub(1) / 2).min(MAX_IO_THREADS)
     }
 
     /// Reads `path`: a configuration file, or a directory that holds [`CONFIG_FILE_NAME`].

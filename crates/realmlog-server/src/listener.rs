@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use realmlog_api::{Api, ClientConnection};
-use realmlog_transport::{TickSocket, Ticker, Transport};
+use realmlog_transport::{IoThreads, TickSocket, Ticker, Transport};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -40,6 +40,7 @@ pub(crate) struct ClientListener {
     listener: TcpListener,
     tls: Option<ClientTls>,
     ticker: Ticker,
+    io_threads: IoThreads,
 }
 
 impl ClientListener {
@@ -48,7 +49,12 @@ impl ClientListener {
         let client_url = address.map(|address| address.client_url).unwrap_or_default();
         let tls = config.uses_client_tls().then(|| ClientTls::new(config, secrets, &client_url));
         let listener = bind_listener("client_listen_address", config.client_listen_address)?;
-        Ok(Self { listener, tls: tls.transpose()?, ticker: transport.ticker().clone() })
+        Ok(Self {
+            listener,
+            tls: tls.transpose()?,
+            ticker: transport.ticker().clone(),
+            io_threads: transport.io_threads().clone(),
+        })
     }
 
     pub async fn serve(mut self, api: Api) {
@@ -69,7 +75,7 @@ impl ClientListener {
                     let (api, acceptor) =
                         (api.clone(), self.tls.as_mut().map(ClientTls::get_acceptor));
                     let ticker = self.ticker.clone();
-                    tokio::spawn(async move {
+                    self.io_threads.spawn_task(async move {
                         tokio::select! {
                             result = serve_client(api, socket, &connection, ticker, acceptor) => if let Err(error) = result {
                                 tracing::debug!(%error, "client handshake failed");

@@ -236,6 +236,7 @@ fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Trans
         station_key: secret.to_signing_key(),
         consortium_key: directory.parse_consortium_key()?,
         max_tick_interval: config.get_max_tick_interval(),
+        io_thread_count: config.get_io_thread_count(),
     })?;
     for statement in directory.roots {
         if let Err(error) = transport.directory().insert_confirmed_root(statement) {

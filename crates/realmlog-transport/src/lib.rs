@@ -19,6 +19,7 @@ pub mod fuzzing;
 mod gossip;
 mod handler;
 mod handshake;
+mod io_threads;
 mod link;
 mod liveness;
 mod pacer;
@@ -37,6 +38,7 @@ pub use error::{DirectoryError, TransportError};
 pub use faults::{LinkFaults, LinkRule, PeerSelector};
 pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
 pub use handler::{Frame, Handler};
+pub use io_threads::IoThreads;
 pub use link::{Link, NodeId, NodeIndex};
 pub use pacer::Pacer;
 pub use records::{

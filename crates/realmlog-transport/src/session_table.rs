@@ -236,7 +236,7 @@ impl RegisteredSession {
     pub fn spawn_connection(self, stream: TlsStream) -> Session {
         let session = self.session.clone();
         let connection = Connection::new(self.shared.clone(), session.clone(), stream);
-        tokio::spawn(self.run_connection(connection));
+        self.shared.io_threads.clone().spawn_task(self.run_connection(connection));
         session
     }
 

@@ -24,6 +24,7 @@ use crate::framing::Channel;
 use crate::gossip::{GOSSIP_CHANNEL, GossipHandler, run_gossip};
 use crate::handler::{Audience, Handler, HandlerTable};
 use crate::handshake::{Purpose, SessionInfo};
+use crate::io_threads::IoThreads;
 use crate::link::{Link, NodeId, NodeIndex};
 use crate::liveness::TICK_INTERVAL;
 use crate::records::{AddressRecord, DirectoryEntry, NodeAddress, NodeKey};
@@ -44,6 +45,8 @@ pub struct TransportConfig {
     pub consortium_key: Option<VerifyingKey>,
     /// Usually [`DEFAULT_MAX_TICK_INTERVAL`](crate::DEFAULT_MAX_TICK_INTERVAL).
     pub max_tick_interval: Duration,
+    /// The threads that serve connections while the runtime is saturated. It may be 0.
+    pub io_thread_count: usize,
 }
 
 /// A node's connections. Clones share them.
@@ -59,6 +62,7 @@ pub(crate) struct Shared {
     pub sessions: SessionTable,
     pub handlers: HandlerTable,
     pub ticker: Ticker,
+    pub io_threads: IoThreads,
     pub faults: FaultState,
     pub counters: AtomicCounters,
     runtime: OnceLock<Handle>,
@@ -108,6 +112,7 @@ impl Transport {
             sessions: SessionTable::default(),
             handlers: HandlerTable::new(),
             ticker: Ticker::new(config.max_tick_interval),
+            io_threads: IoThreads::new(config.io_thread_count),
             faults: FaultState::new(local_node.organization),
             counters: AtomicCounters::default(),
             runtime: OnceLock::new(),
@@ -146,6 +151,10 @@ impl Transport {
 
     pub fn local_node(&self) -> NodeId {
         self.0.local_node
+    }
+
+    pub fn io_threads(&self) -> &IoThreads {
+        &self.0.io_threads
     }
 
     pub fn directory(&self) -> &Arc<Directory> {

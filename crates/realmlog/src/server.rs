@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use realmlog_server::config::{LogConfig, LogFormat, LogLevel, NodeConfig};
 use realmlog_server::operator::Faults;
 use realmlog_server::{Exit, RunOptions, run_node};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 use tokio::time::timeout;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
@@ -21,7 +21,6 @@ use tracing_subscriber::prelude::*;
 use crate::runtime::listen_for_termination;
 use crate::setup::ConfigArgument;
 
-const MAX_DEFAULT_WORKER_THREADS: usize = 8;
 const SIGNAL_POLL_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(clap::Args)]
@@ -60,7 +59,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     });
     realmlog_server::process::raise_open_file_limit();
     let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
-    let runtime = build_runtime(&config)?;
+    // A work-stealing runtime would cost a fifth more CPU. Other threads take only what saturates
+    // this one: see `journal/cpu-per-delivery.md`.
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let exit = runtime.block_on(run_until_terminated(config, options));
     // The process ends or is replaced now. A shutdown would make other threads panic in its timers.
     std::mem::forget(runtime);
@@ -127,18 +128,6 @@ fn abort_on_panic() {
         print_panic(info);
         std::process::abort();
     }));
-}
-
-fn build_runtime(config: &NodeConfig) -> Result<Runtime> {
-    let thread_count = match config.worker_threads {
-        Some(count) => count.0 as usize,
-        None => std::thread::available_parallelism()?.get().min(MAX_DEFAULT_WORKER_THREADS),
-    };
-    // The second of two threads takes the large batches. A work-stealing runtime would cost
-    // a fifth more CPU: see `journal/main-job-speed.md`.
-    let mut builder =
-        if thread_count <= 2 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    Ok(builder.worker_threads(thread_count).enable_all().build()?)
 }
 
 fn install_logger(LogConfig { level, format }: LogConfig) {
