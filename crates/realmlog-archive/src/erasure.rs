@@ -176,8 +176,7 @@ impl Session {
                 (volume.get_name(Part::Messages), volume.lengths[Part::Messages as usize]);
             if length > 0 {
                 let tombstone = volume.compute_tombstone().to_vec();
-                self.archive.objects.remove_partial_files(&name).await?;
-                self.archive.objects.write_object(&name, tombstone.into()).await?;
+                self.archive.objects.replace_object(&name, tombstone).await?;
             }
             byte_count += length;
             numbers.end += 1;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -36,7 +36,7 @@ pub enum ArchiveLocation {
     S3(S3Location),
 }
 
-/// A place in an S3-compatible store.
+/// A prefix in an S3-compatible store.
 #[derive(Clone, Debug)]
 pub struct S3Location {
     /// The bucket's name.
@@ -76,7 +76,7 @@ pub(crate) struct Objects {
 pub(crate) struct ObjectEdit {
     pub bytes: Vec<u8>,
     mode: PutMode,
-    _lock: Option<File>,
+    lock: Option<File>,
 }
 
 impl Objects {
@@ -131,18 +131,18 @@ impl Objects {
 
     /// Durably stores an object, and reads it back.
     pub async fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.write_with_mode(name, bytes, PutMode::Overwrite).await
+        self.write_with_mode(name, bytes, PutMode::Overwrite, None).await
+    }
+
+    /// Like [`Self::write_object`], for an object that another node may be editing.
+    pub async fn replace_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let lock = self.lock_directory().await?;
+        self.finish_edit(name, ObjectEdit { bytes, mode: PutMode::Overwrite, lock }).await
     }
 
     /// [`Self::finish_edit`] fails if another node replaces the object meanwhile.
     pub async fn begin_edit(&self, name: &str) -> Result<ObjectEdit> {
-        // A directory has no conditional write.
-        let lock = self.run_in_directory(|directory| {
-            let file = File::create(directory.join(LOCK_FILE_NAME))?;
-            file.try_lock().map_err(|_| io::Error::other("another node is erasing bodies"))?;
-            Ok(file)
-        });
-        let lock = lock.await?;
+        let lock = self.lock_directory().await?;
         let read = async {
             let response = self.store.get(&name.into()).await?;
             let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
@@ -150,12 +150,12 @@ impl Objects {
         };
         let (version, bytes) = run_request(name, TRANSFER_TIMEOUT, read).await?;
         let mode = if lock.is_some() { PutMode::Overwrite } else { PutMode::Update(version) };
-        Ok(ObjectEdit { bytes: bytes.into(), mode, _lock: lock })
+        Ok(ObjectEdit { bytes: bytes.into(), mode, lock })
     }
 
     pub async fn finish_edit(&self, name: &str, edit: ObjectEdit) -> Result<()> {
         self.remove_partial_files(name).await?;
-        self.write_with_mode(name, edit.bytes.into(), edit.mode).await
+        self.write_with_mode(name, edit.bytes.into(), edit.mode, edit.lock).await
     }
 
     /// Starts an object that is written in parts of at least 5 MiB.
@@ -168,40 +168,65 @@ impl Objects {
 
     /// Succeeds if the object is absent.
     pub async fn delete_object(&self, name: &str) -> Result<()> {
-        self.remove_partial_files(name).await?;
         match run_request(name, TRANSFER_TIMEOUT, self.store.delete(&name.into())).await {
-            Err(ArchiveError::Damaged { .. }) => self.require_directory().await,
-            result => result,
+            Err(ArchiveError::Damaged { .. }) => self.require_directory().await?,
+            result => result?,
         }
+        self.remove_partial_files(name).await
     }
 
     /// Lists the objects whose name starts with the path segments of `prefix`.
     pub async fn list_objects(&self, prefix: &str) -> Result<Vec<String>> {
+        // The library lists a missing directory as empty.
+        self.require_directory().await?;
         let names = self.store.list(Some(&prefix.into())).map_ok(|object| object.location.into());
         run_request(prefix, TRANSFER_TIMEOUT, names.try_collect()).await
     }
 
     /// Removes what interrupted writes have left in a directory, beside the object `name`. Such
-    /// files hold bodies too, and no listing shows them.
+    /// files hold bodies too, and no listing shows them. It also makes earlier deletions in that
+    /// directory durable, which the library does not.
     pub async fn remove_partial_files(&self, name: &str) -> Result<()> {
         let name = name.to_owned();
         let remove_files = move |directory: PathBuf| {
-            for entry in fs::read_dir(directory.join(name).with_file_name(""))? {
+            let parent = directory.join(name).with_file_name("");
+            for entry in fs::read_dir(&parent)? {
                 let entry = entry?;
                 if entry.file_name().as_encoded_bytes().contains(&b'#') {
                     fs::remove_file(entry.path())?;
                 }
             }
-            Ok(())
+            File::open(parent)?.sync_all()
         };
         self.run_in_directory(remove_files).await.map(drop)
     }
 
-    async fn write_with_mode(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<()> {
+    /// Excludes other nodes' edits of a directory, which has no conditional write.
+    async fn lock_directory(&self) -> Result<Option<File>> {
+        self.run_in_directory(|directory| {
+            let file = File::create(directory.join(LOCK_FILE_NAME))?;
+            file.try_lock().map_err(|_| io::Error::other("another node is erasing bodies"))?;
+            Ok(file)
+        })
+        .await
+    }
+
+    async fn write_with_mode(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        mode: PutMode,
+        lock: Option<File>,
+    ) -> Result<()> {
         self.require_directory().await?;
-        let path = name.into();
-        let write = self.store.put_opts(&path, bytes.clone().into(), mode.into());
-        run_request(name, TRANSFER_TIMEOUT, write).await?;
+        let (store, path, payload) = (self.store.clone(), name.into(), bytes.clone().into());
+        // A write to a directory continues after its timeout, and then renames whichever file has the
+        // name of its temporary one. So a task keeps the lock until the write has really ended.
+        let write = tokio::spawn(async move {
+            let _lock = lock;
+            store.put_opts(&path, payload, mode.into()).await
+        });
+        run_request(name, TRANSFER_TIMEOUT, async { write.await? }).await?;
         match self.read_object(name).await? == bytes {
             true => Ok(()),
             false => Err(ArchiveError::damaged(name, "differs from what was just written")),
@@ -260,7 +285,8 @@ impl S3Location {
             S3Credentials::Platform => AmazonS3Builder::from_env(),
         };
         if let Some(endpoint) = &self.endpoint {
-            builder = builder.with_endpoint(endpoint);
+            // `AWS_ENDPOINT_URL_S3` would override what `with_endpoint` sets.
+            builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
         }
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
@@ -270,6 +296,8 @@ impl S3Location {
         builder
             .with_bucket_name(&self.bucket)
             .with_client_options(options)
+            // Not every S3-compatible store has the bulk request, which is the default even for one object.
+            .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
     }
 }
@@ -290,4 +318,67 @@ async fn run_request<T>(
 
 fn describe_failure(error: impl ToString) -> ArchiveError {
     ArchiveError::Unreachable(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    const NAME: &str = "volume/object";
+
+    fn open_directory(root: &std::path::Path) -> Objects {
+        Objects::open(&ArchiveLocation::Directory(root.to_owned()), "organization").unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn edit_that_times_out_excludes_other_writers_until_its_write_ends() {
+        let root = tempfile::tempdir().unwrap();
+        let (mut slow_node, other_node) =
+            (open_directory(root.path()), open_directory(root.path()));
+        other_node.write_object(NAME, "original".into()).await.unwrap();
+        let edit = slow_node.begin_edit(NAME).await.unwrap();
+        let config =
+            ThrottleConfig { wait_put_per_call: 2 * TRANSFER_TIMEOUT, ..Default::default() };
+        slow_node.store = Arc::new(ThrottledStore::new(slow_node.store, config));
+
+        slow_node.finish_edit(NAME, edit).await.unwrap_err();
+
+        assert!(other_node.begin_edit(NAME).await.is_err());
+        assert!(other_node.replace_object(NAME, "tombstone".into()).await.is_err());
+        tokio::time::sleep(2 * TRANSFER_TIMEOUT).await;
+        other_node.replace_object(NAME, "tombstone".into()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn missing_directory_is_not_listed_as_empty() {
+        let parent = tempfile::tempdir().unwrap();
+
+        let result = open_directory(&parent.path().join("unmounted")).list_objects("volume").await;
+
+        assert!(matches!(result, Err(ArchiveError::Unreachable(_))));
+    }
+
+    #[test]
+    fn s3_client_has_the_overriding_endpoint_and_deletes_single_objects() {
+        let location = S3Location {
+            bucket: "bucket".to_owned(),
+            prefix: String::new(),
+            endpoint: Some("https://s3.example.org".to_owned()),
+            region: None,
+            credentials: S3Credentials::AccessKey {
+                id: "id".to_owned(),
+                secret: "secret".to_owned(),
+            },
+        };
+
+        let builder = location.configure_client();
+
+        assert_eq!(builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint), location.endpoint);
+        assert_eq!(
+            builder.get_config_value(&AmazonS3ConfigKey::DisableBulkDelete).unwrap(),
+            "true"
+        );
+    }
 }
