@@ -5,12 +5,15 @@ mod page_admission;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
 use page_admission::{MAX_CALLERS_PER_REALM, PageAdmission};
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode, reject};
-use realmlog_transport::{Frame, Handler, Link, NodeId, Responder, Session};
+use realmlog_transport::{
+    Channel, Frame, Handler, Link, NodeId, Responder, Session, create_frame_handler,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::context::Context;
@@ -113,19 +116,22 @@ impl Context {
     pub fn register_handlers(self: &Arc<Self>) {
         self.transport.register(STREAM_CHANNEL, Arc::new(StreamHandler(Arc::downgrade(self))));
         self.register_reader_handler();
-        let weak_context = Arc::downgrade(self);
-        let handle_requests = move |session: &Session, frames: Vec<Frame>| {
-            let Some(context) = weak_context.upgrade() else { return };
-            for frame in frames {
-                match (decode(&frame.payload), frame.responder) {
-                    (Ok(request), Some(responder)) => {
-                        context.handle_request(session, request, responder)
-                    }
-                    _ => context.counters.messages_malformed.add(1),
-                }
+        self.register_call_handler(REQUEST_CHANNEL, Self::handle_request);
+    }
+
+    /// Passes the calls on `channel` to `handle_call`, and counts every other frame as malformed.
+    pub fn register_call_handler<T: BorshDeserialize + 'static>(
+        self: &Arc<Self>,
+        channel: Channel,
+        handle_call: fn(&Arc<Self>, &Session, T, Responder),
+    ) {
+        let handler = create_frame_handler(self, move |context, session, frame| {
+            match (decode(&frame.payload), frame.responder) {
+                (Ok(request), Some(responder)) => handle_call(context, session, request, responder),
+                _ => context.counters.messages_malformed.add(1),
             }
-        };
-        self.transport.register(REQUEST_CHANNEL, Arc::new(handle_requests));
+        });
+        self.transport.register(channel, handler);
     }
 
     /// Returns whether `peer` may make this node list its realms now.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use realmlog_federation::Federation;
 use realmlog_protocol::{OrganizationId, decode, encode};
 use realmlog_transport::{
-    Channel, Frame, Link, Priority, Session, SessionId, Transport, TransportError,
+    Channel, Link, Priority, Session, SessionId, Transport, TransportError, create_call_handler,
 };
 
 use crate::operator::CLOCK_CHANNEL;
@@ -51,18 +51,11 @@ impl PeerContact {
     /// Registers a handler, so `transport` must not have started.
     pub fn start(transport: Transport, federation: Federation) -> Arc<Self> {
         let contact = Arc::new(Self { transport, federation, probes: Mutex::default() });
-        let weak_contact = Arc::downgrade(&contact);
-        let handler = move |_: &Session, frames: Vec<Frame>| {
-            let Some(contact) = weak_contact.upgrade() else { return };
-            for Frame { payload, responder } in frames {
-                if let (Ok((peers, is_probed)), Some(responder)) =
-                    (decode::<(Vec<_>, _)>(&payload), responder)
-                {
-                    responder.respond(&encode(&contact.list_local_states(&peers, is_probed)));
-                }
-            }
-        };
-        contact.transport.register_internal(CONTACT_CHANNEL, Arc::new(handler));
+        let handler = create_call_handler(&contact, |contact, _, request, responder| {
+            let (peers, is_probed): (Vec<_>, _) = request;
+            responder.respond(&encode(&contact.list_local_states(&peers, is_probed)));
+        });
+        contact.transport.register_internal(CONTACT_CHANNEL, handler);
         contact
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
@@ -34,6 +35,32 @@ impl<F: Fn(&Session, Vec<Frame>) + Send + Sync + 'static> Handler for F {
     fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
         self(session, frames);
     }
+}
+
+/// Returns a handler that passes each frame to `handle_frame`. It does not keep `owner` alive, which
+/// usually holds the transport.
+pub fn create_frame_handler<Owner: Send + Sync + 'static>(
+    owner: &Arc<Owner>,
+    handle_frame: impl Fn(&Arc<Owner>, &Session, Frame) + Send + Sync + 'static,
+) -> Arc<dyn Handler> {
+    let weak_owner = Arc::downgrade(owner);
+    Arc::new(move |session: &Session, frames: Vec<Frame>| {
+        if let Some(owner) = weak_owner.upgrade() {
+            frames.into_iter().for_each(|frame| handle_frame(&owner, session, frame));
+        }
+    })
+}
+
+/// Like [`create_frame_handler`], for calls with a Borsh `Request`. It drops every other frame.
+pub fn create_call_handler<Owner: Send + Sync + 'static, Request: BorshDeserialize>(
+    owner: &Arc<Owner>,
+    handle_call: impl Fn(&Arc<Owner>, &Session, Request, Responder) + Send + Sync + 'static,
+) -> Arc<dyn Handler> {
+    create_frame_handler(owner, move |owner, session, Frame { payload, responder }| {
+        if let (Ok(request), Some(responder)) = (borsh::from_slice(&payload), responder) {
+            handle_call(owner, session, request, responder);
+        }
+    })
 }
 
 /// Which peers may reach a handler.

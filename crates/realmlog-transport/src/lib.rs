@@ -37,7 +37,7 @@ pub use directory::Directory;
 pub use error::{DirectoryError, TransportError};
 pub use faults::{LinkFaults, LinkRule, PeerSelector};
 pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
-pub use handler::{Frame, Handler};
+pub use handler::{Frame, Handler, create_call_handler, create_frame_handler};
 pub use io_threads::IoThreads;
 pub use link::{Link, NodeId, NodeIndex};
 pub use pacer::Pacer;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use realmlog_ledger::RemoteKey;
 use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
-use realmlog_transport::{Frame, Link, Session};
+use realmlog_transport::Link;
 
 use super::fetch::REQUEST_TIMEOUT;
 use crate::context::Context;
@@ -13,21 +13,11 @@ use crate::wire::{LOOKUP_CHANNEL, LookupRequest, LookupResponse};
 
 impl Context {
     pub(super) fn register_lookup_handler(self: &Arc<Self>) {
-        let weak_context = Arc::downgrade(self);
-        let handle_frames = move |session: &Session, frames: Vec<Frame>| {
-            let Some(context) = weak_context.upgrade() else { return };
-            for frame in frames {
-                let (Ok(request), Some(responder)) = (decode(&frame.payload), frame.responder)
-                else {
-                    context.counters.messages_malformed.add(1);
-                    continue;
-                };
-                context.answer_in_background(session, responder, move |context, caller| {
-                    encode(&context.serve_lookup(caller, request))
-                });
-            }
-        };
-        self.transport.register(LOOKUP_CHANNEL, Arc::new(handle_frames));
+        self.register_call_handler(LOOKUP_CHANNEL, |context, session, request, responder| {
+            context.answer_in_background(session, responder, move |context, caller| {
+                encode(&context.serve_lookup(caller, request))
+            })
+        });
     }
 
     /// Only a station's index is complete, so only it can say that a key matches nothing.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode};
-use realmlog_transport::{Frame, Link, Session, SessionId};
+use realmlog_transport::{Frame, Link, Session, SessionId, create_frame_handler};
 
 use self::closed_realms::RedactionCursors;
 use crate::context::Context;
@@ -33,10 +33,8 @@ struct ReceivedSummary {
 
 impl Context {
     pub fn register_erasure_handler(self: &Arc<Self>) {
-        let weak_context = Arc::downgrade(self);
-        let handle_frames = move |session: &Session, frames: Vec<Frame>| {
-            let Some(context) = weak_context.upgrade() else { return };
-            for Frame { payload, responder } in frames {
+        let handler =
+            create_frame_handler(self, |context, session, Frame { payload, responder }| {
                 let result = match responder {
                     Some(responder) => decode(&payload).map(|request| {
                         context.answer_in_background(session, responder, move |context, caller| {
@@ -46,9 +44,8 @@ impl Context {
                     None => decode(&payload).map(|summary| context.keep_summary(session, summary)),
                 };
                 context.counters.messages_malformed.add(usize::from(result.is_err()));
-            }
-        };
-        self.transport.register(ERASURE_CHANNEL, Arc::new(handle_frames));
+            });
+        self.transport.register(ERASURE_CHANNEL, handler);
     }
 
     fn keep_summary(&self, session: &Session, summary: ErasureSummary) {

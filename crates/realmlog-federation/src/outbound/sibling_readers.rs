@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_transport::{Channel, Frame, Link, Priority, Session};
+use realmlog_transport::{Channel, Link, Priority, create_frame_handler};
 
 use crate::context::Context;
 
@@ -34,14 +34,11 @@ impl SiblingReaders {
 
 impl Context {
     pub fn register_reader_handler(self: &Arc<Self>) {
-        let weak_context = Arc::downgrade(self);
-        let handle_reports = move |session: &Session, _: Vec<Frame>| {
-            if let Some(context) = weak_context.upgrade() {
-                context.siblings.readers.received_at.lock().insert(session.link(), Instant::now());
-                session.start_flush();
-            }
-        };
-        self.transport.register_internal(READER_CHANNEL, Arc::new(handle_reports));
+        let handler = create_frame_handler(self, |context, session, _| {
+            context.siblings.readers.received_at.lock().insert(session.link(), Instant::now());
+            session.start_flush();
+        });
+        self.transport.register_internal(READER_CHANNEL, handler);
     }
 
     /// Asks the gateway to send its copies without delay for the next seconds.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{Generation, OrganizationId, RealmId, Rejection, decode, encode, require};
-use realmlog_transport::{Channel, Frame, Link, Priority, Session, TransportError};
+use realmlog_transport::{Channel, Frame, Link, Priority, TransportError, create_frame_handler};
 
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{Command, StationState};
@@ -42,23 +42,18 @@ pub(super) enum Recipients {
 }
 
 pub(super) fn register_exchange_handler(node: &Arc<Node>) {
-    let weak_node = Arc::downgrade(node);
-    let handle_frames = move |session: &Session, frames: Vec<Frame>| {
-        let caller = session.peer().organization;
-        for Frame { payload, responder } in frames {
-            let Some(responder) = responder else { continue };
-            let node = weak_node.upgrade().filter(|node| node.begin_call(caller));
-            let Some(node) = node else {
-                responder.respond(&encode(&None::<Vec<GenerationEntry>>));
-                continue;
-            };
-            tokio::spawn(async move {
-                responder.respond(&encode(&node.answer_exchange(caller, &payload).await.ok()));
-                node.generations.callers.lock().entry(caller).and_modify(|count| *count -= 1);
-            });
+    let handler = create_frame_handler(node, |node, session, Frame { payload, responder }| {
+        let Some(responder) = responder else { return };
+        let (node, caller) = (node.clone(), session.peer().organization);
+        if !node.begin_call(caller) {
+            return responder.respond(&encode(&None::<Vec<GenerationEntry>>));
         }
-    };
-    node.transport.register(EXCHANGE_CHANNEL, Arc::new(handle_frames));
+        tokio::spawn(async move {
+            responder.respond(&encode(&node.answer_exchange(caller, &payload).await.ok()));
+            node.generations.callers.lock().entry(caller).and_modify(|count| *count -= 1);
+        });
+    });
+    node.transport.register(EXCHANGE_CHANNEL, handler);
 }
 
 fn decode_payload<T: BorshDeserialize>(payload: &[u8]) -> Result<T, Rejection> {

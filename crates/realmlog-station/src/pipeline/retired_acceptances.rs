@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{Action, Event, Hash, OrganizationId, Transfer, decode, encode};
-use realmlog_transport::{Channel, Frame, Link, Priority, Session};
+use realmlog_transport::{Channel, Link, Priority, create_call_handler};
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -58,16 +58,10 @@ fn find_acceptance(event: &Event) -> Option<(OrganizationId, Hash)> {
 }
 
 pub(super) fn register_acceptance_handler(node: &Arc<Node>) {
-    let weak_node = Arc::downgrade(node);
-    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
-        let Some(node) = weak_node.upgrade() else { return };
-        for Frame { payload, responder } in frames {
-            if let (Ok(leaf), Some(responder)) = (decode(&payload), responder) {
-                responder.respond(&encode(&(node.has_acceptance_record(leaf) == Ok(true))));
-            }
-        }
-    };
-    node.transport.register(ACCEPTANCE_CHANNEL, Arc::new(handle_frames));
+    let handler = create_call_handler(node, |node, _, leaf, responder| {
+        responder.respond(&encode(&(node.has_acceptance_record(leaf) == Ok(true))))
+    });
+    node.transport.register(ACCEPTANCE_CHANNEL, handler);
 }
 
 /// Takes the requests with a retired key's acceptance, and queues them again with the answers.

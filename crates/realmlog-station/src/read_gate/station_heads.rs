@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream};
 use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
-use realmlog_transport::{Channel, Frame, Link, Priority, Session, TransportError};
+use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
 
 use crate::node::Node;
 
@@ -28,24 +28,18 @@ pub(super) struct StationHeads {
 }
 
 pub(super) fn register_heads_handler(node: &Arc<Node>) {
-    let weak_node = Arc::downgrade(node);
-    let handle_frames = move |session: &Session, frames: Vec<Frame>| {
-        let caller = session.peer().organization;
-        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
-            // One call per organization at a time bounds the work that a peer can cause.
-            let node = weak_node.upgrade();
-            let Some(node) = node.filter(|node| node.read_gate.callers.lock().insert(caller))
-            else {
-                responder.respond(&encode(&None::<StationHeads>));
-                continue;
-            };
-            tokio::spawn(async move {
-                responder.respond(&encode(&read_own_heads(node.clone(), caller).await));
-                node.read_gate.callers.lock().remove(&caller);
-            });
+    let handler = create_call_handler(node, |node, session, (), responder| {
+        let (node, caller) = (node.clone(), session.peer().organization);
+        // One call per organization at a time bounds the work that a peer can cause.
+        if !node.read_gate.callers.lock().insert(caller) {
+            return responder.respond(&encode(&None::<StationHeads>));
         }
-    };
-    node.transport.register(HEADS_CHANNEL, Arc::new(handle_frames));
+        tokio::spawn(async move {
+            responder.respond(&encode(&read_own_heads(node.clone(), caller).await));
+            node.read_gate.callers.lock().remove(&caller);
+        });
+    });
+    node.transport.register(HEADS_CHANNEL, handler);
 }
 
 async fn read_own_heads(node: Arc<Node>, caller: OrganizationId) -> Option<StationHeads> {
