@@ -189,7 +189,7 @@ async fn fetch_head(
 ) -> Result<CertifiedRun> {
     let requests = station.nodes().iter().map(|node| Box::pin(node.operator().get_head(realm)));
     let number = select_ok(requests).await?.0.context("the station lacks the realm")?.commit_number;
-    let page = PageRequest { realm, first_number: number, last_number: number, max_bytes: 1 };
+    let page = PageRequest::for_commit(realm, number, 1);
     let response =
         peer.send_request(Link::Organization(station.id()), &Request::History(page)).await?;
     let Response::History(bytes) = response else { bail!("the station answered {response:?}") };

@@ -77,7 +77,7 @@ impl Context {
 
     /// Returns the number of the next commit that the mirror of `realm` needs.
     pub fn get_next_number(&self, realm: &RealmId) -> u64 {
-        self.ledgers.mirror.get_head(realm).map_or(0, |head| head.number + 1)
+        self.ledgers.mirror.get_commit_count(realm)
     }
 
     /// Returns the station of the next commit of a mirrored realm.

@@ -51,12 +51,7 @@ impl Probe<'_> {
     }
 
     async fn has_commit(&self, number: u64) -> Option<bool> {
-        let page = PageRequest {
-            realm: self.realm,
-            first_number: number,
-            last_number: number,
-            max_bytes: 1,
-        };
+        let page = PageRequest::for_commit(self.realm, number, 1);
         let request = encode(&Request::History(page));
         let response = self.transport.call(self.link, REQUEST_CHANNEL, &request, PROBE_TIMEOUT);
         match decode_response(&response.await.ok()?) {

@@ -210,12 +210,7 @@ impl Context {
         origin: Origin,
         number: u64,
     ) -> Result<()> {
-        let request = PageRequest {
-            realm,
-            first_number: number,
-            last_number: number,
-            max_bytes: MAX_PAGE_BYTES,
-        };
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
         let page = self.clone().fetch_page(origin, request).await;
         let is_certified =
             page.is_ok_and(|page| self.covers_history(origin.route, &page.run.certifier));

@@ -22,6 +22,11 @@ impl Ledger {
         self.shared.lock_content().changes.lock().get_head(realm)
     }
 
+    /// Returns the number of the next commit of `realm`, which is 0 if this ledger lacks it.
+    pub fn get_commit_count(&self, realm: &RealmId) -> u64 {
+        self.get_head(realm).map_or(0, |head| head.number + 1)
+    }
+
     /// Returns the log bytes of `realm`.
     pub fn get_realm_usage(&self, realm: &RealmId) -> Option<RealmUsage> {
         self.shared.lock_content().inspect_realm(realm, |realm| realm.summary.usage)

@@ -124,7 +124,7 @@ pub async fn check_stripped_certificate(harness: &Harness, seed: u64) -> Result<
     let genuine = fixture.certify_next_post().await?;
     relay_run(genuine.clone()).await?;
     let (realm, number) = (fixture.realm.id, fixture.get_head().number);
-    let page = PageRequest { realm, first_number: number, last_number: number, max_bytes: 1 };
+    let page = PageRequest::for_commit(realm, number, 1);
     for node in target.nodes() {
         let response = relay.send_request(Link::Bulk(node.id()), &Request::History(page)).await?;
         let Response::History(bytes) = response else { bail!("node {node} answered {response:?}") };

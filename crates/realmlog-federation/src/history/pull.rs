@@ -96,12 +96,7 @@ impl Context {
         source: Link,
         number: u64,
     ) -> Result<()> {
-        let request = PageRequest {
-            realm,
-            first_number: number,
-            last_number: number,
-            max_bytes: MAX_PAGE_BYTES,
-        };
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
         let page = self.clone().fetch_page(source.into(), request).await?;
         self.submit_delivery_in_order(page).await;
         Ok(())

@@ -83,7 +83,7 @@ impl Context {
         stored.and_then(|stored| self.is_certificate_current(transfer, &stored)) == Some(true)
     }
 
-    /// Returns whether the former station or this node's operator vouches for `transfer`, which
+    /// Returns whether the former station or this node's operator confirms `transfer`, which
     /// `source` has offered.
     pub(super) async fn confirm_transfer(
         self: &Arc<Self>,
@@ -158,8 +158,7 @@ impl Context {
         realm: RealmId,
         number: u64,
     ) -> Result<CommitCertificate> {
-        let request =
-            PageRequest { realm, first_number: number, last_number: number, max_bytes: 0 };
+        let request = PageRequest::for_commit(realm, number, 0);
         let response = self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await?;
         let Response::History(bytes) = response else { return Err(build_variant_error()) };
         let page = decode_page(&bytes)

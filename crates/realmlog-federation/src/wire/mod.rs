@@ -217,11 +217,15 @@ impl PageRequest {
     /// Marks a request for dropped commits in the same way.
     const DROPPED_COMMITS_BYTES: u32 = (1 << 20) + 3;
 
+    /// Asks for commit `number` alone.
+    pub fn for_commit(realm: RealmId, number: u64, max_bytes: u32) -> Self {
+        Self { realm, first_number: number, last_number: number, max_bytes }
+    }
+
     /// Asks for commit `number`, which a node returns only if its station governs that commit and
     /// can sign. Only such a node holds every body through it that is not gone.
     pub(crate) fn for_authority_probe(realm: RealmId, number: u64) -> Self {
-        let max_bytes = Self::AUTHORITY_PROBE_BYTES;
-        Self { realm, first_number: number, last_number: number, max_bytes }
+        Self::for_commit(realm, number, Self::AUTHORITY_PROBE_BYTES)
     }
 
     /// Asks for commits that the caller has dropped. A node that has dropped them too refuses, so

@@ -49,7 +49,7 @@ impl Machine {
         let seed = state.control.get_checkpoint().station_certificate.0;
         drop(state);
         let create_generation = |realm: RealmId| {
-            let commit_count = self.ledger.get_head(&realm).map_or(0, |head| head.number + 1);
+            let commit_count = self.ledger.get_commit_count(&realm);
             (realm, read_generation(&self.ledger, &realm).create_successor(commit_count, seed))
         };
         let realms = self.ledger.list_unshared_realms(&self.organization);

@@ -14,7 +14,7 @@ impl Station {
                 continue;
             }
             let realm = head.realm;
-            let imported_count = governed.get_head(&realm).map_or(0, |head| head.number + 1);
+            let imported_count = governed.get_commit_count(&realm);
             let state = node.read_state();
             let result = state.check_operational().and_then(|_| {
                 if imported_count > head.number {
