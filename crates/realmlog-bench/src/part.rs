@@ -119,7 +119,7 @@ pub async fn run_deployment(
     })
 }
 
-/// Returns the observed faults of the kinds that the workload has. Any other is not excused.
+/// Returns the observed faults of the kinds that the workload has. Any other exempts no latency.
 async fn observe_faults(
     model: &Model,
     role: &HostRole,

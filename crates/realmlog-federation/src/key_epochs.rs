@@ -39,7 +39,7 @@ impl KeyEpochs {
 }
 
 impl Context {
-    /// Returns whether a certificate of `certifier` vouches for the commits before its own. A
+    /// Returns whether a certificate of `certifier` covers the commits before its own. A
     /// recovery needs only what its own station has certified.
     pub fn covers_history(&self, route: Route, certifier: &VerifiedStation) -> bool {
         let Route::Recovery { min_key_epoch } = route else {

@@ -112,8 +112,10 @@ impl NodeView for Node {
 
     fn wait_for_catch_up(&self, realm: Option<RealmId>) -> BoxFuture<'_, Result<(), Rejection>> {
         async move {
-            let is_fresh = self.federation.wait_for_initial_heads(realm.as_ref());
-            try_join(self.station.wait_until_readable(realm.as_ref()), is_fresh).await.map(drop)
+            let has_initial_heads = self.federation.wait_for_initial_heads(realm.as_ref());
+            try_join(self.station.wait_until_readable(realm.as_ref()), has_initial_heads)
+                .await
+                .map(drop)
         }
         .boxed()
     }

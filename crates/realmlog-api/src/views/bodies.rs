@@ -51,11 +51,11 @@ impl RealmSource<'_> {
         let name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
         let descriptor = Arc::new(CircleDescriptor { secret, name });
         let mut cache = cache.lock();
-        // An arbitrary victim keeps most hits when a list cycles through more realms than fit.
+        // Evicting an arbitrary entry keeps most hits when a list cycles through more realms than fit.
         if cache.len() >= MAX_CACHE_ENTRIES
-            && let Some(&victim) = cache.keys().next()
+            && let Some(&evicted_key) = cache.keys().next()
         {
-            cache.remove(&victim);
+            cache.remove(&evicted_key);
         }
         cache.insert((self.realm, circle), descriptor.clone());
         Ok(Ok(descriptor))

@@ -100,7 +100,7 @@ impl Accounting<'_> {
         })
     }
 
-    /// Returns the latency on `path` that counts toward a limit, if any. A fault excuses only the
+    /// Returns the latency on `path` that counts toward a limit, if any. A fault exempts only the
     /// time after its start, so what was in flight then counts with the time until that start.
     fn measure_latency(&self, path: &[usize], start: Micros, end: Micros) -> Option<Micros> {
         let find_exclusion = |index: &usize| self.schedule.find_exclusion(*index, start, end);
@@ -419,7 +419,7 @@ mod tests {
     }
 
     #[test]
-    fn crash_excuses_only_the_time_after_its_start() {
+    fn crash_exempts_only_the_time_after_its_start() {
         let result = account_for_events(0, &[(5000, 16_000, None)]);
         for latencies in [&result.commit_latencies, &result.delivery_latencies_by_receiver[&2]] {
             assert!((10_000.0..10_100.0).contains(&latencies.get_quantile_ms(0.99)));

@@ -24,7 +24,7 @@ const WARM_UP_DURATION: Duration = Duration::from_secs(1);
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// The final comparison gives up once no node has advanced for this long.
+/// The final comparison times out once no node has advanced for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_FLOOD_THREADS: usize = 6;
 

@@ -280,8 +280,8 @@ fn remove_failover_samples(log: &mut TrafficLog, crash_time: Micros) -> f64 {
     let interrupted =
         log.samples.iter().filter(|sample| sample.scheduled_time < crash_time + CRASH_MARGIN);
     let end_time = interrupted.map(get_answer_time).fold(crash_time, Micros::max);
-    let excused = crash_time..crash_time + FAILOVER_LIMIT;
-    log.samples.retain(|sample| !excused.contains(&get_answer_time(sample)));
+    let exempt_interval = crash_time..crash_time + FAILOVER_LIMIT;
+    log.samples.retain(|sample| !exempt_interval.contains(&get_answer_time(sample)));
     count_seconds(&(crash_time..end_time))
 }
 

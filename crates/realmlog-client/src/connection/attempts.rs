@@ -14,7 +14,7 @@ use crate::transport::Backoff;
 use crate::{ClientError, Connection};
 
 /// The retry state of one request, for a caller that decides by itself what to send again and
-/// when to give up. [`Connection::submit`] is built on the same steps.
+/// when to stop. [`Connection::submit`] is built on the same steps.
 pub struct Attempts<'a> {
     connection: &'a Connection,
     flow: Arc<StationFlow>,

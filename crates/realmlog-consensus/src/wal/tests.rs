@@ -257,7 +257,7 @@ async fn failed_allocation_of_the_next_segment_does_not_fail_a_later_rotation() 
 }
 
 #[tokio::test]
-async fn changed_times_are_excused_only_if_no_reboot_ended_the_last_run() {
+async fn changed_times_are_accepted_only_if_no_reboot_ended_the_last_run() {
     for (has_rebooted, is_changed) in [(false, true), (true, false), (true, true)] {
         let directory = tempfile::tempdir().unwrap();
         let wal = open_wal(&directory, LoadedLog::default());

@@ -255,7 +255,7 @@ fn a_revoked_agent_loses_every_grant_and_cannot_be_renewed() {
 fn only_keys_of_its_lineage_an_administrator_or_the_root_revoke_an_agent() {
     let mut organization = create_organization();
     let administrator = organization.add_grant(None, Administrator, |_| {}).unwrap();
-    let (person, stranger) = (organization.add_person(), organization.add_person());
+    let (person, unrelated_person) = (organization.add_person(), organization.add_person());
     let (parent, sibling) = (organization.add_agent(&person), organization.add_agent(&person));
     let agent = organization.add_agent(&parent);
     let child = organization.add_agent(&agent);
@@ -264,7 +264,7 @@ fn only_keys_of_its_lineage_an_administrator_or_the_root_revoke_an_agent() {
     for revoker in new_keys.iter().chain([&administrator]).map(Some).chain([None]) {
         organization.clone().revoke_agent(revoker, &agent).unwrap();
     }
-    for revoker in [&stranger, &sibling, &child] {
+    for revoker in [&unrelated_person, &sibling, &child] {
         assert_code(organization.revoke_agent(Some(revoker), &agent), RevocationNotPermitted);
     }
 }

@@ -39,7 +39,7 @@ pub(crate) struct Origin {
 pub(crate) enum Route {
     /// Pushed or pulled commits that the sender claims to have applied.
     Log,
-    /// Part of a misbehaviour proof, so not even a sibling vouches for its signatures.
+    /// Part of a misbehaviour proof, so its signatures are verified even if a sibling sent it.
     Proof,
     /// A restored station fetches its own commits. Its keys from `min_key_epoch` on may have
     /// certified them, although they are retired.

@@ -1,7 +1,7 @@
 //! The targets to which this node relays. It has no I/O, lock or clock.
 //!
-//! A station sends each run either to a relay or to its targets, so a target that is withdrawn is
-//! still owed the runs that the relay has received. Without them it would have to pull.
+//! A station sends each run either to a relay or to its targets, so a target that is withdrawn must
+//! still get the runs that the relay has received. Without them it would have to pull.
 
 use std::time::{Duration, Instant};
 
@@ -75,7 +75,7 @@ impl RelayDuties {
         }
     }
 
-    /// Forgets the withdrawn targets that are owed nothing once the intake has reached `processed`.
+    /// Forgets the withdrawn targets that have got all their runs once the intake has reached `processed`.
     /// `is_pending` tells whether a realm has runs of its station that are not applied yet. Returns
     /// the stations that are left without a duty.
     pub fn complete_withdrawals(

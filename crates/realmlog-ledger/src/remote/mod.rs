@@ -1,4 +1,4 @@
-//! History that a ledger may release, because another place has it: an archive, or other members.
+//! History that a ledger may release, because an archive or other members store it.
 //!
 //! Each realm has a remote prefix. Reads of its commits use the local copy while there is one.
 

@@ -83,11 +83,12 @@ fn start_partner(cluster: &Cluster, seed: u64, response: Vec<u8>) -> Transport {
 async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
     let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
     let node = cluster.wait_for_leader().await;
-    let (victim, leaver) = (cluster.add_signer(None).await, cluster.add_signer(None).await);
+    let (old_epoch_signer, lost_epoch_signer) =
+        (cluster.add_signer(None).await, cluster.add_signer(None).await);
     let lost_keys = commit_key(&cluster, 1, false).await;
     let response = encode(&vec![
-        sign_revocation(node, &cluster.keys, victim.grant_id),
-        sign_revocation(node, &lost_keys, leaver.grant_id),
+        sign_revocation(node, &cluster.keys, old_epoch_signer.grant_id),
+        sign_revocation(node, &lost_keys, lost_epoch_signer.grant_id),
     ]);
     let _partner = start_partner(&cluster, 1, response);
 
@@ -101,8 +102,8 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
     let min_key_epoch = wait_for("a request for lost commits", get_min_key_epoch).await;
     let find_revocation =
         |grant| node.station.read_control_state(|control| control.find_revocation_commit(grant));
-    let revoked =
-        [&victim.grant_id, &leaver.grant_id].map(|grant| find_revocation(grant).unwrap().is_some());
+    let revoked = [&old_epoch_signer.grant_id, &lost_epoch_signer.grant_id]
+        .map(|grant| find_revocation(grant).unwrap().is_some());
     assert_eq!(revoked, [false, true]);
     assert_eq!(min_key_epoch, lost_keys.identity.certificate.key_epoch);
 }
@@ -110,14 +111,15 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
 #[tokio::test]
 async fn recovery_asks_for_the_commits_of_the_latest_key_before_those_of_the_backups_key() {
     let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
-    let (node, leaver) = (cluster.wait_for_leader().await, cluster.add_signer(None).await);
+    let (node, lost_epoch_signer) =
+        (cluster.wait_for_leader().await, cluster.add_signer(None).await);
     let lost_keys = certify_key(&cluster, 1);
     let evidence = lost_keys.identity.list_evidence();
     node.ledgers.mirror.get_evidence_cache().verify_and_insert(&evidence);
     let mut batch = node.ledgers.mirror.begin_batch();
     batch.put_evidence(&evidence).unwrap();
     batch.finish().unwrap();
-    let response = encode(&vec![sign_revocation(node, &lost_keys, leaver.grant_id)]);
+    let response = encode(&vec![sign_revocation(node, &lost_keys, lost_epoch_signer.grant_id)]);
     let _partner = start_partner(&cluster, 1, response);
 
     commit_key(&cluster, 2, true).await;

@@ -16,7 +16,7 @@ const MAX_PUSH_DELAY: Duration = Duration::from_secs(8);
 const PUSH_PROGRESS_INTERVAL: Duration = Duration::from_millis(750);
 /// How long a relay that must fetch much evidence may send nothing. A pull would need the same
 /// evidence, and every target would take it from the station.
-const MAX_EXCUSED_DELAY: Duration = Duration::from_secs(3);
+const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(3);
 /// A further head of one source replaces its newest.
 const MAX_HEADS_PER_SOURCE: usize = 4;
 
@@ -100,7 +100,7 @@ impl Announcements {
             if (is_reached || announcement.checked_number.is_some())
                 && std::mem::take(&mut announcement.awaits_relay)
                 && is_late
-                && !observation.is_relay_excused
+                && !observation.is_relay_delay_expected
                 && observation.accepts_source(source)
             {
                 actions.push(Action::BypassRelay(source));
@@ -110,8 +110,11 @@ impl Announcements {
                 return false;
             }
             let previous_number = announcement.checked_number.replace(observation.next_number);
-            let is_excused = observation.is_relay_excused && now < received_at + MAX_EXCUSED_DELAY;
-            if (previous_number == Some(observation.next_number) && !is_excused && !is_pulling)
+            let is_delay_expected =
+                observation.is_relay_delay_expected && now < received_at + MAX_EXPECTED_DELAY;
+            if (previous_number == Some(observation.next_number)
+                && !is_delay_expected
+                && !is_pulling)
                 || now > received_at + MAX_PUSH_DELAY
             {
                 overdue_heads.push((source, head));

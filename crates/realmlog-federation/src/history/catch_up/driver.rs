@@ -97,7 +97,7 @@ impl Context {
             buffered_number: buffered_number.into_iter().chain(waiting_number).min(),
             pulled_number: self.reorder_buffer.get_last_pulled_number(realm),
             evidence_timeout: is_waiting_for_evidence.then_some(evidence_timeout),
-            is_relay_excused: large_resolutions.has_recent_miss(realm),
+            is_relay_delay_expected: large_resolutions.has_recent_miss(realm),
             is_stopped: self.get_stop_condition(realm).is_some(),
             is_closed_to_peers: !self.is_accepting_peer_commits(realm),
             is_closed_to_siblings: !self.is_accepting_commits(realm, own_link.into()),

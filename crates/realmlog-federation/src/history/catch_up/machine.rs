@@ -90,7 +90,7 @@ pub(super) struct Observation {
     /// While the next commit waits for evidence, how long it may do so before it is pulled too.
     pub evidence_timeout: Option<Duration>,
     /// Whether the realm has recently needed so much evidence that its relay is expected to be late.
-    pub is_relay_excused: bool,
+    pub is_relay_delay_expected: bool,
     pub is_stopped: bool,
     pub is_closed_to_peers: bool,
     pub is_closed_to_siblings: bool,
@@ -221,7 +221,7 @@ impl CatchUpMachine {
                 self.add_claim(source, last_number, is_large, now).then_some(now)
             }
             Input::Announcement { source, head, is_relayed } => {
-                // A node that is already catching up cannot blame its relay.
+                // A node that is already catching up cannot attribute a delay to its relay.
                 let awaits_relay = is_relayed && self.get_claimed_number(source).is_none();
                 Some(self.announcements.add_head(source, head, awaits_relay, now))
             }

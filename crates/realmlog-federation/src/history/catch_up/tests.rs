@@ -465,14 +465,14 @@ fn announced_commits_are_pulled_only_once_their_pushes_stop() {
 }
 
 #[test]
-fn a_relay_is_bypassed_only_if_it_is_late_without_an_excuse() {
+fn a_relay_is_bypassed_only_if_its_delay_is_unexpected() {
     type Configure = fn(&mut Observation);
     let configurations: [(Configure, bool); 5] = [
         (|_| {}, true),
         (|observation| observation.next_number = 11, false),
         (|observation| (observation.next_number, observation.pulled_number) = (11, Some(10)), true),
         (|observation| observation.evidence_timeout = Some(Duration::from_secs(2)), false),
-        (|observation| observation.is_relay_excused = true, false),
+        (|observation| observation.is_relay_delay_expected = true, false),
     ];
     for (index, (configure, is_bypassed)) in configurations.into_iter().enumerate() {
         let mut simulation = Simulation::new(0, &[RELIABLE]);

@@ -1,4 +1,4 @@
-//! Measures a realm's byte rate, and derives from it how many copies a sender can afford.
+//! Measures a realm's byte rate, and derives from it how many copies a sender can send.
 //!
 //! A third level of relays lowers the copies per sender from √n to ∛n, but adds a hop and more than
 //! doubles the relays. It is used only while two levels would exceed the configured rate or the link.

@@ -78,7 +78,7 @@ struct Group {
     members: Vec<OrganizationId>,
     replaced_at: Option<Instant>,
     /// The targets that have reported this relay, and when.
-    accusers: Vec<(OrganizationId, Instant)>,
+    reporters: Vec<(OrganizationId, Instant)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -276,11 +276,11 @@ impl RelayPlan {
         let is_relay = member_index == 0;
         let index = if is_relay { self.groups[own_index].parent } else { Some(own_index) };
         let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + GRACE_PERIOD);
-        let is_blamed = |index: &usize| {
+        let is_at_fault = |index: &usize| {
             let relay = &self.members[&self.groups[*index].members[0]];
             !self.is_catching_up(*index, now) && !is_recent(relay.late_at)
         };
-        let index = index.filter(is_blamed).filter(|_| !self.is_congested(now));
+        let index = index.filter(is_at_fault).filter(|_| !self.is_congested(now));
         let top_count = self.groups.partition_point(|group| group.parent.is_none());
         let direct_count = self.members.values().filter(|member| member.is_served_directly).count();
         let is_served_directly = top_count + direct_count < max_fan_out;
@@ -289,17 +289,17 @@ impl RelayPlan {
         (member.reported_at, member.is_served_directly) = (Some(now), is_served_directly);
         member.late_at = Some(now);
         let group = &mut self.groups[index];
-        group.accusers.retain(|(_, time)| now < *time + REPORT_DURATION);
-        group.accusers.push((target, now));
-        let accusers = Vec::from_iter(group.accusers.iter().map(|(id, _)| *id));
-        let other_count = self.list_children(index).filter(|id| !accusers.contains(id)).count();
-        if accusers.len() > other_count {
+        group.reporters.retain(|(_, time)| now < *time + REPORT_DURATION);
+        group.reporters.push((target, now));
+        let reporters = Vec::from_iter(group.reporters.iter().map(|(id, _)| *id));
+        let other_count = self.list_children(index).filter(|id| !reporters.contains(id)).count();
+        if reporters.len() > other_count {
             self.replace_relay_with_next(index, now);
         } else if !is_served_directly && is_relay {
-            self.groups[own_index].parent = Some((index + accusers.len()) % top_count);
+            self.groups[own_index].parent = Some((index + reporters.len()) % top_count);
         } else if !is_served_directly {
             self.groups[index].members.remove(member_index);
-            let next_index = (index + accusers.len()) % self.groups.len();
+            let next_index = (index + reporters.len()) % self.groups.len();
             self.groups[next_index].members.push(target);
         }
         true
@@ -393,7 +393,7 @@ impl RelayPlan {
         self.groups[successor_group].members.remove(member_index);
         let group = &mut self.groups[index];
         let former = std::mem::replace(&mut group.members[0], successor);
-        group.accusers.clear();
+        group.reporters.clear();
         group.replaced_at = Some(now);
         self.groups[successor_group].members.push(former);
         // A member whose session has ended has done nothing wrong.
