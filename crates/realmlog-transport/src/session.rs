@@ -147,9 +147,9 @@ impl Session {
             .map(|()| PendingRequest { session: self.clone(), request_id, is_late: false });
         async move {
             let (mut request, deadline) = (request?, Instant::now() + timeout);
-            if let Some(duration) = request.session.0.ticker.get_response_deadline() {
+            if let Some(late_at) = request.session.0.ticker.get_response_deadline() {
                 if let Ok(response) =
-                    tokio::time::timeout(duration.min(timeout), &mut receiver).await
+                    tokio::time::timeout_at(late_at.min(deadline), &mut receiver).await
                 {
                     return response.unwrap_or(Err(TransportError::SessionClosed));
                 }

@@ -90,12 +90,14 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
     let response = session.call(channel, &payload, node.config.request_timeout);
     node.counters.events_forwarded.add(jobs.len());
     let (node, start_time) = (node.clone(), Instant::now());
+    let deadline = node.transport.ticker().get_response_deadline();
     tokio::spawn(async move {
         let response = response.await;
         if response.is_ok() && route.class == Class::Content {
             node.send_windows.record_answer(organization, byte_count, start_time.elapsed());
         }
-        handle_response(node, Message { route, jobs }, response, start_time.elapsed()).await;
+        let is_late = deadline.is_some_and(|deadline| Instant::now() > deadline);
+        handle_response(node, Message { route, jobs }, response, is_late).await;
     });
 }
 

@@ -4,7 +4,6 @@
 //! So all that one tick has read are handled together.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -38,11 +37,9 @@ pub(super) async fn handle_response(
     node: Arc<Node>,
     message: Message,
     result: Result<Bytes, TransportError>,
-    latency: Duration,
+    is_late: bool,
 ) {
-    if node.transport.ticker().get_response_deadline().is_some_and(|deadline| latency > deadline)
-        && message.jobs.len() <= MAX_INLINE_RECEIPTS
-    {
+    if is_late && message.jobs.len() <= MAX_INLINE_RECEIPTS {
         return deliver_responses(&node, vec![(message, result)]);
     }
     if !node.response_pool.add_response((message, result)) {

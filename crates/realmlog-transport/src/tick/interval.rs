@@ -23,6 +23,10 @@ const LOAD_PER_INTERVAL_SECOND: f64 = 2e9;
 const LATENCY_BUDGET: Duration = Duration::from_millis(130);
 /// A shorter interval would cost more for its timer than it saves.
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
+/// What a request usually waits for a read barrier and a Raft round.
+const ROUND_DURATION: Duration = Duration::from_millis(5);
+/// A tick has read its sockets this long after it was due.
+const READ_DURATION: Duration = Duration::from_millis(3);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 5;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -65,9 +69,12 @@ impl IntervalPolicy {
         (self.is_loaded && self.interval >= MIN_INTERVAL).then_some(self.interval)
     }
 
-    /// Returns the time within which a peer at the usual distance has answered and been read.
-    pub fn get_response_deadline(&self) -> Duration {
-        self.median_round_trip + 2 * self.interval
+    /// Returns the end of the read that should find the responses to the latest tick's requests, if
+    /// their peers are at the usual distance.
+    pub fn get_response_deadline(&self, tick_time: Instant) -> Instant {
+        let expected = self.median_round_trip + DEFAULT_MAX_TICK_INTERVAL + ROUND_DURATION;
+        let interval = self.interval.max(MIN_INTERVAL);
+        tick_time + interval.mul_f64(expected.div_duration_f64(interval).ceil()) + READ_DURATION
     }
 
     /// Returns whether to measure a round trip now. An idle node needs none.

@@ -40,6 +40,8 @@ struct Shared {
     sockets: DeferredSockets,
     /// The bytes on organization links since the policy last saw them.
     traffic_bytes: AtomicUsize,
+    /// When the latest tick was due.
+    tick_time: Mutex<Instant>,
     is_paced: AtomicBool,
     is_open: AtomicBool,
     opened: Notify,
@@ -74,6 +76,7 @@ impl Ticker {
             policy: Mutex::new(IntervalPolicy::new(max_interval, Instant::now())),
             sockets: DeferredSockets::default(),
             traffic_bytes: AtomicUsize::new(0),
+            tick_time: Mutex::new(Instant::now()),
             is_paced: AtomicBool::new(false),
             is_open: AtomicBool::new(false),
             opened: Notify::new(),
@@ -95,10 +98,11 @@ impl Ticker {
         !self.is_paced() || self.0.is_open.load(Ordering::SeqCst)
     }
 
-    /// Returns how long after a request its response counts as late, if the node is paced. A late
-    /// response is read on arrival, and should not wait for a tick.
-    pub fn get_response_deadline(&self) -> Option<Duration> {
-        self.is_paced().then(|| self.0.policy.lock().get_response_deadline())
+    /// Returns when the response to a request that is sent now counts as late, if the node is paced.
+    /// A late response is read on arrival, and should not wait for a tick.
+    pub fn get_response_deadline(&self) -> Option<Instant> {
+        self.is_paced()
+            .then(|| self.0.policy.lock().get_response_deadline(*self.0.tick_time.lock()))
     }
 
     /// Waits until [`Self::is_due`], and holds that tick.
@@ -201,6 +205,7 @@ impl Ticker {
                     started_at = Instant::now();
                 }
             }
+            *shared.tick_time.lock() = started_at;
             self.run_tick(interval.unwrap_or(Duration::MAX).min(MAX_OPEN_DURATION)).await;
             self.flush_lazy_sessions(started_at);
         }
