@@ -351,10 +351,11 @@ impl SegmentLog {
         self.open_segments.retain(|(first, _)| Some(*first) > last_expired);
     }
 
-    /// Allows closing the segments that a checkpoint at `end` covers entirely.
+    /// Closes the segments that a checkpoint at `end` covers entirely, so that the descriptors follow
+    /// what is being read and not the log's length.
     pub fn mark_checkpointed(&mut self, end: u64) {
         self.unsynced_start = self.written.find_segment_before(end);
-        self.close_excess_segments();
+        self.open_segments.retain(|(start, _)| *start >= self.unsynced_start);
     }
 
     fn close_excess_segments(&mut self) {
@@ -387,6 +388,20 @@ impl SegmentLog {
 mod tests {
     use super::*;
     use crate::disk::{Disk, DiskFaults};
+
+    #[test]
+    fn checkpoint_closes_the_segments_that_it_covers() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Arc::new(StoreDirectory::new(root.path(), Disk::new()));
+        let mut log = SegmentLog::open(directory, "log", LogExtent::default(), 10).unwrap();
+        for index in 0..5 {
+            log.buffer.extend([index; 10]);
+            log.flush().unwrap();
+        }
+        log.mark_checkpointed(35);
+        assert_eq!(Vec::from_iter(log.open_segments.iter().map(|(start, _)| *start)), [30, 40]);
+        assert_eq!(log.locate(10, 10).unwrap().read().unwrap(), [1; 10]);
+    }
 
     #[test]
     fn bytes_stay_readable_and_in_order_while_the_write_thread_fails_and_recovers() {
