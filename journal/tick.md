@@ -95,6 +95,25 @@ The profile is not committed, because it is tied to one compiler version and goe
 On `hub.toml`, the tick failed at 90,000 events/s where `747dab0` passed, with a commit p99 of 152 ms and no thread above 0.4 of a core. A distant organization divided its budget by three, although the station takes a full interval.
 It now takes half of what that leaves. The budget uses the shortest round trip, so that congestion cannot shorten the interval as the rejected rule did. Copies also have a lower priority than Raft entries now; that was not measured alone.
 
+## Passing the commit limit
+
+With profile-guided builds, the full size missed mainly commit p99, at 159 to 163 ms. Counting slow commits by signer and station showed two classes: a near signer with a distant station, and the largest stations.
+For the first, the deadline after which a response is read on arrival came 10 to 18 ms after a tick, so a response that had just missed that tick waited for nothing.
+
+One run each of 100 organizations on 24 machines, at the full size's load per machine, without profile-guided optimization:
+
+| Variant | Commits above 150 ms | Commit p99, ms | Deliveries per CPU-second | Steal, cores |
+|---|---|---|---|---|
+| Intervals of 27 ms, and 10 ms at distant organizations; two runs | 1.57%, 1.54% | 155, 155 | 4,639, 4,616 | 11, 11 |
+| 22 ms and 5 ms; the deadline follows the tick | 0.49% | 143 | 4,275 | 11 |
+| The same with 20 ms | 0.37% | 140 | 4,226 | 9 |
+| 22 ms, falling to 15 ms at 16 MB/s, where every second tick publishes | 0.17% | 136 | 4,317 | 8 |
+| The same, falling to 15 ms at 10 MB/s | 0.27% | 139 | 4,268 | 10 |
+
+The limit costs 7% of the CPU figure. Shortening only the busy nodes' interval is almost free, because they are few and their ticks are full; the last two rows' rule was kept in a simpler form.
+Publishing on every second tick was left out: by estimate it saves those nodes a tenth of their socket writes. The rule differs from the rejected feedback in its sign near saturation, where the interval grows again.
+The deadline's change was not measured alone. Ticks aligned between all nodes were considered and not built: an event that misses its tick then always waits a whole interval, which is worse at p99.
+
 ## The roofline and what remains
 
 A delivery costs about 220 µs at the full size. Its signatures take 14 µs there, and the whole check 13 µs on a warm core, so the hardware would allow several times the target of 83 µs. The skeleton of one loop needed 94 µs without HTTP, churn, relays or checkpoints.

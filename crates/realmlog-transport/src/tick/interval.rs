@@ -19,8 +19,12 @@ const MIN_PACED_LOAD: f64 = 200_000.0;
 /// However near its peers are, a node's interval is at least its load divided by this: 1 ms for each
 /// 2 MB/s. A client that waits for each answer causes too little load to be slowed down.
 const LOAD_PER_INTERVAL_SECOND: f64 = 2e9;
-/// The aim for a round trip plus three intervals, which is the most that a commit takes.
-const LATENCY_BUDGET: Duration = Duration::from_millis(130);
+/// A tick's fixed cost is small beside this much traffic, so a busy node need not wait for more.
+const FULL_TICK_BYTES: f64 = 200_000.0;
+/// Full ticks shorten the interval no further, because a Raft round between busy machines takes so long.
+const MIN_FULL_TICK_INTERVAL: Duration = Duration::from_millis(15);
+/// The aim for a round trip plus three intervals, which is the longest that a commit waits.
+const LATENCY_BUDGET: Duration = Duration::from_millis(120);
 /// A shorter interval would cost more for its timer than it saves.
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
 /// What a request usually waits for a read barrier and a Raft round.
@@ -62,10 +66,9 @@ impl IntervalPolicy {
         self.load = self.load * (-elapsed.div_duration_f64(LOAD_WINDOW)).exp()
             + traffic_bytes as f64 / LOAD_WINDOW.as_secs_f64();
         self.is_loaded = self.load >= MIN_PACED_LOAD / if self.is_loaded { 2.0 } else { 1.0 };
-        let by_load = Duration::from_secs_f64(self.load / LOAD_PER_INTERVAL_SECOND);
         let shortest = self.round_trips.iter().copied().min().unwrap_or_default();
         self.interval =
-            compute_interval(shortest, self.median_round_trip, by_load).min(self.max_interval);
+            compute_interval(shortest, self.median_round_trip, self.load).min(self.max_interval);
         (self.is_loaded && self.interval >= MIN_INTERVAL).then_some(self.interval)
     }
 
@@ -98,10 +101,15 @@ impl IntervalPolicy {
 /// A client pays the `median` round trip anyway, so waiting for a part of it costs little, as far as
 /// the latency budget allows. The station may take a whole default interval of that. The budget counts
 /// the `shortest` round trip: congestion lengthens the others, and more ticks would add to it.
-/// Below an eighth of the round trip, more ticks would save a client almost nothing.
-fn compute_interval(shortest: Duration, median: Duration, by_load: Duration) -> Duration {
-    let budgeted = LATENCY_BUDGET.saturating_sub(shortest + DEFAULT_MAX_TICK_INTERVAL) / 2;
-    budgeted.min((median * 3 / 4).max(by_load)).max(median / 8)
+/// Below a sixteenth of the round trip, more ticks would save a client almost nothing. A node whose
+/// `load`, in bytes per second, could saturate it exceeds its share of the budget by up to a third.
+fn compute_interval(shortest: Duration, median: Duration, load: f64) -> Duration {
+    let share = LATENCY_BUDGET.saturating_sub(shortest + DEFAULT_MAX_TICK_INTERVAL) / 2;
+    let budgeted = share.max(median / 16);
+    let until_full = Duration::from_secs_f64(FULL_TICK_BYTES / load.max(FULL_TICK_BYTES));
+    let preferred = budgeted.min(median * 3 / 4).min(until_full.max(MIN_FULL_TICK_INTERVAL));
+    let by_load = Duration::from_secs_f64(load / LOAD_PER_INTERVAL_SECOND);
+    preferred.max(by_load.min(budgeted * 4 / 3))
 }
 
 #[cfg(test)]
@@ -140,15 +148,32 @@ mod tests {
     fn congestion_does_not_shorten_the_interval() {
         let mut policy = IntervalPolicy::new(30 * MILLISECOND, Instant::now());
         [40, 90, 75, 120].into_iter().for_each(|ms| policy.record_round_trip(ms * MILLISECOND));
-        assert_eq!(apply_load(&mut policy, 1_000_000), Some(30 * MILLISECOND));
+        assert_eq!(apply_load(&mut policy, 1_000_000), Some(25 * MILLISECOND));
     }
 
     #[test]
     fn interval_follows_the_round_trip_within_the_latency_budget() {
-        for (round_trip_ms, expected_ms) in [(8, 6), (40, 30), (70, 15), (160, 20)] {
+        for (round_trip_ms, expected_ms) in [(8, 6), (40, 25), (70, 10), (80, 5), (160, 10)] {
             let round_trip = round_trip_ms * MILLISECOND;
-            let interval = compute_interval(round_trip, round_trip, Duration::ZERO);
+            let interval = compute_interval(round_trip, round_trip, 0.0);
             assert_eq!(interval, expected_ms * MILLISECOND);
         }
+    }
+
+    #[test]
+    fn interval_shortens_with_full_ticks_and_lengthens_near_saturation() {
+        let round_trip = 42 * MILLISECOND;
+        for (load, expected_ms) in [(5e6, 24), (10e6, 20), (20e6, 15), (40e6, 20), (90e6, 32)] {
+            assert_eq!(compute_interval(round_trip, round_trip, load), expected_ms * MILLISECOND);
+        }
+    }
+
+    #[test]
+    fn response_is_late_just_after_the_first_tick_that_can_expect_it() {
+        let mut policy = IntervalPolicy::new(20 * MILLISECOND, Instant::now());
+        policy.record_round_trip(40 * MILLISECOND);
+        apply_load(&mut policy, 1_000_000);
+        let tick_time = Instant::now();
+        assert_eq!(policy.get_response_deadline(tick_time) - tick_time, 83 * MILLISECOND);
     }
 }
