@@ -20,7 +20,7 @@ leak a body or let a peer or client panic a node. The method was reading; only t
 | Area | Checked |
 |---|---|
 | Consensus, against the source of openraft 0.10.2 | Votes are durable before `save_vote` returns, and appended entries are readable at once. `save_committed` precedes apply, so the read index covers everything visible. A restarted leader needs a new election. `LogEntryDiscarded` maps to an unknown outcome. Checkpoints cover every purge. |
-| Append streams | Followers answer in completion order, although `NetStreamAppend` requires request order. This is harmless in 0.10.2, whose `handle_response_stream` keeps the greatest acknowledgement. Check it again on an upgrade. |
+| Append streams | Followers answer in completion order, although `NetStreamAppend` requires request order. This is harmless in 0.10.2, whose `handle_response_stream` keeps the greatest acknowledgement. `ResponseOrder` has since been added, which drops late responses. |
 | Signatures | Every `unsafe` block, limb bounds, digit recoding, decompression, the range of `s`, cofactor clearing and the batch coefficients, against the verification equation of ed25519-zebra 5.0.1 and the decompression of curve25519-dalek 5.1.1. |
 | Transport, against rustls 0.23.49 | Proof of key possession, mandatory client authentication, the chain from TLS key to organization, disabled resumption, the dialer's check of its target, frame bounds and the channels restricted to siblings. |
 | Operator routes | Token layers, the minimum token length, join tokens and file names in backups. |
@@ -161,7 +161,7 @@ and the leader reads each object back first. Every block, descriptor, index page
 | Retention deleted an object before the catalog recorded that. A redaction in it then stopped every round. | Fixed by a tombstone. |
 | After a transfer away and back, a backup from before both lists only erased bodies, and the restored station reports them as gone. | Fixed, according to its author, except for bodies that no member holds: `transfer_moves_archived_history_and_erases_the_former_archive`. |
 | A realm is archived once its current members have reported. A body that only a former member returns later is then refused. | Open. Only read. |
-| An erasure in a directory that times out keeps running without its lock, and can rename the retry's partial file into place. | Open. Only read. |
+| An erasure in a directory that times out keeps running without its lock, and can rename the retry's partial file into place. | Fixed in the sixth review. |
 
 ## Fifth review: recovery from a peer that has dropped commits
 
@@ -196,3 +196,35 @@ a gateway keep its realm, which it could already do by disconnecting.
 key is still refused. But the question precedes the signature check, and each invented station id left a link that the transport dialed for ever. Only organizations in the
 directory are now asked. `station_orders_no_transfer_that_a_retired_key_has_accepted` failed before, and also covers a denial in both directions. Open, and only read: a request of
 many forged transfers is scanned again for up to 2 s, and can empty the cache of answers. An honest transfer is then refused, and must be submitted again.
+
+## Sixth review: the libraries' sources
+
+A sixth model that wrote none of the code read `7596593` beside the sources of the versions in `Cargo.lock`. The storage engine is the project's own,
+so it was read against the semantics of Linux's fsync.
+
+| Mismatch | Consequence | Fix | Test |
+|---|---|---|---|
+| openraft purges a log through a snapshot without truncating it, if the log is shorter. Its last entry can have a higher term than the snapshot's. The log compared the two by log id, term first. | The purge left a gap. The next start called the log damaged, and an uncommitted membership outranked the snapshot's. | Compare indexes. | `snapshot_replaces_a_shorter_log_of_a_higher_term` |
+| After a failed fsync, Linux keeps the pages readable and marks them clean. A restarted node synced the mirror's tail and the floor file without writing them again. | A checkpoint or a floor could cover bytes that were only in the page cache. | Write them again, as the write-ahead log does. | `kept_tail_is_written_again_and_checkpointed_segments_are_not`, `loaded_floors_are_written_again` |
+| `object_store`'s local writes run on a blocking thread and outlive a dropped future. A timeout released the erasure's lock, and a tombstone never took it. | A late rename could restore erased bodies. | The write holds the lock until it ends. | `edit_that_times_out_excludes_other_writers_until_its_write_ends` |
+| It lists a missing directory as empty. | An unmounted archive looked like one without objects. | An error. | `missing_directory_is_not_listed_as_empty` |
+| `AWS_ENDPOINT_URL_S3` overrides `with_endpoint`. Single deletions use the bulk request, which some stores lack. | With platform credentials, history could go to another store than the configured one. Deletions could fail. | Set the overriding key, and turn bulk deletion off. | `s3_client_has_the_overriding_endpoint_and_deletes_single_objects` |
+| It syncs no deletion, and an audit export did not sync its directory. | After a power loss, a removed object could return, and a reported export could be missing. | Sync the directory. | None: these paths have no injected power loss. |
+
+The tests of the first two rows failed before their fixes. Those of the archive call functions that came with the fixes, and were not run without them.
+
+| Library | Compared without findings |
+|---|---|
+| openraft 0.10.2 | Each method of the log storage and state machine traits; the startup helper; the order of flush callbacks; `save_committed` before a deferred apply; a snapshot that is newer than its metadata; a purge during replication; merging and cancelling in `stream_append`; `ForwardToLeader` against `LogEntryDiscarded`; membership changes and leadership transfer; the project's own ReadIndex. A crash between a snapshot's installation and its purge can make the node rejoin as damaged, which loses nothing. |
+| rustls 0.23.49 | Both raw-key verifiers and the pinned certificate, disabled resumption, the plaintext limit, `close_notify`, truncated frames and the automatic key update. |
+| `object_store` 0.14.3 | Retries of conditional puts, fsync of puts and multipart uploads, listings and ranges. |
+| curve25519-dalek 5.1.1, ed25519-zebra 5.0.1 | Cofactor clearing, canonical keys, the range of `s`, digit recoding and limb bounds, and equal verdicts of batch and single verification in the IFMA, AVX2 and portable backends. |
+| The store | Manifests, packs, erasure and exports: file sync, rename, directory sync, then removal. |
+| `unsafe` | Every block in the signature and hash kernels, `sync_file_range` and the simulator. |
+
+| Left | Reason |
+|---|---|
+| rustls accepts a peer that offers no ALPN protocol. | Every build offers one, and the peer must still pass the handshake. |
+| `object_store` percent-encodes special characters of an S3 prefix. | All nodes agree, and a change would hide existing archives. |
+| A range beyond the end of a truncated object reads as an unreachable store, not as damage. | Both are errors. |
+| Some directories are created together with missing parents, of which only the last is synced. | ext4 and XFS commit those in the same transaction or an earlier one. |
