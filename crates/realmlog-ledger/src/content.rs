@@ -177,11 +177,15 @@ impl Content {
         Some(update(&mut realm))
     }
 
-    /// Forgets a realm, whose records all precede `end_location`, and queues its bodies for erasure.
-    pub fn remove_realm(&self, id: &RealmId, end_location: u64) {
+    /// Forgets a realm and queues its bodies for erasure. `get_end_location` runs once no writer can
+    /// extend the realm, and returns a location that all its records precede.
+    pub fn remove_realm(&self, id: &RealmId, get_end_location: impl FnOnce() -> u64) {
+        let Some(shared) = self.get_realm(id) else { return };
+        let Some(mut realm) = Some(shared.write()).filter(|realm| !realm.is_dropped) else {
+            return;
+        };
+        let end_location = get_end_location();
         self.missing_bodies.lock().remove_realm(id);
-        let Some(shared) = self.realms.write().remove(id) else { return };
-        let mut realm = shared.write();
         realm.is_dropped = true;
         self.set_early_redactions(&mut realm, None);
         self.remove_remote_prefix(id);
@@ -189,6 +193,7 @@ impl Content {
         self.changes.lock().remove_realm(&realm);
         let locations = realm.summary.view.start_location..end_location;
         self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));
+        self.realms.write().remove(id);
     }
 
     /// Returns the realm's state at its head.

@@ -79,7 +79,11 @@ impl SideRecord<'_> {
 impl Content {
     /// Appends `record` and applies it.
     pub fn write_side_record(&self, record: SideRecord) {
-        let location = record.append(&mut self.store.lock_writer());
+        let append_record = || record.append(&mut self.store.lock_writer());
+        if let SideRecord::DropRealm { realm } = &record {
+            return self.remove_realm(realm, append_record);
+        }
+        let location = append_record();
         self.apply_side_record(record, location);
     }
 
@@ -117,7 +121,7 @@ impl Content {
                     self.failure.get_or_init(|| error.to_string());
                 }
             }
-            SideRecord::DropRealm { realm } => self.remove_realm(&realm, location),
+            SideRecord::DropRealm { realm } => self.remove_realm(&realm, || location),
             SideRecord::Control { index, lookup_keys, .. } => {
                 insert_key(Key::ControlIndex(index));
                 lookup_keys.iter().map(Key::ControlLookup).for_each(insert_key);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use realmlog_ledger::{BodyStatus, StoredEntry};
+use realmlog_ledger::{BodyStatus, HistoryRequest, StoredEntry};
 use realmlog_protocol::{Action, Body, CircleId, Cursor, MessageReference};
 
 use crate::fixture::{Fixture, TestLedger, wait_until};
@@ -110,6 +110,35 @@ fn dropped_realm_of_a_mirror_is_erased_before_the_checkpoint_interval_ends() {
     mirror.write_batch(|batch| batch.drop_realm(&fixture.realm.id));
 
     wait_until("the body is erased", || !mirror.has_text_on_disk("dropped body"));
+}
+
+#[test]
+fn drop_erases_the_commits_of_a_writer_that_it_waits_for() {
+    let mut fixture = Fixture::new();
+    let mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    fixture.synchronize(&mirror, true);
+    let number = fixture.commit_action(Action::MessagePost, "racing body").position.commit_number;
+    let (realm, max_bytes) = (fixture.realm.id, 1 << 20);
+    let request = HistoryRequest {
+        first_number: number,
+        last_number: number,
+        max_bytes,
+        include_bodies: true,
+    };
+    let page = fixture.governed.read_history_page(&realm, &request).unwrap().unwrap();
+
+    std::thread::scope(|scope| {
+        // Both threads wait for this reader, the writer first.
+        mirror.read_state(&realm, |_| {
+            scope.spawn(|| fixture.apply_run(&mirror, page.run, page.bodies));
+            std::thread::sleep(Duration::from_millis(300));
+            scope.spawn(|| mirror.write_batch(|batch| batch.drop_realm(&realm)));
+            std::thread::sleep(Duration::from_millis(100));
+        });
+    });
+
+    mirror.sync().unwrap();
+    wait_until("the body is erased", || !mirror.has_text_on_disk("racing body"));
 }
 
 #[test]
