@@ -168,7 +168,8 @@ impl<'a> VolumeBuilder<'a> {
         let Session { archive, governed, .. } = self.session;
         let Some(head) = governed.get_head(&realm) else { return Ok(()) };
         let is_unsettled = archive.is_unsettled(&realm);
-        let cutoff_time = match is_unsettled {
+        // The last commits hold the bases of the next imported ones, unless the import lacks room.
+        let cutoff_time = match is_unsettled && !governed.get_disk_budget().is_room_awaited() {
             true => {
                 let history_ms = archive.options.min_local_history.as_millis() as u64;
                 self.volume.cutoff_time.min(head.timestamp.saturating_sub(history_ms))

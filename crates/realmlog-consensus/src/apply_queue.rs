@@ -110,9 +110,13 @@ async fn apply_entries(replica: &Replica, entries: Vec<Entry>) -> io::Result<()>
     let mut state = replica.node.machine.get_applied();
     state.generation = replica.lineage.generation;
     let (mut proposals, mut proposal_ids) = (Vec::new(), Vec::new());
-    let entry_count = entries.len();
+    let (entry_count, last_index) = (entries.len(), entries[entries.len() - 1].log_id.index);
     for entry in entries {
-        replica.uncheckpointed_bytes.fetch_add(entry.estimate_bytes() as u64, Ordering::Relaxed);
+        let byte_count = entry.estimate_bytes() as u64;
+        let start = replica.uncheckpointed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        if (start + 1..=start + byte_count).contains(&replica.node.config.checkpoint_log_bytes) {
+            replica.checkpoint_due.notify_one();
+        }
         state.last = Some(entry.log_id);
         match entry.content {
             EntryContent::Blank => {}
@@ -130,6 +134,7 @@ async fn apply_entries(replica: &Replica, entries: Vec<Entry>) -> io::Result<()>
         }
     }
     let outputs = replica.node.machine.apply_proposals(proposals, state, &replica.is_halted).await;
+    replica.unapplied_room.release_through(last_index);
     let outputs = outputs.map_err(|error| replica.report_machine_error(error))?;
     assert_eq!(outputs.len(), proposal_ids.len(), "apply must return one output per proposal");
     // Blank and membership entries can change this replica's role.

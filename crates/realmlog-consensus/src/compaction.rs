@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use realmlog_store::disk::BudgetLevel;
+use tokio::time::timeout;
 
 use crate::machine_host::MachineHost;
 use crate::raft::{Raft, get_matched_index};
@@ -17,6 +18,8 @@ const RETENTION_FACTOR: u64 = 2;
 const CATCH_UP_RETENTION_FACTOR: u64 = 32;
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_secs(5);
+/// Replaces both while a writer waits for disk space.
+const AWAITED_ROOM_INTERVAL: Duration = Duration::from_millis(100);
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Bounds the log by size and by age for as long as the replica runs.
@@ -24,11 +27,16 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
     let (config, machine) = (&replica.node.config, &replica.node.machine);
     let mut checkpoint_current_at = Instant::now();
     loop {
-        tokio::time::sleep(MAX_CHECK_INTERVAL.min(config.checkpoint_interval / 4)).await;
+        let (check_interval, urgent_interval) = match config.disk.get_budget().is_room_awaited() {
+            true => (AWAITED_ROOM_INTERVAL, AWAITED_ROOM_INTERVAL),
+            false => (MAX_CHECK_INTERVAL, MIN_URGENT_INTERVAL),
+        };
+        let check_interval = check_interval.min(config.checkpoint_interval / 4);
+        let _ = timeout(check_interval, replica.checkpoint_due.notified()).await;
         let now = Instant::now();
         let is_due = now - checkpoint_current_at >= config.checkpoint_interval
             || replica.uncheckpointed_bytes.load(Ordering::Relaxed) >= config.checkpoint_log_bytes
-            || (now - checkpoint_current_at >= MIN_URGENT_INTERVAL
+            || (now - checkpoint_current_at >= urgent_interval
                 && machine.is_checkpoint_urgent().await);
         if machine.get_applied().last == machine.get_checkpoint().last
             || (is_due && write_checkpoint(&replica).await.is_ok())
@@ -36,7 +44,9 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
             checkpoint_current_at = now;
         }
         let expired_end = find_expired_end(&replica, &raft);
-        if let Err(error) = purge_below(&replica, &raft, expired_end).await {
+        // A postponed purge must not delay the next checkpoint.
+        let purge = timeout(MAX_CHECK_INTERVAL, purge_below(&replica, &raft, expired_end));
+        if let Ok(Err(error)) = purge.await {
             tracing::warn!(%error, "cannot purge the log");
         }
     }
@@ -54,7 +64,8 @@ fn find_expired_end(replica: &Replica, raft: &Raft) -> u64 {
     };
     let end_index = find_end(RETENTION_FACTOR);
     let is_catching_up = |id: &RaftId| {
-        replica.peers.is_writable(*id) && get_matched_index(raft, *id) < end_index.checked_sub(1)
+        replica.peers.was_writable_recently(*id)
+            && get_matched_index(raft, *id) < end_index.checked_sub(1)
     };
     let keeps_more = replica.node.get_health().is_leader()
         && !replica.node.is_disk_full()
@@ -82,10 +93,18 @@ async fn write_checkpoint(replica: &Replica) -> io::Result<()> {
 /// Purges the entries below `end_index` that the last checkpoint covers.
 async fn purge_below(replica: &Replica, raft: &Raft, end_index: u64) -> io::Result<()> {
     let end_index = end_index.min(get_next_index(replica.node.machine.get_checkpoint().last));
-    if end_index <= replica.wal.read_state(|state| get_next_index(state.purged)) {
-        return Ok(());
+    // A leader postpones the purge of entries that it is sending. If it steps down meanwhile,
+    // openraft resumes only on a request for a higher index.
+    let first_end = end_index.saturating_sub(replica.node.get_health().is_leader().into());
+    for end_index in [first_end, end_index] {
+        if end_index > replica.wal.read_state(|state| get_next_index(state.purged)) {
+            purge_through(raft, end_index - 1).await?;
+        }
     }
-    let last_index = end_index - 1;
+    Ok(())
+}
+
+async fn purge_through(raft: &Raft, last_index: u64) -> io::Result<()> {
     let waiter = raft.wait(Some(PURGE_TIMEOUT));
     raft.trigger().snapshot().await.map_err(io::Error::other)?;
     let has_snapshot = waiter.metrics(

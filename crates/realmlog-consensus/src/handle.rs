@@ -133,6 +133,15 @@ impl Consensus {
         self.node.health.subscribe()
     }
 
+    /// Fails as a proposal of `byte_count` bytes would, if the station has no disk space for it.
+    pub fn check_disk_space(
+        &self,
+        priority: Priority,
+        byte_count: usize,
+    ) -> Result<(), ConsensusError> {
+        crate::proposals::check_disk_space(&self.get_running()?.replica, priority, byte_count)
+    }
+
     /// Returns whether this replica's disk is full and its leader's is not, so that the leader can
     /// append entries that this replica cannot store.
     pub fn is_full_behind_leader(&self) -> bool {

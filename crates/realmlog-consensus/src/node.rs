@@ -20,6 +20,8 @@ use crate::responses::ResponseRouter;
 use crate::{ConsensusConfig, Health, Network, NodeIndex, RecoveryReason};
 
 const MAX_CONCURRENT_COMMANDS: usize = 8;
+/// Erasures leave half of the reserved disk space to revocations, up to this.
+const MIN_ERASURE_FREE_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) enum Phase {
@@ -54,6 +56,7 @@ pub(crate) struct Node {
     pub needs_forced_recovery: AtomicBool,
     pub jump_filter: Mutex<JumpFilter>,
     is_disk_full: AtomicBool,
+    is_reserve_low: AtomicBool,
     phase: RwLock<Phase>,
     reports: Mutex<BTreeMap<NodeIndex, (Instant, Report)>>,
 }
@@ -73,6 +76,7 @@ impl Node {
             needs_forced_recovery: AtomicBool::new(false),
             jump_filter: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
+            is_reserve_low: AtomicBool::new(false),
             phase: RwLock::default(),
             reports: Mutex::default(),
         }
@@ -134,18 +138,24 @@ impl Node {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full.load(Ordering::Relaxed)
+        self.is_disk_full.load(Ordering::Relaxed) || self.config.disk.get_budget().is_exhausted()
+    }
+
+    /// Returns whether the file system has only the space that is reserved for revocations.
+    pub fn is_reserve_low(&self) -> bool {
+        self.is_reserve_low.load(Ordering::Relaxed)
     }
 
     pub fn measure_disk_space(&self, is_log_out_of_space: bool) {
-        let is_below_reserve = rustix::fs::statvfs(&self.config.directory).is_ok_and(|usage| {
-            usage.f_bavail.saturating_mul(usage.f_frsize) < self.config.reserved_disk_bytes
-        });
-        let is_full = is_log_out_of_space
-            || is_below_reserve
-            || self.config.disk.get_budget().get_level()
-                == realmlog_store::disk::BudgetLevel::Exhausted
-            || self.config.disk.get_faults().is_full;
+        let ConsensusConfig { directory, disk, reserved_disk_bytes, .. } = &self.config;
+        let free_bytes = rustix::fs::statvfs(directory)
+            .map_or(u64::MAX, |usage| usage.f_bavail.saturating_mul(usage.f_frsize));
+        let is_reserve_low = is_log_out_of_space
+            || free_bytes < MIN_ERASURE_FREE_BYTES.min(*reserved_disk_bytes / 2)
+            || disk.get_faults().is_full;
+        self.is_reserve_low.store(is_reserve_low, Ordering::Relaxed);
+        let is_full =
+            is_reserve_low || free_bytes < *reserved_disk_bytes || disk.get_budget().is_exhausted();
         if self.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
             tracing::warn!(is_full, "free disk space crossed the reserve");
         }

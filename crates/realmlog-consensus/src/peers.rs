@@ -10,6 +10,8 @@ use crate::records::{Membership, RaftId};
 
 /// A sibling that was silent for this long counts as unreachable, and its clock is ignored.
 pub(crate) const CONTACT_TIMEOUT: Duration = Duration::from_millis(1750);
+/// The time that a replica with a full disk gets to release history.
+pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Bounds the table so that the hard state fits in one sector.
 const MAX_PEERS: usize = 16;
 
@@ -20,6 +22,8 @@ struct Peer {
     received_at: Option<Instant>,
     clock_ms: u64,
     is_disk_full: bool,
+    /// When it last reported free disk space.
+    writable_at: Option<Instant>,
 }
 
 impl Peer {
@@ -40,18 +44,20 @@ impl PeerTable {
     }
 
     pub fn record_message(&self, header: &Header) {
-        let mut peers = self.0.lock();
+        let (mut peers, now) = (self.0.lock(), Instant::now());
         let update = Peer {
             raft_id: header.sender,
             counter: header.sender_counter,
-            received_at: Some(Instant::now()),
+            received_at: Some(now),
             clock_ms: header.clock_ms,
             is_disk_full: header.is_disk_full,
+            writable_at: (!header.is_disk_full).then_some(now),
         };
         if let Some(peer) = peers.iter_mut().find(|peer| peer.raft_id == header.sender) {
             // A skipped counter proves that the sender is stale. It is kept for the sender to see.
             if !header.skipped_counters.contains(&peer.counter) {
-                *peer = Peer { counter: peer.counter.max(update.counter), ..update };
+                let writable_at = update.writable_at.or(peer.writable_at);
+                *peer = Peer { counter: peer.counter.max(update.counter), writable_at, ..update };
             }
         } else if peers.len() < MAX_PEERS {
             peers.push(update);
@@ -85,6 +91,12 @@ impl PeerTable {
     pub fn is_writable(&self, raft_id: RaftId) -> bool {
         self.read_peer(raft_id, |peer| peer.get_contact_age().filter(|_| !peer.is_disk_full))
             .is_some()
+    }
+
+    /// Like [`Self::is_writable`], but also for a sibling that may still be releasing history.
+    pub fn was_writable_recently(&self, raft_id: RaftId) -> bool {
+        let read_time = |peer: &Peer| peer.get_contact_age().and(peer.writable_at);
+        self.read_peer(raft_id, read_time).is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT)
     }
 
     /// Returns the highest time that a quorum's clocks have reached, or zero without a quorum.

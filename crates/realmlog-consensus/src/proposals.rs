@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use realmlog_store::disk::WriteClass;
 use tokio::sync::{Notify, oneshot};
 
 use crate::machine_host::AnyValue;
@@ -26,6 +27,8 @@ const MAX_PENDING_AGE: Duration = Duration::from_secs(2);
 pub enum Priority {
     /// Content.
     Normal,
+    /// Redactions and removals of authority. They pass on a full disk, but leave a reserve.
+    Erasure,
     /// Revocations and key rotations.
     High,
 }
@@ -59,7 +62,7 @@ impl State {
         };
         let oldest = self.pending.values().next();
         match priority {
-            Priority::Normal => {
+            Priority::Normal | Priority::Erasure => {
                 is_below(1)
                     && oldest.is_none_or(|oldest| oldest.proposed_at.elapsed() < MAX_PENDING_AGE)
             }
@@ -127,6 +130,31 @@ pub(crate) fn check_payload_size(payload: &Bytes) -> Result<(), ConsensusError> 
     Ok(())
 }
 
+/// Fails unless the station has disk space for a proposal of `byte_count` bytes.
+pub(crate) fn check_disk_space(
+    replica: &Replica,
+    priority: Priority,
+    byte_count: usize,
+) -> Result<(), ConsensusError> {
+    // The log and the state machine each store it.
+    let has_room =
+        |class| replica.node.config.disk.get_budget().has_room(class, 2 * byte_count as u64);
+    let has_space = match priority {
+        Priority::Normal => {
+            has_room(WriteClass::Content)
+                && !replica.node.is_disk_full()
+                && replica.has_writable_quorum()
+        }
+        Priority::Erasure => has_room(WriteClass::Erasure) && !replica.node.is_reserve_low(),
+        Priority::High => true,
+    };
+    match has_space {
+        true => Ok(()),
+        false if replica.has_reachable_quorum() => Err(ConsensusError::DiskFull),
+        false => Err(ConsensusError::NoQuorum),
+    }
+}
+
 /// Queues a proposal and returns the receiver of its result.
 pub(crate) fn enqueue_proposal(
     replica: &Replica,
@@ -144,15 +172,7 @@ pub(crate) fn enqueue_proposal(
             leader: health.leader.filter(|_| !health.is_leader()),
         });
     };
-    if priority == Priority::Normal
-        && (replica.node.is_disk_full() || !replica.has_writable_quorum())
-    {
-        return Err(if replica.has_reachable_quorum() {
-            ConsensusError::DiskFull
-        } else {
-            ConsensusError::NoQuorum
-        });
-    }
+    check_disk_space(replica, priority, byte_count)?;
     if !state.has_capacity(priority) {
         return Err(ConsensusError::Overloaded);
     }

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use crate::apply_queue::{ApplyQueue, apply_deferred_entries};
 use crate::barrier::{self, BarrierQueue};
 use crate::clock_jumps::get_uptime_ms;
+use crate::disk_room::UnappliedRoom;
 use crate::failover::DisconnectionReports;
 use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE, Response};
@@ -43,12 +44,15 @@ pub(crate) struct Replica {
     pub peers: Arc<PeerTable>,
     pub proposals: ProposalQueue,
     pub apply_queue: ApplyQueue,
+    pub unapplied_room: UnappliedRoom,
     pub barriers: BarrierQueue,
     pub deferred_appends: DeferredAppends,
     /// The highest commit index that this replica has passed to its state machine or to a sibling.
     pub visible_index: AtomicU64,
     /// The payload bytes applied since the last checkpoint began.
     pub uncheckpointed_bytes: AtomicU64,
+    /// Signals that they have reached `checkpoint_log_bytes`.
+    pub checkpoint_due: tokio::sync::Notify,
     /// Per target of a damaged snapshot, how often this replica has handed over leadership.
     pub handover_counts: Mutex<BTreeMap<RaftId, u32>>,
     /// Once set, the replica sends, accepts and applies nothing.
@@ -83,10 +87,12 @@ impl Replica {
             peers,
             proposals: ProposalQueue::new(),
             apply_queue: ApplyQueue::default(),
+            unapplied_room: UnappliedRoom::default(),
             barriers: BarrierQueue::default(),
             deferred_appends: DeferredAppends::default(),
             visible_index: AtomicU64::new(0),
             uncheckpointed_bytes: AtomicU64::new(0),
+            checkpoint_due: Default::default(),
             handover_counts: Mutex::default(),
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
@@ -96,6 +102,7 @@ impl Replica {
 
     pub fn halt(&self) {
         self.is_halted.store(true, Ordering::SeqCst);
+        self.unapplied_room.release_through(u64::MAX);
     }
 
     pub fn is_halted(&self) -> bool {

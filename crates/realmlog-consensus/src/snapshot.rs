@@ -13,6 +13,7 @@ use realmlog_store::disk::Disk;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
 use crate::machine_host::{AppliedState, MachineHost};
 use crate::membership::hand_over_term;
 use crate::message::{Body, Response, SnapshotStep};
@@ -115,7 +116,7 @@ impl Sender<'_> {
     async fn send_step(&self, step: SnapshotStep) -> io::Result<Response> {
         let mut responses = self.replica.node.responses.open_queue();
         let body = Body::Snapshot { transfer_id: self.transfer_id, step };
-        while self.replica.peers.is_writable(self.target) {
+        while self.replica.peers.is_reachable(self.target) {
             self.replica.send_message(self.target, responses.request_id, body.clone());
             match responses.receive_within(RESEND_INTERVAL).await {
                 Some(Response::SnapshotFailed(description)) => {
@@ -125,7 +126,7 @@ impl Sender<'_> {
                 None => {}
             }
         }
-        Err(io::Error::other("the snapshot's target is unreachable or its disk is full"))
+        Err(io::Error::other("the snapshot's target is unreachable"))
     }
 }
 
@@ -198,6 +199,10 @@ impl Receiver {
             SnapshotStep::Begin if is_current => {}
             SnapshotStep::Begin => {
                 self.discard_transfer().await?;
+                if self.replica.node.is_reserve_low() {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
+                self.replica.unapplied_room.release_through(u64::MAX);
                 run_blocking(move || std::fs::create_dir(&directory)).await?;
                 self.transfer_id = Some(transfer_id);
             }
@@ -208,6 +213,11 @@ impl Receiver {
             }
             SnapshotStep::Chunk { relative_path, offset, content } => {
                 let path = resolve_path(&directory, &relative_path)?;
+                let Some(_room) = wait_for_snapshot_room(&self.replica, content.len()).await else {
+                    self.discard_transfer().await?;
+                    discard_outdated_state(&self.replica);
+                    return Err(io::Error::other("the snapshot exceeds storage.disk_budget"));
+                };
                 self.paths.insert(path.clone());
                 self.has_files = true;
                 run_blocking(move || write_chunk(&disk, &path, offset, &content)).await?;

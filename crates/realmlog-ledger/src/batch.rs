@@ -113,6 +113,9 @@ impl LedgerBatch<'_> {
             let listeners = Arc::clone(&self.ledger.listeners.read());
             listeners.iter().for_each(|listener| listener(&batch));
         }
+        if shared.read(|content| shared.seal_full_span(content))? {
+            self.ledger.maintenance.wake();
+        }
         if is_flush_due {
             shared.read(|content| content.store.flush())?;
             if shared.has_mirror_checkpoint_bytes() {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
 use realmlog_core::EvidenceCache;
-use realmlog_store::disk::Disk;
+use realmlog_store::disk::{Disk, DiskBudget};
 use realmlog_store::{DEFAULT_SEGMENT_BYTES, StoreError};
 
 use crate::applied::AppliedBatch;
@@ -163,9 +163,9 @@ impl Ledger {
         self.shared.lock_content().store.is_disk_full()
     }
 
-    /// Returns whether the disk budget has no room for more commits of other stations.
-    pub fn is_budget_used_up(&self) -> bool {
-        self.shared.disk.get_budget().is_used_up()
+    /// Returns the budget of the node's disk.
+    pub fn get_disk_budget(&self) -> &Arc<DiskBudget> {
+        self.shared.disk.get_budget()
     }
 
     /// Returns the bytes that the ledger's files occupy. Blocks for one `stat` per file.

@@ -17,6 +17,8 @@ use crate::remote::ReleaseProgress;
 
 /// How often the disk budget is compared with the ledger's spans.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
+/// The same while a writer waits for room.
+const AWAITED_RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Owns the thread, and stops and joins it when dropped.
 pub(crate) struct MaintenanceThread {
@@ -127,7 +129,9 @@ impl Shared {
                 self.lock_content().unload_idle_realms();
             }
             if !has_released {
-                thread::park_timeout(erasure.get_remaining_time().min(RELEASE_INTERVAL));
+                let is_awaited = self.disk.get_budget().is_room_awaited();
+                let interval = if is_awaited { AWAITED_RELEASE_INTERVAL } else { RELEASE_INTERVAL };
+                thread::park_timeout(erasure.get_remaining_time().min(interval));
             }
         }
         self.run_task("flush", |content| content.store.flush());

@@ -83,6 +83,20 @@ impl Action {
         self.get_permission() as u8 >= Permission::MessagePost as u8
     }
 
+    /// Returns whether this action only erases data or takes authority away.
+    pub const fn is_erasure(&self) -> bool {
+        matches!(
+            self,
+            Self::MessageRedact(_)
+                | Self::RecordDelete { .. }
+                | Self::MemberRemove { .. }
+                | Self::MemberLeave
+                | Self::OrganizationRemove { .. }
+                | Self::MemberSetRole { role: Role::Reader, .. }
+                | Self::RealmClose
+        )
+    }
+
     /// Returns whether no entry may follow this action in its commit.
     pub const fn is_final(&self) -> bool {
         matches!(self, Self::RealmUpgrade { .. } | Self::RealmTransfer(_))

@@ -40,20 +40,20 @@ impl StorageConfig {
     }
 }
 
-/// Keeps the budget of `disk` current. Without `budget_bytes`, or if less is free, the limit is what
-/// the file system has room for.
+/// Corrects the budget's own count of writes, and warns of a shortage. Without `budget_bytes`, or if
+/// less is free, the limit is what the file system has room for.
 pub(crate) async fn watch_disk_usage(directory: PathBuf, budget_bytes: Option<u64>, disk: Disk) {
     let mut previous_level = BudgetLevel::Ample;
     loop {
         let (path, budget) = (directory.clone(), disk.get_budget());
         let measure = move || {
             let (used_bytes, space) = (measure_path(&path)?, rustix::fs::statvfs(&path)?);
-            io::Result::Ok((used_bytes, used_bytes + space.f_bavail.saturating_mul(space.f_frsize)))
+            Ok((used_bytes, space.f_bavail.saturating_mul(space.f_frsize)))
         };
-        match tokio::task::spawn_blocking(measure).await {
-            Ok(Ok((used_bytes, capacity))) => {
-                budget.set_usage(used_bytes, capacity.min(budget_bytes.unwrap_or(u64::MAX)))
-            }
+        let shared_budget = budget.clone();
+        let update = move || shared_budget.update_usage(budget_bytes, measure);
+        match tokio::task::spawn_blocking(update).await {
+            Ok(Ok(())) => {}
             Ok(Err(error)) => tracing::warn!(%error, "cannot measure the data directory"),
             Err(_) => return,
         }

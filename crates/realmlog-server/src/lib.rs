@@ -25,4 +25,5 @@ mod stalls;
 mod status;
 mod tasks;
 
+pub use disk_budget::measure_path;
 pub use node::{Exit, RunOptions, run_node};

@@ -18,6 +18,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const UNSETTLED_REALMS_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval between rounds while the disk is short, if the configured one is longer.
 const URGENT_ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// The same while a writer waits for room.
+const AWAITED_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Station {
     /// Keeps `archive` current, for as long as the returned future is polled.
@@ -49,6 +51,9 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
             continue;
         }
         let interval = match ledger.is_disk_short() {
+            _ if ledger.get_disk_budget().is_room_awaited() => {
+                options.interval.min(AWAITED_ROUND_INTERVAL)
+            }
             true => options.interval.min(URGENT_ROUND_INTERVAL),
             false => options.interval,
         };

@@ -147,7 +147,7 @@ impl Node {
         priority: Priority,
     ) -> Result<Applied, Rejection> {
         for root in proposal.large_closure_roots {
-            Box::pin(self.replicate_large_closure(root)).await?;
+            Box::pin(self.replicate_large_closure(root, priority)).await?;
         }
         for payload in proposal.evidence_payloads {
             self.propose(payload, GroupedEntries::default(), priority).await?;
@@ -156,7 +156,11 @@ impl Node {
     }
 
     /// Replicates what the governed ledger lacks of the closure of `root`, one batch at a time.
-    async fn replicate_large_closure(&self, root: EvidenceId) -> Result<(), Rejection> {
+    async fn replicate_large_closure(
+        &self,
+        root: EvidenceId,
+        priority: Priority,
+    ) -> Result<(), Rejection> {
         let (ledgers, (sender, mut batches)) = (self.ledgers.clone(), mpsc::channel(1));
         tokio::task::spawn_blocking(move || {
             let is_known = |id: &EvidenceId| ledgers.governed.has_evidence(id).unwrap_or(false);
@@ -171,7 +175,7 @@ impl Node {
             let evidence = objects.map(|(_, object)| object).collect();
             let proposal = Proposal { evidence, ..Proposal::default() };
             let payload = proposal.encode_with_entries(&[]);
-            self.propose(payload, GroupedEntries::default(), Priority::Normal).await?;
+            self.propose(payload, GroupedEntries::default(), priority).await?;
         }
         Ok(())
     }

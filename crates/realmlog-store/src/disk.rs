@@ -13,12 +13,13 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::budget::{BudgetLevel, DiskBudget};
+pub use self::budget::{BudgetLevel, DiskBudget, RoomReservation, WriteClass};
 use self::name_log::NameLog;
 use self::pacing::Pacing;
 pub use self::pacing::PacingSuspension;
@@ -170,12 +171,15 @@ impl Disk {
     /// Renames a file or directory and syncs the destination's parent directory.
     pub fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
         self.check_power()?;
+        self.budget.record_rename();
         fs::rename(source, destination)?;
+        self.budget.record_rename();
         self.sync_directory(get_parent(destination))
     }
 
     /// Removes a file. That is durable only after [`Disk::sync_directory`].
     pub fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.budget.record_removal(fs::metadata(path)?.blocks() * 512);
         let Some(state) = &self.fault_state else { return fs::remove_file(path) };
         // Closing the last descriptor frees the blocks, which must not happen under the lock.
         let file = File::open(path)?;
@@ -216,12 +220,13 @@ impl Disk {
         if let Some(state) = creation_state {
             state.lock().record_name_change(path, None)?;
         }
-        let inode = if self.fault_state.is_some() { file.metadata()?.ino() } else { 0 };
+        let metadata = file.metadata()?;
         Ok(DiskFile {
             disk: self.clone(),
             file: Arc::new(file),
             direct_file: None,
-            inode,
+            inode: metadata.ino(),
+            counted_length: Arc::new(metadata.len().into()),
             path: path.to_owned(),
         })
     }
@@ -255,8 +260,10 @@ pub struct DiskFile {
     file: Arc<File>,
     /// The same file, opened with `O_DIRECT`.
     direct_file: Option<Arc<File>>,
-    /// Identifies the file in the undo log. Zero without fault injection.
+    /// Identifies the file in the undo log.
     inode: u64,
+    /// The length up to which the budget has counted the file.
+    counted_length: Arc<AtomicU64>,
     path: PathBuf,
 }
 
@@ -332,6 +339,7 @@ impl DiskFile {
 
     /// Truncates the file or extends it with zeros.
     pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.counted_length.fetch_min(length, Ordering::Relaxed);
         self.modify_range(length..u64::MAX, length, || self.file.set_len(length))
     }
 
@@ -403,6 +411,14 @@ impl DiskFile {
         required_length: u64,
         modify: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
+        let modify = || {
+            modify()?;
+            let counted_length = self.counted_length.fetch_max(required_length, Ordering::Relaxed);
+            if required_length > counted_length {
+                self.disk.budget.record_growth(required_length - counted_length);
+            }
+            Ok(())
+        };
         let Some(state) = &self.disk.fault_state else { return modify() };
         let mut state = state.lock();
         state.check_power()?;

@@ -3,11 +3,13 @@
 //! Compaction replaces a span's segments by one pack per log. What it keeps stays at its location,
 //! so index entries, references and checksums remain valid.
 
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::disk::WriteClass;
 use crate::error::Result;
 use crate::manifest::Manifest;
 use crate::pack::{PackDescriptor, PackWriter, RANGE_BYTES, RangeKind};
@@ -40,7 +42,7 @@ impl Span {
         self.get_locations(RECORD_LOG)
     }
 
-    /// Returns the time that was passed to [`Store::seal_span`].
+    /// Returns the time that was given to [`Store::seal_span`].
     pub fn get_seal_time(&self) -> u64 {
         self.seal.time
     }
@@ -125,17 +127,22 @@ impl KeptItems {
 }
 
 impl Store {
-    /// Ends the open span at `time` if it has at least `min_bytes`. The next checkpoint saves that.
-    pub fn seal_span(&self, time: u64, min_bytes: u64) -> Result<()> {
+    /// Ends the open span if it has at least `min_bytes`. The next checkpoint saves that.
+    /// Returns whether it did, which it cannot on a full disk.
+    pub fn seal_span(&self, get_time: impl FnOnce() -> u64, min_bytes: u64) -> Result<bool> {
         let mut state = self.state.lock();
         let ends = state.get_ends();
         let starts = LogEnds(state.seals.last().map_or([0; LOG_COUNT], |seal| seal.ends));
-        if ends.get_total_bytes() - starts.get_total_bytes() >= min_bytes.max(1) {
-            state.flush()?;
-            state.seals.push(Seal { ends: ends.0, time, is_compacted: false });
-            state.apply_last_seal();
+        if ends.get_total_bytes() - starts.get_total_bytes() < min_bytes.max(1) {
+            return Ok(false);
         }
-        Ok(())
+        match state.flush() {
+            Err(error) if error.is_disk_full() => return Ok(false),
+            result => result?,
+        }
+        state.seals.push(Seal { ends: ends.0, time: get_time(), is_compacted: false });
+        state.apply_last_seal();
+        Ok(true)
     }
 
     /// Lists the spans of the last checkpoint, oldest first.
@@ -149,8 +156,9 @@ impl Store {
     }
 
     /// Durably releases everything in `span` but `kept`. Blocks. It must not overlap with another
-    /// compaction, an erasure or an expiry.
+    /// compaction, an erasure or an expiry. Fails like a full disk if the budget has no room for `kept`.
     pub fn compact_span(&self, span: &Span, mut kept: KeptItems) -> Result<()> {
+        self.check_compaction_room(kept.count_bytes())?;
         let file_number = self.allocate_file_number();
         let write_pack = |(log, ranges)| self.write_pack(span, log, ranges, file_number);
         let packs = kept.0.iter_mut().enumerate().map(write_pack).collect::<Result<Vec<_>>>();
@@ -169,7 +177,6 @@ impl Store {
         mark_compacted(&mut next_manifest.seals, span);
         next_manifest.unpurged_locations =
             join_ranges(manifest.unpurged_locations.clone(), span.get_record_locations());
-        let previous_bytes = manifest.count_file_bytes();
         manifest.replace(&self.directory, next_manifest, || {
             let mut state = self.state.lock();
             self.compacted_end.fetch_max(span.seal.ends[RECORD_LOG], Ordering::Release);
@@ -177,10 +184,14 @@ impl Store {
             for (log, pack) in packs.into_iter().enumerate() {
                 state.logs[log].replace_segments(span.get_locations(log), pack);
             }
-        })?;
-        let freed_bytes = previous_bytes.saturating_sub(manifest.count_file_bytes());
-        self.directory.disk.get_budget().subtract_usage(freed_bytes);
-        Ok(())
+        })
+    }
+
+    pub(crate) fn check_compaction_room(&self, byte_count: u64) -> Result<()> {
+        match self.directory.disk.get_budget().has_room(WriteClass::Compaction, byte_count) {
+            true => Ok(()),
+            false => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
+        }
     }
 
     /// Joins two adjacent compacted spans of similar size into one of at most `max_bytes`, which
@@ -286,10 +297,6 @@ impl Manifest {
             }
         }
         spans
-    }
-
-    fn count_file_bytes(&self) -> u64 {
-        self.list_files().map(|file| file.length).sum()
     }
 }
 

@@ -14,6 +14,7 @@
 //! # }
 //! ```
 
+mod disk_watcher;
 mod federation;
 mod node;
 mod options;
@@ -22,6 +23,7 @@ mod process;
 mod s3_server;
 mod wait;
 
+pub use disk_watcher::DiskWatcher;
 pub use federation::{
     LocalFederation, create_temporary_directory, partition_nodes, partition_nodes_one_way,
 };

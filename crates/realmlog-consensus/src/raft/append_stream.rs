@@ -1,6 +1,7 @@
 //! Pipelined replication to one follower: sends requests without waiting, within a window.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
@@ -13,13 +14,14 @@ use tokio::time::{Instant, Sleep};
 use super::Types;
 use super::client::create_unreachable_error;
 use super::send_policy::SendPolicy;
+use crate::disk_room::limit_to_budget;
 use crate::message::{AppendRequest, Body, NO_RESPONSE, RaftRequest, Response};
 use crate::planted_bug::PlantedBug;
 use crate::records::{LogId, RaftId, get_index_or_zero};
 use crate::replica::Replica;
 use crate::responses::{MAX_QUEUED_RESPONSES, ResponseQueue};
 
-const MAX_UNACKNOWLEDGED_BYTES: usize = 8 << 20;
+const UNACKNOWLEDGED_BYTES: RangeInclusive<usize> = 1 << 20..=8 << 20;
 
 pub(super) type StreamItem = Result<AppendResult<Types>, RPCError<Types>>;
 
@@ -205,7 +207,8 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Stream for AppendStr
                 response.into_append_result().map_or_else(|| stream.fail_stream(), Ok),
             ));
         }
-        while stream.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES
+        let window_bytes = limit_to_budget(&stream.replica.node.config.disk, UNACKNOWLEDGED_BYTES);
+        while stream.unacknowledged_bytes < window_bytes
             && stream.unacknowledged.len() < MAX_QUEUED_RESPONSES
             && let Poll::Ready(Some(request)) = stream.requests.poll_next_unpin(context)
         {

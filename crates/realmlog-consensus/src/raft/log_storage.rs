@@ -106,8 +106,9 @@ impl RaftLogStorage<Types> for Adapter {
         I::IntoIter: Send,
     {
         let callback = Box::new(move || callback.io_completed(Ok(())));
-        let is_queue_full =
-            self.0.wal.append_entries(entries.into_iter().map(Into::into), callback);
+        let entries = entries.into_iter().map(Into::into);
+        let entries = entries.inspect(|entry| self.0.unapplied_room.reserve_entry(&self.0, entry));
+        let is_queue_full = self.0.wal.append_entries(entries, callback);
         if is_queue_full {
             self.0.wal.sync().await?;
         }

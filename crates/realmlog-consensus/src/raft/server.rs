@@ -8,6 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use super::Raft;
+use crate::disk_room::reserve_append_room;
 use crate::message::{RaftRequest, Response};
 use crate::replica::{Replica, Requester};
 
@@ -59,6 +60,11 @@ async fn execute_request(replica: &Replica, raft: &Raft, request: RaftRequest) -
     match request {
         RaftRequest::Append(request) => {
             replica.record_leader_contact(request.vote.ballot);
+            // The leader repeats a request that gets no response.
+            let _room = match request.entries.is_empty() {
+                true => None,
+                false => Some(reserve_append_room(replica, request.estimate_bytes())?),
+            };
             raft.append_entries(request.into()).await.ok().map(Response::from_append_result)
         }
         RaftRequest::Vote { is_pre_vote, vote, last, transfer_from } => {

@@ -28,6 +28,7 @@ use tokio::sync::oneshot;
 use self::index::LogIndex;
 pub(crate) use self::load::LoadedLog;
 pub use self::state_file::read_boot_id;
+pub(crate) use self::writer::SEGMENT_BYTES;
 use self::writer::Writer;
 use crate::peers::PeerTable;
 use crate::records::{

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::take;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,13 +16,14 @@ use super::batch::{SECTOR_BYTES, encode_batch};
 use super::segment::{self, Allocation, Segment};
 use super::state_file::StateFile;
 use super::{HardState, Queue, Shared, WalOptions};
+use crate::disk_room::limit_to_budget;
 use crate::peers::PeerTable;
 use crate::records::get_next_index;
 
 /// The staleness counter advances, and the state file is synced, at least this often.
 const COUNTER_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_SEGMENT_BYTES: usize = 512 << 10;
-const MAX_SEGMENT_BYTES: usize = 8 << 20;
+pub(crate) const SEGMENT_BYTES: RangeInclusive<usize> = MIN_SEGMENT_BYTES..=8 << 20;
 /// The next segment doubles in size if the last one filled within this time, and halves otherwise.
 const TARGET_SEGMENT_DURATION: Duration = Duration::from_secs(2);
 /// Above this mean batch size, writing zeros first costs more than it saves in each fsync.
@@ -235,7 +237,8 @@ impl Writer {
         let allocation = if has_large_batches { Allocation::Reserve } else { Allocation::ZeroFill };
         (self.appender, self.batch_count) = (segment.create_appender(), 0);
         self.segment = segment;
-        self.start_allocation(next_capacity.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES), allocation)
+        let max_capacity = limit_to_budget(&self.disk, SEGMENT_BYTES);
+        self.start_allocation(next_capacity.clamp(MIN_SEGMENT_BYTES, max_capacity), allocation)
     }
 
     fn obtain_next_segment(&mut self, min_capacity: usize) -> io::Result<Segment> {

@@ -202,6 +202,9 @@ impl Context {
         if bodies.is_empty() {
             return Ok(HashSet::default());
         }
+        if self.is_paused_for_space() {
+            return Err(FederationError::RealmStopped(realm));
+        }
         let mut stored = Vec::new();
         let mut batch = self.ledgers.mirror.begin_batch();
         for (cursor, body) in bodies {
@@ -330,6 +333,9 @@ impl Context {
                     sources.retain(|link| *link != source);
                     break;
                 };
+                let byte_count =
+                    bodies.iter().flatten().map(|body| body.content.len() as u64).sum();
+                let _room = self.reserve_history_room(realm, byte_count).await?;
                 let answers: Vec<_> = cursors.drain(..bodies.len()).zip(bodies).collect();
                 let (context, is_large) = (self.clone(), answers.len() > MAX_INLINE_BODIES);
                 let store = move || context.store_answers(source, realm, answers);

@@ -3,8 +3,9 @@
 mod fetch;
 mod lookup;
 mod policy;
+mod room;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -103,24 +104,6 @@ impl Context {
             let heads = self.dropping.heads_ahead.lock();
             heads.get(&head.station).and_then(|numbers| numbers.get(realm)) == Some(&head.number)
         })
-    }
-
-    /// Returns whether the mirror takes no commits, because it cannot drop enough or fast enough.
-    pub fn is_paused_for_space(&self) -> bool {
-        let is_paused = self.ledgers.mirror.is_budget_used_up();
-        if is_paused && !self.dropping.has_paused.swap(true, Ordering::Relaxed) {
-            tracing::warn!("the disk budget is used up, so mirrored realms do not advance");
-        }
-        is_paused
-    }
-
-    /// Catches up once there is space again.
-    pub fn resume_after_pause(&self) {
-        if !self.ledgers.mirror.is_budget_used_up()
-            && self.dropping.has_paused.swap(false, Ordering::Relaxed)
-        {
-            self.resubscribe_to_all();
-        }
     }
 
     /// The mirror's listener. A fetched block has only the bodies to which the node was entitled.

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use realmlog_protocol::RealmId;
+use realmlog_store::disk::RoomReservation;
 use tokio::sync::mpsc::Receiver;
 
 use super::budgets::Reservation;
@@ -27,6 +28,8 @@ impl Context {
     /// Fails unless the mirror then holds `page`.
     pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
         self.check_page_keys(&page)?;
+        let _room =
+            self.reserve_history_room(page.get_realm(), page.estimate_stored_bytes()).await?;
         let context = self.clone();
         self.run_as_writer(page.get_realm(), page.is_large(), move || context.write_page(page))
             .await
@@ -37,11 +40,18 @@ impl Context {
         self: &Arc<Self>,
         mut pages: Receiver<ReadyPage>,
     ) -> Result<()> {
-        while let Some(page) = pages.recv().await {
+        let mut next_page = pages.recv().await;
+        while let Some(page) = next_page {
             let (context, realm, is_large) =
                 (self.clone(), page.delivery.get_realm(), page.delivery.is_large());
-            let write_pages = move || context.write_ready_pages(page, &mut pages).map(|()| pages);
-            pages = self.run_as_writer(realm, is_large, write_pages).await?;
+            let room =
+                self.reserve_history_room(realm, page.delivery.estimate_stored_bytes()).await?;
+            let write_pages =
+                move || context.write_ready_pages(page, room, &mut pages).map(|next| (next, pages));
+            (next_page, pages) = self.run_as_writer(realm, is_large, write_pages).await?;
+            if next_page.is_none() {
+                next_page = pages.recv().await;
+            }
         }
         Ok(())
     }
@@ -64,21 +74,26 @@ impl Context {
     }
 
     /// Applies `page` and, if it is large, those that are ready by then. The caller is the writer.
+    /// Returns a page that it has taken and cannot apply at once.
     fn write_ready_pages(
         self: &Arc<Self>,
         mut page: ReadyPage,
+        mut room: RoomReservation,
         later_pages: &mut Receiver<ReadyPage>,
-    ) -> Result<()> {
+    ) -> Result<Option<ReadyPage>> {
         let (realm, is_large) = (page.delivery.get_realm(), page.delivery.is_large());
         loop {
             self.write_page(page.delivery)?;
-            drop(page.reservation);
-            if !is_large || later_pages.is_empty() || !self.reorder_buffer.try_acquire_writer(realm)
-            {
-                return Ok(());
+            drop((page.reservation, room));
+            let Some(next_page) = is_large.then(|| later_pages.try_recv().ok()).flatten() else {
+                return Ok(None);
+            };
+            let next_room =
+                self.try_reserve_history_room(next_page.delivery.estimate_stored_bytes());
+            match next_room.filter(|_| self.reorder_buffer.try_acquire_writer(realm)) {
+                Some(next_room) => (page, room) = (next_page, next_room),
+                None => return Ok(Some(next_page)),
             }
-            page =
-                later_pages.try_recv().expect("the only receiver has seen a page in the channel");
         }
     }
 

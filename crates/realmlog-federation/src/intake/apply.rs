@@ -38,6 +38,13 @@ impl DeliveryGroup {
     }
 }
 
+impl VerifiedDelivery {
+    /// Returns about what the run adds to the mirror's files.
+    pub fn estimate_stored_bytes(&self) -> u64 {
+        self.estimate_bytes() as u64
+    }
+}
+
 impl Context {
     /// Returns false without disk space, for a stopped realm and for one that the own station governs.
     /// A sibling may still supply the commits before a quarantine.

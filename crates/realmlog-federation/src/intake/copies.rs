@@ -51,7 +51,12 @@ impl Context {
         for (session, payload) in payloads {
             let link = session.link();
             match CopyFrame::parse(&payload) {
-                Ok(frame) => self.apply_copy_frame(link, decoders.entry(link).or_default(), &frame),
+                Ok(frame) => {
+                    // A large frame that must wait for room is pulled instead.
+                    let room = self.try_reserve_history_room(payload.len() as u64);
+                    let decoder = decoders.entry(link).or_default();
+                    self.apply_copy_frame(link, decoder, &frame, room.is_some())
+                }
                 Err(error) => self.close_malformed_session(&session, &error),
             }
         }
@@ -65,11 +70,13 @@ impl Context {
         link: Link,
         decoder: &mut CopyDecoder,
         frame: &CopyFrame,
+        has_room: bool,
     ) {
         let realms = self.reorder_buffer.acquire_free_realms(frame.list_realms());
         let is_accepted = |run: &CopiedRun| {
             let realm = run.get_last_header().realm;
-            realms.contains(&realm)
+            has_room
+                && realms.contains(&realm)
                 && self.is_accepting_commits(&realm, link.into())
                 && run.genesis_station.is_none_or(|station| {
                     self.get_next_number(&realm) > 0 || self.admit_new_realm(realm, &station)

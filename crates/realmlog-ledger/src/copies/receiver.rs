@@ -1,6 +1,7 @@
 //! The receiving end of the copy stream.
 
 use realmlog_protocol::{CommitHeader, EvidenceId, RealmId};
+use realmlog_store::disk::WriteClass;
 use realmlog_store::{TemplateDecoder, Templates};
 
 use super::early_runs::EarlyRuns;
@@ -99,7 +100,7 @@ impl LedgerBatch<'_> {
         self.ledger.get_head(realm).map_or(0, |head| head.number + 1)
     }
 
-    /// Applies the kept runs of `realm` that no longer follow a gap.
+    /// Applies the kept runs of `realm` that no longer follow a gap, while the disk has room.
     fn apply_early_runs(
         &mut self,
         decoder: &mut CopyDecoder,
@@ -107,10 +108,13 @@ impl LedgerBatch<'_> {
         mut has_evidence: impl FnMut(&EvidenceId) -> bool,
     ) {
         let mut dictionary = None;
-        while let Some(early) = decoder
-            .early_runs
-            .pop_run_if(realm, |early| early.first_number <= self.get_commit_count(realm))
-        {
+        while let Some(early) = decoder.early_runs.pop_run_if(realm, |early| {
+            early.first_number <= self.get_commit_count(realm)
+                && self
+                    .ledger
+                    .get_disk_budget()
+                    .has_room(WriteClass::Bulk, early.frame.len() as u64)
+        }) {
             let is_new = early.last_number >= self.get_commit_count(realm);
             let Some(Ok(frame)) = is_new.then(|| CopyFrame::parse(&early.frame)) else { continue };
             let (dictionary, run) =

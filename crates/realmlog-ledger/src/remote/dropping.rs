@@ -3,7 +3,7 @@
 //! Much of that is needed only for a time: heads, current record values and the basis window. So a
 //! mirror also compacts its packs again, in turn.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use realmlog_core::CommitSummary;
 use realmlog_protocol::limits::{BASIS_WINDOW_EVENTS, BASIS_WINDOW_MILLISECONDS};
@@ -31,6 +31,9 @@ const MIN_ABANDONED_DIVISOR: u64 = 16;
 /// The share of the disk budget beyond which packs may have to do without the basis window.
 const MAX_PACK_DIVISOR: u64 = 8;
 
+/// The pause after a pass over all spans, in multiples of the time that it has wasted.
+const PASS_PAUSE_FACTOR: u32 = 4;
+
 /// The record locations from which a mirror's passes over its spans continue.
 #[derive(Default)]
 pub(super) struct SweepProgress {
@@ -39,6 +42,10 @@ pub(super) struct SweepProgress {
     last_abandoned_check: Option<Instant>,
     /// `None` after each release, which earns the packs another sweep.
     last_pack_sweep: Option<Instant>,
+    pass_location: u64,
+    /// What the current pass has spent on spans that it could not compact.
+    wasted_time: Duration,
+    next_pass_time: Option<Instant>,
 }
 
 impl Ledger {
@@ -62,7 +69,7 @@ impl Shared {
         {
             sweeps.abandoned_location = content.find_abandoned_start()?;
             if sweeps.abandoned_location.is_some() {
-                content.store.seal_span(now, 0)?;
+                content.store.seal_span(|| now, 0)?;
                 content.write_checkpoint(content.plan_checkpoint(None))?;
             }
         }
@@ -72,13 +79,13 @@ impl Shared {
         if let Some(location) = sweeps.abandoned_location {
             let span = find_span(location);
             sweeps.abandoned_location = span.map(|span| span.get_record_locations().end);
-            span.map_or(Ok(()), |span| self.sweep_span(content, span, is_short, now))?;
+            span.map(|span| self.sweep_span(content, span, is_short, now)).transpose()?;
             return Ok(true);
         }
         if !is_short {
             return Ok(false);
         }
-        if spans.iter().all(Span::is_compacted)
+        if (spans.iter().all(Span::is_compacted) || self.disk.get_budget().is_room_awaited())
             && content.count_unsaved_bytes() >= self.get_span_bytes()
         {
             content.write_checkpoint(content.plan_checkpoint(None))?;
@@ -114,9 +121,40 @@ impl Shared {
                 return Ok(true);
             }
         }
-        let has_released = self.release_oldest_span(content, progress, now)?;
+        let has_released = match self.release_oldest_span(content, progress, now) {
+            Err(error) if error.is_disk_full() => false,
+            result => result?,
+        };
         progress.sweeps.last_pack_sweep.take_if(|_| has_released);
-        Ok(has_released)
+        let is_awaited = self.disk.get_budget().is_room_awaited();
+        Ok(has_released
+            || (is_awaited && self.sweep_next_span(content, &mut progress.sweeps, now)?))
+    }
+
+    /// Does one step of a pass over all spans, so that a young commit in the oldest one holds up no
+    /// writer. Returns `false` between two passes.
+    fn sweep_next_span(
+        &self,
+        content: &Content,
+        sweeps: &mut SweepProgress,
+        now: u64,
+    ) -> Result<bool> {
+        let start_time = Instant::now();
+        if sweeps.next_pass_time.is_some_and(|time| start_time < time) {
+            return Ok(false);
+        }
+        let mut spans = content.store.list_spans().into_iter();
+        let Some(span) = spans.find(|span| span.get_record_locations().end > sweeps.pass_location)
+        else {
+            let pause = std::mem::take(&mut sweeps.wasted_time) * PASS_PAUSE_FACTOR;
+            (sweeps.pass_location, sweeps.next_pass_time) = (0, Some(start_time + pause));
+            return Ok(false);
+        };
+        sweeps.pass_location = span.get_record_locations().end;
+        if !self.sweep_span(content, &span, true, now)? {
+            sweeps.wasted_time += start_time.elapsed();
+        }
+        Ok(true)
     }
 
     /// An operator who sets `min_local_history` below the window puts the budget first. A commit with
@@ -128,9 +166,10 @@ impl Shared {
                 <= self.disk.get_budget().get_limit_bytes() / MAX_PACK_DIVISOR
     }
 
-    /// Compacts `span` if enough of it can go. Unless the disk `is_short`, only abandoned realms can.
-    fn sweep_span(&self, content: &Content, span: &Span, is_short: bool, now: u64) -> Result<()> {
-        let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(()) };
+    /// Compacts `span` if enough of it can go, and returns whether it did. Unless the disk
+    /// `is_short`, only abandoned realms can.
+    fn sweep_span(&self, content: &Content, span: &Span, is_short: bool, now: u64) -> Result<bool> {
+        let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
         for realm in plan
             .realms
             .values_mut()
@@ -142,12 +181,12 @@ impl Shared {
         plan.scan_span(span)?;
         let freed_bytes = span.stored_bytes.saturating_sub(plan.kept.count_bytes());
         if freed_bytes > span.stored_bytes / MIN_GAIN_DIVISOR {
-            return self.compact_span(plan, span);
+            return self.compact_span(plan, span).map(|()| true);
         }
         // The sweep of abandoned realms ends when their prefixes have reached their heads.
         plan.realms.retain(|_, realm| realm.policy == ReleasePolicy::ReleaseNow);
         plan.extend_remote_prefixes();
-        Ok(())
+        Ok(false)
     }
 }
 

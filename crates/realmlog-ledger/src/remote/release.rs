@@ -56,8 +56,9 @@ pub(super) struct SpanPlan<'a> {
     /// By the location of commit 0. The records of other realms belong to dropped ones.
     pub realms: HashMap<u64, RealmPlan>,
     min_local_history_ms: u64,
-    /// Whether the span was sealed more than `min_local_history_ms` ago.
-    is_span_old: bool,
+    /// The node's clock, less `min_local_history_ms`.
+    cutoff_time: u64,
+    seal_time: u64,
     is_span_compacted: bool,
     /// Whether a commit that must stay for now is kept, instead of ending the scan.
     pub keeps_blocking_commits: bool,
@@ -74,17 +75,20 @@ impl Shared {
         content: &Content,
         progress: &mut ReleaseProgress,
     ) -> Result<bool> {
-        let now = convert_to_milliseconds(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let now = get_time_ms();
         content.remote.evict_answers();
-        if !content.store.is_disk_full() {
-            content.store.seal_span(now, self.get_span_bytes())?;
-        }
+        content.store.seal_span(|| now, self.get_span_bytes())?;
         match self.kind {
             _ if content.remote.source.get().is_none() => Ok(false),
             LedgerKind::Mirror => self.drop_history(content, progress, now),
             _ if self.disk.get_budget().get_level() < BudgetLevel::Release => Ok(false),
             LedgerKind::Governed => self.free_space(content, progress, now),
         }
+    }
+
+    /// Keeps a fast writer's spans small. Returns whether it has sealed one.
+    pub(crate) fn seal_full_span(&self, content: &Content) -> Result<bool> {
+        content.store.seal_span(get_time_ms, self.options.span_bytes)
     }
 
     pub(super) fn get_span_bytes(&self) -> u64 {
@@ -124,7 +128,8 @@ impl Shared {
             reader: content.store.create_reader(),
             realms: content.plan_realms()?,
             min_local_history_ms,
-            is_span_old: span.get_seal_time().saturating_add(min_local_history_ms) <= now,
+            cutoff_time: now.saturating_sub(min_local_history_ms),
+            seal_time: span.get_seal_time(),
             is_span_compacted: span.is_compacted(),
             keeps_blocking_commits: false,
             keeps_basis_window: self.can_keep_basis_window(content),
@@ -147,6 +152,10 @@ impl Shared {
         while content.store.merge_compacted_spans(self.options.segment_bytes)? {}
         content.store.purge_index_runs()
     }
+}
+
+fn get_time_ms() -> u64 {
+    convert_to_milliseconds(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 fn convert_to_milliseconds(duration: Duration) -> u64 {
@@ -201,7 +210,10 @@ impl SpanPlan<'_> {
                 header.commit_number < realm.saved_commit_count
                     || (realm.keeps_tail && age_ms < self.min_local_history_ms)
             }
-            LedgerKind::Mirror => self.is_span_old || age_ms >= self.min_local_history_ms,
+            LedgerKind::Mirror => {
+                self.seal_time.min(header.summary.timestamp) <= self.cutoff_time
+                    || age_ms >= self.min_local_history_ms
+            }
         };
         realm.policy == ReleasePolicy::ReleaseWhenShort
             && !is_releasable

@@ -2,6 +2,7 @@
 
 mod blocked_realms;
 mod body_recovery;
+mod import_room;
 mod key_epochs;
 mod recovery;
 mod recovery_order;
@@ -57,6 +58,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     recovery::register_checkpoint_handler(node);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
+    import_room::register_room_handler(node);
     tasks.spawn(repeat_on_change(node.clone(), "key epoch", key_epochs::reconcile_keys));
     tasks.spawn(repeat_on_change(node.clone(), "rules version", versions::enable_rules_version));
     tasks.spawn(repeat_on_change(

@@ -8,6 +8,7 @@ use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead, allow_remote_wait};
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
 
+use super::import_room::ImportPacer;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Command, Proposal};
@@ -64,7 +65,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
         node.record_own_transfers(&realm).await?;
         let _import_guard = node.maintenance.import_lock.lock().await;
         return node
-            .replicate_command(Command::ReleaseRealm(realm), Priority::Normal)
+            .replicate_command(Command::ReleaseRealm(realm), Priority::Erasure)
             .await
             .map(drop);
     }
@@ -105,6 +106,7 @@ impl Node {
     /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies.
     pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
+        let (mut pacer, mut is_first) = (ImportPacer::default(), true);
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
             let first_number =
@@ -134,6 +136,11 @@ impl Node {
                     "the mirror has no certified run of realm {realm} from commit {first_number}"
                 ));
             };
+            let is_last = last_header.number == last_number;
+            // An import of one page is no more than content.
+            if !(std::mem::take(&mut is_first) && is_last) {
+                pacer.wait_for_room(self).await?;
+            }
             let mut evidence = EvidenceCollector::default();
             let evidence_ids = run.commits.iter().flat_map(Commit::list_evidence_ids);
             evidence.add_closures(
@@ -141,8 +148,7 @@ impl Node {
                 evidence_ids.chain([certificate.station_certificate]),
             )?;
             let run = Box::new(CertifiedRun { run, certificate });
-            let command =
-                Command::ImportRun { run, bodies, is_last: last_header.number == last_number };
+            let command = Command::ImportRun { run, bodies, is_last };
             self.replicate(
                 Proposal { command: Some(command), ..evidence.into_proposal() },
                 Vec::new(),

@@ -22,7 +22,6 @@ use std::sync::Arc;
 pub(crate) use batch_order::UndecidedEvents;
 pub(crate) use carry_over::CarryOver;
 pub(crate) use intake::register_intake;
-use realmlog_consensus::Priority;
 use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{Rejection, SignedEvent, Timestamp};
 use realmlog_transport::TickHold;
@@ -143,7 +142,7 @@ async fn order_unclaimed_jobs(node: &Arc<Node>, carry_over: &CarryOver) {
 
 /// Proposes `sequence` and answers its events.
 async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose: Purpose) {
-    let Some(Sequence { proposal, byte_count, waiting }) = sequence else {
+    let Some(Sequence { proposal, priority, byte_count, waiting }) = sequence else {
         return node.submit_deferred_proposals();
     };
     let mut work_bytes = byte_count;
@@ -151,7 +150,7 @@ async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose
         permit.shrink_to(byte_count);
         work_bytes = byte_count.max(*batch_bytes);
     }
-    let result = node.replicate_encoded(proposal, Priority::Normal).await;
+    let result = node.replicate_encoded(proposal, priority).await;
     if let Ok(applied) = &result {
         node.queue.record_apply(work_bytes, applied.duration);
     }

@@ -1,5 +1,6 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
+use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, RealmId, Rejection, reject};
 use tokio::time::Instant;
@@ -7,14 +8,15 @@ use tokio::time::Instant;
 use super::Lookup;
 use super::batch_order::refuse_overtaken_events;
 use super::receipts::{EventKey, WaitingEvents};
-use crate::errors::convert_ledger_error;
+use crate::errors::{convert_consensus_error, convert_ledger_error};
 use crate::machine::{Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
-use crate::scheduling::{Job, Slot, estimate_job_bytes};
+use crate::scheduling::{Job, Slot, estimate_job_bytes, reject_jobs};
 
 pub(super) struct Sequence {
     pub proposal: EncodedProposal,
+    pub priority: Priority,
     /// What the proposal's entries count for in the queue.
     pub byte_count: usize,
     pub waiting: WaitingEvents,
@@ -32,6 +34,15 @@ pub(super) fn build_sequence(
         return None;
     }
     let byte_count = estimate_job_bytes(&jobs);
+    let is_disk_full = node.consensus.check_disk_space(Priority::Normal, byte_count)
+        == Err(ConsensusError::DiskFull);
+    if is_disk_full {
+        refuse_all_but_erasures(&mut jobs, &mut lookups);
+        if jobs.is_empty() && lookups.is_empty() {
+            return None;
+        }
+    }
+    let priority = if is_disk_full { Priority::Erasure } else { Priority::Normal };
     let mut evidence = EvidenceCollector::for_new_events();
     let checkpoints = node.collect_pending_checkpoints(&mut evidence);
     let ids = list_entry_evidence(jobs.iter().map(|job| job.item.get_entry()));
@@ -76,7 +87,31 @@ pub(super) fn build_sequence(
     postponed.into_iter().for_each(|(_, slot, rejection)| slot.send_rejection(rejection));
     let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
-    Some(Sequence { proposal, byte_count, waiting: WaitingEvents { slots, lookups, undecided } })
+    Some(Sequence {
+        proposal,
+        priority,
+        byte_count,
+        waiting: WaitingEvents { slots, lookups, undecided },
+    })
+}
+
+/// Keeps the erasures that follow no other event of their request and realm. A lookup would cost a
+/// log entry too.
+fn refuse_all_but_erasures(jobs: &mut Vec<Job<VerifiedEntry>>, lookups: &mut Vec<Job<Lookup>>) {
+    let mut refused = Vec::<Job<VerifiedEntry>>::new();
+    for job in std::mem::take(jobs) {
+        let event = job.item.get_event();
+        let mut earlier =
+            refused.iter().rev().take_while(|other| other.slot.is_in_batch_of(&job.slot));
+        let is_kept = event.action.is_erasure()
+            && earlier.all(|other| other.item.get_event().realm != event.realm);
+        if is_kept { jobs.push(job) } else { refused.push(job) }
+    }
+    let rejection = convert_consensus_error(ConsensusError::DiskFull);
+    reject_jobs(refused, &rejection);
+    if jobs.is_empty() {
+        reject_jobs(lookups.drain(..), &rejection);
+    }
 }
 
 /// Refuses a redaction that the rules accept, although it would erase nothing.

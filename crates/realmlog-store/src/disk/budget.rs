@@ -1,7 +1,15 @@
-//! The disk space that a node may use, and how much of it is in use.
+//! The disk space that a node may use, and the admission of writers to it.
+//!
+//! Every write through a [`Disk`] counts at once. A writer with unbounded input asks for room
+//! first, and each [`WriteClass`] stops at its own limit. What is above the last limit is left for
+//! the checkpoints and compactions that free space.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Disk;
@@ -18,79 +26,239 @@ pub enum BudgetLevel {
     Short,
     /// The operator is warned.
     Warning,
-    /// Content is refused. The rest of the budget is for revocations, checkpoints and releases.
+    /// [`WriteClass::Content`] has no room.
     Exhausted,
 }
 
-/// [`BudgetLevel::Exhausted`] leaves a tenth of the budget, up to this.
-const MAX_HEADROOM_BYTES: u64 = 2 << 30;
+/// Who asks for room. The value is the percentage of the headroom that the class leaves free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteClass {
+    /// History that can wait: replays, late bodies and imports.
+    Bulk = 200,
+    /// The station's new events and grants.
+    Content = 100,
+    /// New commits of other stations.
+    Mirror = 50,
+    /// Redactions and removals of authority.
+    Erasure = 35,
+    /// What the leader has already accepted: log entries and snapshots.
+    Replication = 25,
+    /// The output of a compaction, before its input is removed. Beyond its limit, only it can help.
+    Compaction = 5,
+}
 
-/// The last measurement of a node's files. Without one, the level is [`BudgetLevel::Ample`].
-#[derive(Debug, Default)]
+/// The headroom is a tenth of the budget, up to this.
+const MAX_HEADROOM_BYTES: u64 = 2 << 30;
+/// A write that starts within its class's limit may end this percentage of the headroom beyond it.
+const OVERRUN_PERCENT: u64 = 50;
+/// The percentage of the headroom that only checkpoints and compactions use.
+const RESERVE_PERCENT: u64 = 15;
+/// How long a refused writer counts as waiting.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The use of a node's disk. There is no limit before the first measurement.
+#[derive(Debug)]
 pub struct DiskBudget {
     limit_bytes: AtomicU64,
+    /// The last measurement, corrected by the writes and removals since.
     used_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
+    /// The sum of all growth. It and `rename_count` tell a measurement what it may have missed.
+    grown_bytes: AtomicU64,
+    rename_count: AtomicU64,
+    /// See [`DiskBudget::is_strict`].
+    is_strict: AtomicBool,
+    has_inherited_excess: AtomicBool,
+    last_refusal_time: Mutex<Option<Instant>>,
     is_shortage_injected: AtomicBool,
+    is_usage_injected: AtomicBool,
+}
+
+impl Default for DiskBudget {
+    fn default() -> Self {
+        Self {
+            limit_bytes: u64::MAX.into(),
+            used_bytes: 0.into(),
+            reserved_bytes: 0.into(),
+            grown_bytes: 0.into(),
+            rename_count: 0.into(),
+            is_strict: false.into(),
+            has_inherited_excess: false.into(),
+            last_refusal_time: Mutex::default(),
+            is_shortage_injected: false.into(),
+            is_usage_injected: false.into(),
+        }
+    }
+}
+
+/// Room that counts as used until it is dropped, which its owner does after the write.
+#[derive(Debug)]
+#[must_use = "dropping it frees the room"]
+pub struct RoomReservation {
+    budget: Arc<DiskBudget>,
+    byte_count: u64,
+}
+
+impl Drop for RoomReservation {
+    fn drop(&mut self) {
+        self.budget.reserved_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 impl DiskBudget {
-    /// Stores a measurement.
-    pub fn set_usage(&self, used_bytes: u64, limit_bytes: u64) {
-        self.used_bytes.store(used_bytes, Ordering::Relaxed);
-        self.limit_bytes.store(limit_bytes, Ordering::Relaxed);
+    /// Replaces the estimated use. `measure` returns the used and the free bytes of the disk. The
+    /// limit is their sum, or `budget_bytes` if that is less.
+    pub fn update_usage(
+        &self,
+        budget_bytes: Option<u64>,
+        measure: impl FnOnce() -> io::Result<(u64, u64)>,
+    ) -> io::Result<()> {
+        let (grown_bytes, rename_count) =
+            (self.grown_bytes.load(Relaxed), self.rename_count.load(Relaxed));
+        let (mut used_bytes, free_bytes) = measure()?;
+        let capacity = used_bytes.saturating_add(free_bytes);
+        used_bytes = used_bytes.saturating_add(self.grown_bytes.load(Relaxed) - grown_bytes);
+        if self.rename_count.load(Relaxed) != rename_count {
+            used_bytes = used_bytes.max(self.get_used_bytes());
+        }
+        let limit_bytes = capacity.min(budget_bytes.unwrap_or(u64::MAX));
+        let is_first = self.limit_bytes.swap(limit_bytes, Relaxed) == u64::MAX;
+        self.used_bytes.store(used_bytes, Relaxed);
+        let has_excess = match is_first {
+            true => used_bytes > self.get_class_limit(WriteClass::Replication),
+            false => self.has_inherited_excess.load(Relaxed) && self.is_exhausted(),
+        };
+        self.has_inherited_excess.store(has_excess, Relaxed);
+        self.is_strict.store(budget_bytes == Some(limit_bytes) && !has_excess, Relaxed);
+        Ok(())
     }
 
-    /// Lowers the last measurement by `byte_count`, until the next one replaces it.
-    pub fn subtract_usage(&self, byte_count: u64) {
-        let subtract = |used_bytes: u64| used_bytes.saturating_sub(byte_count);
-        self.used_bytes.update(Ordering::Relaxed, Ordering::Relaxed, subtract);
+    /// Injects a use and a limit, for a disk that is not measured. Writes then change neither.
+    pub fn set_usage(&self, used_bytes: u64, limit_bytes: u64) {
+        self.is_usage_injected.store(true, Relaxed);
+        self.used_bytes.store(used_bytes, Relaxed);
+        self.limit_bytes.store(limit_bytes, Relaxed);
+    }
+
+    /// Returns what a change of `byte_count` bytes counts for.
+    fn weigh_bytes(&self, byte_count: u64) -> u64 {
+        if self.is_usage_injected.load(Relaxed) { 0 } else { byte_count }
+    }
+
+    /// Returns whether the classes after [`WriteClass::Mirror`] have a limit. A file system enforces
+    /// its own, and a node that has started above its budget must write in order to release.
+    fn is_strict(&self) -> bool {
+        self.is_strict.load(Relaxed)
+    }
+
+    pub(super) fn record_growth(&self, byte_count: u64) {
+        let byte_count = self.weigh_bytes(byte_count);
+        self.grown_bytes.fetch_add(byte_count, Relaxed);
+        self.used_bytes.update(Relaxed, Relaxed, |used| used.saturating_add(byte_count));
+    }
+
+    pub(super) fn record_removal(&self, byte_count: u64) {
+        self.used_bytes
+            .update(Relaxed, Relaxed, |used| used.saturating_sub(self.weigh_bytes(byte_count)));
+    }
+
+    pub(super) fn record_rename(&self) {
+        self.rename_count.fetch_add(1, Relaxed);
     }
 
     /// Returns the bytes that the node may use.
     pub fn get_limit_bytes(&self) -> u64 {
-        self.limit_bytes.load(Ordering::Relaxed)
+        self.limit_bytes.load(Relaxed)
     }
 
     /// Returns the bytes that the node uses.
     pub fn get_used_bytes(&self) -> u64 {
-        self.used_bytes.load(Ordering::Relaxed)
+        self.used_bytes.load(Relaxed)
     }
 
-    /// Returns whether half of what [`BudgetLevel::Exhausted`] leaves is used too. Mirrors then stop growing.
-    pub fn is_used_up(&self) -> bool {
+    fn count_committed_bytes(&self) -> u64 {
+        self.get_used_bytes().saturating_add(self.weigh_bytes(self.reserved_bytes.load(Relaxed)))
+    }
+
+    fn compute_limit(&self, headroom_percent: u64) -> u64 {
         let limit_bytes = self.get_limit_bytes();
-        self.get_used_bytes() > limit_bytes - (limit_bytes / 10).min(MAX_HEADROOM_BYTES) / 2
+        limit_bytes - (limit_bytes / 10).min(MAX_HEADROOM_BYTES) * headroom_percent / 100
+    }
+
+    /// Returns the use from which `class` has no room.
+    pub fn get_class_limit(&self, class: WriteClass) -> u64 {
+        self.compute_limit(class as u64)
+    }
+
+    /// Returns whether the level is [`BudgetLevel::Exhausted`].
+    pub fn is_exhausted(&self) -> bool {
+        self.count_committed_bytes() > self.get_class_limit(WriteClass::Content)
+    }
+
+    /// Returns whether `class` may write `byte_count` bytes. A refusal makes the node release.
+    pub fn has_room(&self, class: WriteClass, byte_count: u64) -> bool {
+        let (percent, start) = (class as u64, self.count_committed_bytes());
+        let end_percent = percent.saturating_sub(OVERRUN_PERCENT).max(RESERVE_PERCENT.min(percent));
+        let has_room = (percent < WriteClass::Mirror as u64 && !self.is_strict())
+            || (class == WriteClass::Compaction && start > self.compute_limit(percent))
+            || (start <= self.compute_limit(percent)
+                && start.saturating_add(self.weigh_bytes(byte_count))
+                    <= self.compute_limit(end_percent));
+        if !has_room {
+            *self.last_refusal_time.lock() = Some(Instant::now());
+        }
+        has_room
+    }
+
+    /// Reserves `byte_count` bytes if `class` has room for them.
+    pub fn try_reserve_room(
+        self: &Arc<Self>,
+        class: WriteClass,
+        byte_count: u64,
+    ) -> Option<RoomReservation> {
+        self.has_room(class, byte_count).then(|| self.reserve_room(byte_count))
+    }
+
+    /// Reserves `byte_count` bytes for a write that has already been admitted.
+    pub fn reserve_room(self: &Arc<Self>, byte_count: u64) -> RoomReservation {
+        self.reserved_bytes.fetch_add(byte_count, Relaxed);
+        RoomReservation { budget: Arc::clone(self), byte_count }
+    }
+
+    /// Returns whether a writer has just been refused. The node then releases all that it can.
+    pub fn is_room_awaited(&self) -> bool {
+        self.last_refusal_time.lock().is_some_and(|time| time.elapsed() < WAIT_TIMEOUT)
     }
 
     /// Returns the highest level that the use has reached.
     pub fn get_level(&self) -> BudgetLevel {
-        let (used_bytes, limit_bytes) = (self.get_used_bytes(), self.get_limit_bytes());
-        let tenth = limit_bytes / 10;
-        let thresholds = [
-            (limit_bytes - tenth.min(MAX_HEADROOM_BYTES), BudgetLevel::Exhausted),
-            (8 * tenth, BudgetLevel::Warning),
-            (6 * tenth, BudgetLevel::Short),
-            (5 * tenth, BudgetLevel::Release),
-        ];
-        let reached = thresholds.iter().find(|(threshold, _)| used_bytes > *threshold);
-        let min_level =
-            if self.is_shortage_injected() { BudgetLevel::Short } else { BudgetLevel::Ample };
-        reached.map_or(min_level, |(_, level)| min_level.max(*level))
+        let (used_bytes, tenth) = (self.count_committed_bytes(), self.get_limit_bytes() / 10);
+        if self.is_exhausted() {
+            BudgetLevel::Exhausted
+        } else if used_bytes > 8 * tenth {
+            BudgetLevel::Warning
+        } else if used_bytes > 6 * tenth || self.is_shortage_injected() || self.is_room_awaited() {
+            BudgetLevel::Short
+        } else if used_bytes > 5 * tenth {
+            BudgetLevel::Release
+        } else {
+            BudgetLevel::Ample
+        }
     }
 
     pub(super) fn inject_shortage(&self, is_short: bool) {
-        self.is_shortage_injected.store(is_short, Ordering::Relaxed);
+        self.is_shortage_injected.store(is_short, Relaxed);
     }
 
     /// Returns [`super::DiskFaults::is_short`].
     pub fn is_shortage_injected(&self) -> bool {
-        self.is_shortage_injected.load(Ordering::Relaxed)
+        self.is_shortage_injected.load(Relaxed)
     }
 }
 
 impl Disk {
     /// Returns the budget that all clones of this handle share.
-    pub fn get_budget(&self) -> &DiskBudget {
+    pub fn get_budget(&self) -> &Arc<DiskBudget> {
         &self.budget
     }
 }

@@ -38,6 +38,7 @@ impl Store {
         descriptor: RunDescriptor,
         entries: impl Iterator<Item = Result<IndexEntry>>,
     ) -> Result<()> {
+        self.check_compaction_room(descriptor.get_file_length())?;
         let merged = match Run::create(&self.directory, descriptor, entries) {
             Ok(run) => Arc::new(run),
             Err(error) => {

@@ -15,7 +15,7 @@ fn merged_packs_have_exactly_the_kept_items() {
             let body = writer.append_body(BodyLog::Messages, &[&[value; 40]]);
             items.push((value, writer.append_record(|_, output| output.extend([value; 40])), body));
         }
-        store.seal_span(0, 0).unwrap();
+        store.seal_span(|| 0, 0).unwrap();
         store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
         let mut kept = KeptItems::default();
         for (_, location, body) in items[first_index..].iter().step_by(2) {

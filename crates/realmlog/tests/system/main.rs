@@ -9,6 +9,7 @@ mod byzantine;
 mod demo;
 mod dev;
 mod disk;
+mod disk_budget;
 mod disk_recovery;
 mod dropping;
 mod fault_check;

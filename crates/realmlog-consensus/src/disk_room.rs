@@ -1,0 +1,79 @@
+//! Keeps what a replica receives from its leader within the disk budget.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use realmlog_store::disk::{Disk, RoomReservation, WriteClass};
+
+use crate::peers::RELEASE_TIMEOUT;
+use crate::records::Entry;
+use crate::recovery::Doubt;
+use crate::replica::Replica;
+use crate::wal::SEGMENT_BYTES;
+
+/// The share of the budget that one log segment or one replication window may take.
+const BUDGET_DIVISOR: u64 = 64;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns the size within `byte_counts` that suits the budget of `disk`.
+pub(crate) fn limit_to_budget(disk: &Disk, byte_counts: RangeInclusive<usize>) -> usize {
+    let share = disk.get_budget().get_limit_bytes() / BUDGET_DIVISOR;
+    share.clamp(*byte_counts.start() as u64, *byte_counts.end() as u64) as usize
+}
+
+/// The room that the state machine will need for the log's unapplied entries, by their indexes.
+#[derive(Default)]
+pub(crate) struct UnappliedRoom(Mutex<VecDeque<(u64, RoomReservation)>>);
+
+impl UnappliedRoom {
+    /// Replaces the reservations from the index of `entry` on.
+    pub fn reserve_entry(&self, replica: &Replica, entry: &Entry) {
+        let (budget, mut reservations) = (replica.node.config.disk.get_budget(), self.0.lock());
+        while reservations.pop_back_if(|(index, _)| *index >= entry.log_id.index).is_some() {}
+        let reservation = budget.reserve_room(entry.estimate_bytes() as u64);
+        reservations.push_back((entry.log_id.index, reservation));
+    }
+
+    pub fn release_through(&self, last_index: u64) {
+        let mut reservations = self.0.lock();
+        while reservations.pop_front_if(|(index, _)| *index <= last_index).is_some() {}
+    }
+}
+
+/// Reserves room for `byte_count` bytes of entries in the log and in the state machine, and for the
+/// segment that the log may then preallocate.
+pub(crate) fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReservation> {
+    let (disk, byte_count) = (&replica.node.config.disk, 2 * byte_count as u64);
+    let segment_bytes = limit_to_budget(disk, SEGMENT_BYTES) as u64;
+    let has_room = disk.get_budget().has_room(WriteClass::Replication, byte_count + segment_bytes);
+    has_room.then(|| disk.get_budget().reserve_room(byte_count))
+}
+
+/// Returns `None` if the node has not released enough history in time.
+pub(crate) async fn wait_for_snapshot_room(
+    replica: &Replica,
+    byte_count: usize,
+) -> Option<RoomReservation> {
+    let (budget, start_time) = (replica.node.config.disk.get_budget(), Instant::now());
+    while start_time.elapsed() < RELEASE_TIMEOUT / 2 {
+        if let Some(room) = budget.try_reserve_room(WriteClass::Replication, byte_count as u64) {
+            return Some(room);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    tracing::warn!("storage.disk_budget has no room for the leader's snapshot");
+    None
+}
+
+/// Discards the state that a snapshot would replace and joins again, if the other voters are a quorum.
+pub(crate) fn discard_outdated_state(replica: &Replica) {
+    let is_present = |id| id != replica.raft_id && replica.peers.is_reachable(id);
+    if replica.node.machine.get_applied().last.is_some()
+        && replica.get_membership().has_quorum(is_present)
+    {
+        let description = "the disk budget cannot hold both the old state and the snapshot";
+        replica.node.report_doubt(Doubt::Stale, description);
+    }
+}

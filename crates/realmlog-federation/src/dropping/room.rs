@@ -1,0 +1,83 @@
+//! Keeps the mirror within the disk budget: live commits pause, and history waits for room.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use realmlog_protocol::RealmId;
+use realmlog_store::disk::{RoomReservation, WriteClass};
+use tokio::time::{Instant, sleep};
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+
+/// What the live path may write after one check: this much, or this share of a small budget.
+const MAX_UNCHECKED_BYTES: u64 = 4 << 20;
+const UNCHECKED_BUDGET_DIVISOR: u64 = 16;
+/// A page of at most this size fills a gap in the live stream, and has the same limit.
+const MAX_LIVE_PAGE_BYTES: u64 = 128 << 10;
+/// A mirror below this share of the budget is not what fills the disk, and cannot make room.
+const SMALL_MIRROR_DIVISOR: u64 = 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Context {
+    fn has_live_room(&self) -> bool {
+        let budget = self.ledgers.mirror.get_disk_budget();
+        let byte_count =
+            MAX_UNCHECKED_BYTES.min(budget.get_limit_bytes() / UNCHECKED_BUDGET_DIVISOR);
+        budget.has_room(WriteClass::Mirror, byte_count)
+    }
+
+    /// Returns whether the mirror takes no commits, because it cannot drop enough or fast enough.
+    pub fn is_paused_for_space(&self) -> bool {
+        let is_paused = !self.has_live_room();
+        if is_paused {
+            self.record_pause();
+        }
+        is_paused
+    }
+
+    fn record_pause(&self) {
+        if !self.dropping.has_paused.swap(true, Ordering::Relaxed) {
+            tracing::warn!("the disk budget is used up, so mirrored realms do not advance");
+        }
+    }
+
+    /// Catches up once there is space again.
+    pub fn resume_after_pause(&self) {
+        if self.dropping.has_paused.load(Ordering::Relaxed) && self.has_live_room() {
+            self.dropping.has_paused.store(false, Ordering::Relaxed);
+            self.resubscribe_to_all();
+        }
+    }
+
+    /// Reserves room for `byte_count` bytes of history, without displacing the own station's writes.
+    pub fn try_reserve_history_room(&self, byte_count: u64) -> Option<RoomReservation> {
+        let (mirror, budget) = (&self.ledgers.mirror, self.ledgers.mirror.get_disk_budget());
+        let is_mirror_small = || {
+            let max_bytes = budget.get_limit_bytes() / SMALL_MIRROR_DIVISOR;
+            mirror.measure_disk_usage().is_ok_and(|byte_count| byte_count < max_bytes)
+        };
+        let is_admitted = budget.has_room(WriteClass::Bulk, byte_count)
+            || ((byte_count <= MAX_LIVE_PAGE_BYTES || is_mirror_small())
+                && budget.has_room(WriteClass::Mirror, byte_count));
+        is_admitted.then(|| budget.reserve_room(byte_count))
+    }
+
+    /// Like [`Self::try_reserve_history_room`], but waits while the node releases history.
+    pub async fn reserve_history_room(
+        &self,
+        realm: RealmId,
+        byte_count: u64,
+    ) -> Result<RoomReservation> {
+        let deadline = Instant::now() + ROOM_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(room) = self.try_reserve_history_room(byte_count) {
+                return Ok(room);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        self.record_pause();
+        Err(FederationError::RealmStopped(realm))
+    }
+}

@@ -1,0 +1,92 @@
+//! Paces imports by the replicas' disk budgets, so that the station's own realms keep committing.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use realmlog_consensus::NodeIndex;
+use realmlog_protocol::{Rejection, decode, encode, require};
+use realmlog_store::disk::WriteClass;
+use realmlog_transport::{Channel, Frame, Link, Priority, Session};
+
+use crate::node::Node;
+
+/// An empty request to a sibling, which answers whether it has room for one proposal of an import.
+const ROOM_CHANNEL: Channel = Channel::new(30, Priority::High);
+/// A proposal of 1 MiB, in the log and in the ledger.
+const PROPOSAL_ROOM_BYTES: u64 = 2 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long, an import does not wait for a minority, and a recovery for nobody.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) fn register_room_handler(node: &Arc<Node>) {
+    let budget = node.ledgers.governed.get_disk_budget().clone();
+    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            responder.respond(&encode(&budget.has_room(WriteClass::Bulk, PROPOSAL_ROOM_BYTES)));
+        }
+    };
+    node.transport.register_internal(ROOM_CHANNEL, Arc::new(handle_frames));
+}
+
+/// The state of one import's waits.
+#[derive(Default)]
+pub(super) struct ImportPacer {
+    /// The replicas that have not answered, or have not made room in time.
+    ignored_nodes: Vec<NodeIndex>,
+    /// The log index at the previous wait. A replica that lacks it does not know what it must store.
+    previous_index: u64,
+}
+
+impl ImportPacer {
+    /// Waits until the replicas have room for the next proposal. Fails if this node or a majority
+    /// has not made room in time, except in a recovery, which then has the limit of content.
+    pub async fn wait_for_room(&mut self, node: &Node) -> Result<(), Rejection> {
+        let applied_index = node.consensus.get_status().applied_index;
+        let min_index = std::mem::replace(&mut self.previous_index, applied_index);
+        let start_time = Instant::now();
+        loop {
+            let status = node.consensus.get_status();
+            let mut members = Vec::from_iter(&status.members);
+            members.retain(|member| !self.ignored_nodes.contains(&member.node_index));
+            let queries = members.iter().map(|member| node.query_room(member.node_index));
+            let answers = join_all(queries).await;
+            let mut full_nodes = Vec::new();
+            for (member, has_room) in members.into_iter().zip(answers) {
+                match has_room {
+                    Some(true) if member.matched_index.is_none_or(|index| index >= min_index) => {}
+                    Some(_) => full_nodes.push(member.node_index),
+                    None => self.ignored_nodes.push(member.node_index),
+                }
+            }
+            if full_nodes.is_empty() {
+                return Ok(());
+            }
+            if start_time.elapsed() >= RELEASE_TIMEOUT {
+                let is_minority = !full_nodes.contains(&status.node_index)
+                    && 2 * (full_nodes.len() + self.ignored_nodes.len()) < status.members.len();
+                require!(
+                    is_minority || node.read_state().recovery.is_some(),
+                    StorageUnavailable,
+                    "the import waits for room in storage.disk_budget of the nodes {full_nodes:?}"
+                );
+                self.ignored_nodes.extend(full_nodes);
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Node {
+    /// Returns `None` for a sibling that is unreachable or has an earlier version.
+    async fn query_room(&self, index: NodeIndex) -> Option<bool> {
+        if index == self.transport.local_node().index {
+            let budget = self.ledgers.governed.get_disk_budget();
+            return Some(budget.has_room(WriteClass::Bulk, PROPOSAL_ROOM_BYTES));
+        }
+        let response = self.transport.call(Link::Sibling(index), ROOM_CHANNEL, &[], CALL_TIMEOUT);
+        decode(&response.await.ok()?).ok()
+    }
+}
