@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use foldhash::HashSet;
-use realmlog_protocol::{EvidenceId, EvidenceObject};
+use realmlog_protocol::{EvidenceId, EvidenceObject, RealmId};
 use realmlog_store::StoreError;
 
 use crate::batch::LedgerBatch;
@@ -70,6 +71,20 @@ impl LedgerBatch<'_> {
         self.put_identified_evidence(objects)
     }
 
+    /// Like [`Self::set_realm_metadata`], for a value that only accounts for the evidence that is
+    /// stored next. A mirror flushes it with that evidence, and not at the end of this batch.
+    pub fn set_evidence_metadata(
+        &mut self,
+        realm: &RealmId,
+        name: &str,
+        value: Bytes,
+    ) -> Result<()> {
+        let needs_flush = self.needs_flush;
+        self.set_realm_metadata(realm, name, Some(value))?;
+        self.needs_flush = needs_flush;
+        Ok(())
+    }
+
     /// Like [`Self::put_evidence`] for objects whose ids the caller has computed.
     pub fn put_identified_evidence<'a>(
         &mut self,
@@ -103,15 +118,19 @@ impl Ledger {
         self.shared.read(|content| content.has_evidence(id))
     }
 
-    /// Returns those of `ids` that this ledger does not store. The lookups' cache misses overlap.
+    /// Returns those of `ids` that this ledger does not store, in order. The lookups' cache misses overlap.
     pub fn list_missing_evidence(&self, ids: &[EvidenceId]) -> Result<Vec<EvidenceId>> {
         self.shared.read(|content| {
             let mut recent_ids = content.stored_evidence.lock();
             let candidates: Vec<_> = ids.iter().filter(|id| !recent_ids.refresh(id)).collect();
             drop(recent_ids);
-            let mut missing_ids = Vec::new();
+            let get_query = |id| (content.hash_key(Key::Evidence(id)), 0);
+            let mut absent_keys = Vec::from_iter(candidates.iter().copied().map(get_query));
+            content.store.retain_absent_keys(&mut absent_keys);
+            let mut absent_keys = absent_keys.into_iter().peekable();
+            let mut missing_ids = Vec::with_capacity(candidates.len());
             for id in candidates {
-                if !content.has_evidence(id)? {
+                if absent_keys.next_if_eq(&get_query(id)).is_some() || !content.has_evidence(id)? {
                     missing_ids.push(*id);
                 }
             }

@@ -57,6 +57,11 @@ impl Ledgers {
             || self.governed.has_evidence(id)?)
     }
 
+    /// Returns those of `ids` that neither ledger stores, in order.
+    pub fn list_missing_evidence(&self, ids: &[EvidenceId]) -> Result<Vec<EvidenceId>> {
+        self.governed.list_missing_evidence(&self.mirror.list_missing_evidence(ids)?)
+    }
+
     /// Reads the object `id` from either ledger.
     pub fn get_evidence(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>> {
         match self.mirror.get_evidence(id)? {

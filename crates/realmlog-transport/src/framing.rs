@@ -17,8 +17,9 @@ pub(crate) const CHANNEL_COUNT: usize = 64;
 
 const PRIORITY_COUNT: usize = 3;
 const PRIORITIES: [Priority; PRIORITY_COUNT] = [Priority::High, Priority::Normal, Priority::Low];
-/// The most memory that a frame gets before its bytes have arrived.
-const MAX_PREALLOCATED_BYTES: usize = 512 << 10;
+/// The most memory that a frame gets before its bytes have arrived. It covers a page of history,
+/// which is then never copied, and the system commits only the part that has arrived.
+const MAX_PREALLOCATED_BYTES: usize = 2 << 20;
 const MAX_CHUNK_BYTES: usize = (1 << 14) - 1;
 /// Chunk headers without content: a sign of life, and a request for one.
 const KEEPALIVE_HEADER: u16 = 0xC000;

@@ -1,4 +1,4 @@
-//! Evidence objects together with their ids, so that each is hashed once.
+//! Evidence objects together with their ids, so that each is hashed and measured once.
 
 use std::{ops::Deref, sync::Arc};
 
@@ -8,6 +8,7 @@ use realmlog_protocol::{EvidenceId, EvidenceObject};
 #[derive(Clone, Debug)]
 pub struct HashedEvidence {
     id: EvidenceId,
+    encoded_length: usize,
     object: Arc<EvidenceObject>,
 }
 
@@ -15,11 +16,20 @@ impl HashedEvidence {
     /// Computes the ids of `objects` in parallel lanes.
     pub fn hash_objects(objects: &[Arc<EvidenceObject>]) -> Vec<Self> {
         let ids = EvidenceObject::compute_ids(objects.iter().map(Arc::as_ref));
-        ids.zip(objects).map(|(id, object)| Self { id, object: object.clone() }).collect()
+        let build_item = |(id, object): (_, &Arc<EvidenceObject>)| {
+            let encoded_length = borsh::object_length(object).unwrap_or(0);
+            Self { id, encoded_length, object: object.clone() }
+        };
+        ids.zip(objects).map(build_item).collect()
     }
 
     pub fn get_id(&self) -> EvidenceId {
         self.id
+    }
+
+    /// Returns the length of the object's canonical encoding.
+    pub fn get_encoded_length(&self) -> usize {
+        self.encoded_length
     }
 
     pub fn get_object(&self) -> &Arc<EvidenceObject> {

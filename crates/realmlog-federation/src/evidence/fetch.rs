@@ -70,13 +70,24 @@ pub(crate) struct EvidenceFetcher {
 }
 
 impl EvidenceFetcher {
-    fn get_staged_object(&self, id: &EvidenceId) -> Option<HashedEvidence> {
-        self.state.lock().staged.get(id).cloned()
+    /// Moves each of `requests` whose object is staged to `objects`.
+    fn take_staged_objects(&self, requests: &mut Vec<EvidenceRequest>, objects: &mut ObjectMap) {
+        let staged = &mut self.state.lock().staged;
+        requests.retain(|request| match staged.get(&request.id) {
+            Some(object) => {
+                objects.insert(request.id, object.clone());
+                false
+            }
+            None => true,
+        });
     }
 
-    pub(super) fn stage_object(&self, object: &HashedEvidence) {
-        if borsh::object_length(&**object).is_ok_and(|length| length <= MAX_STAGED_OBJECT_BYTES) {
-            self.state.lock().staged.insert(object.get_id(), object.clone());
+    pub(super) fn stage_objects<'a>(&self, objects: impl IntoIterator<Item = &'a HashedEvidence>) {
+        let staged = &mut self.state.lock().staged;
+        for object in objects {
+            if object.get_encoded_length() <= MAX_STAGED_OBJECT_BYTES {
+                staged.insert(object.get_id(), object.clone());
+            }
         }
     }
 
@@ -121,12 +132,12 @@ impl Context {
     ) -> Result<()> {
         let mut failed_sources = HashSet::default();
         loop {
-            requests.retain(|request| {
-                let staged = self.evidence_fetcher.get_staged_object(&request.id);
-                objects.extend(staged.map(|object| (request.id, object)));
-                !objects.contains_key(&request.id)
-                    && !self.ledgers.mirror.has_evidence(&request.id).unwrap_or(false)
-            });
+            requests.retain(|request| !objects.contains_key(&request.id));
+            self.evidence_fetcher.take_staged_objects(&mut requests, objects);
+            let ids = Vec::from_iter(requests.iter().map(|request| request.id));
+            let mut missing_ids =
+                self.ledgers.mirror.list_missing_evidence(&ids)?.into_iter().peekable();
+            requests.retain(|request| missing_ids.next_if_eq(&request.id).is_some());
             let Some(first_request) = requests.first() else { return Ok(()) };
             let candidates = sources.iter().filter(|source| !failed_sources.contains(*source));
             let source =
@@ -184,7 +195,9 @@ impl Context {
         let open_flight = self.evidence_fetcher.state.lock().open_flights.remove(&source);
         let Some((flight, requests)) = open_flight else { return };
 
-        let (mut result, start_time) = (FlightResult::default(), Instant::now());
+        let objects = ObjectMap::with_capacity(requests.len());
+        let (mut result, start_time) =
+            (FlightResult { objects, has_failed: false }, Instant::now());
         let chunks = requests.chunks(MAX_REQUEST_ITEMS);
         let calls: Vec<_> =
             chunks.map(|chunk| self.fetch_chunk(source, chunk, start_time)).collect();
@@ -264,7 +277,7 @@ impl Context {
         let (fetcher, received) = (&self.evidence_fetcher, received.collect());
         let mut objects = ObjectMap::with_capacity(ids.len());
         ids.iter().for_each(|id| copy_with_ancestors(*id, &received, &mut objects));
-        objects.values().for_each(|object| fetcher.stage_object(object));
+        fetcher.stage_objects(objects.values());
         if objects.len() < received.len() {
             let organization = self.get_link_organization(source);
             let links = self.list_bulk_links(organization).into_iter();

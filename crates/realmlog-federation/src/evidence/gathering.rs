@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use foldhash::HashSet;
+use foldhash::{HashSet, HashSetExt};
 use realmlog_core::HashedEvidence;
 use realmlog_protocol::limits::MAX_ROOT_GENERATION;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId};
@@ -20,15 +20,15 @@ const MAX_LEVEL_COUNT: u32 = 2 * MAX_ROOT_GENERATION;
 const MAX_GATHERED_ANCESTORS: u32 = 255;
 const OBJECT_OVERHEAD_BYTES: usize = 256;
 
-pub(super) fn estimate_bytes(object: &EvidenceObject) -> usize {
-    borsh::object_length(object).unwrap_or(0) + OBJECT_OVERHEAD_BYTES
+pub(super) fn estimate_bytes(object: &HashedEvidence) -> usize {
+    object.get_encoded_length() + OBJECT_OVERHEAD_BYTES
 }
 
 #[derive(Default)]
 pub(super) struct Gathering {
     roots: Vec<EvidenceRequest>,
     pub objects: ObjectMap,
-    pub visited_ids: HashSet<EvidenceId>,
+    visited_ids: HashSet<EvidenceId>,
     pub pending: Vec<EvidenceRequest>,
     /// Of the fetched objects.
     byte_count: usize,
@@ -39,7 +39,8 @@ impl Gathering {
     /// Starts a walk from `roots`, which uses `supplied` objects before any fetch.
     pub fn new(roots: &[EvidenceRequest], supplied: ObjectMap) -> Self {
         let (roots, pending) = (roots.to_vec(), roots.to_vec());
-        Self { roots, objects: supplied, pending, ..Self::default() }
+        let visited_ids = HashSet::with_capacity(roots.len() + roots.len() / 8);
+        Self { roots, objects: supplied, visited_ids, pending, ..Self::default() }
     }
 
     /// Returns how many of the first requests this walk still serves.
@@ -47,10 +48,19 @@ impl Gathering {
         self.roots.len()
     }
 
+    /// Removes and returns up to `max_count` pending requests whose ids are new to this walk.
+    pub fn take_unvisited(&mut self, max_count: usize) -> Vec<EvidenceRequest> {
+        let pending = std::iter::from_fn(|| self.pending.pop());
+        pending.filter(|request| self.visited_ids.insert(request.id)).take(max_count).collect()
+    }
+
     /// Adds the result of one round of fetches. Returns false if the walk cannot end within its
     /// bounds, which no valid closure causes.
-    pub fn add_fetched_objects(&mut self, objects: ObjectMap) -> bool {
-        self.byte_count += objects.values().map(|object| estimate_bytes(object)).sum::<usize>();
+    pub fn add_fetched_objects(&mut self, mut objects: ObjectMap) -> bool {
+        self.byte_count += objects.values().map(estimate_bytes).sum::<usize>();
+        if self.objects.len() < objects.len() {
+            std::mem::swap(&mut self.objects, &mut objects);
+        }
         self.objects.extend(objects);
         self.level_count += 1;
         self.level_count <= MAX_LEVEL_COUNT && (self.roots.len() > 1 || !self.is_full())

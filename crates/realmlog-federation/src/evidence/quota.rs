@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, decode, encode};
+use realmlog_protocol::{EvidenceId, OrganizationId, decode, encode};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -21,8 +21,8 @@ const REFILL_SECONDS: u64 = 8_192;
 /// The id, the record's header and the index entry.
 const STORED_OVERHEAD_BYTES: usize = 64;
 
-pub(super) fn estimate_stored_bytes(object: &EvidenceObject) -> usize {
-    borsh::object_length(object).unwrap_or(0) + STORED_OVERHEAD_BYTES
+pub(super) fn estimate_stored_bytes(encoded_length: usize) -> usize {
+    encoded_length + STORED_OVERHEAD_BYTES
 }
 
 /// Who answers for the evidence of one resolution.
@@ -113,11 +113,7 @@ impl Context {
         if is_allowed && byte_count > 0 {
             let value = encode(&(used_bytes + byte_count as u64)).into();
             let mut batch = self.ledgers.mirror.begin_batch();
-            batch.set_realm_metadata(
-                &station.derive_control_realm(),
-                METADATA_NAME,
-                Some(value),
-            )?;
+            batch.set_evidence_metadata(&station.derive_control_realm(), METADATA_NAME, value)?;
             batch.finish()?;
         }
         Ok(is_allowed)

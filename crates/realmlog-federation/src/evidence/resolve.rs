@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use foldhash::HashMapExt;
 use realmlog_core::{HashedEvidence, SignaturePolicy};
 use realmlog_protocol::{EvidenceId, OrganizationId};
 use realmlog_transport::Link;
@@ -20,6 +21,8 @@ use crate::wire::{CommitReference, EvidenceRequest};
 
 /// The ids in the first group. A group that exceeds its bound is halved.
 const MAX_GROUP_LENGTH: usize = 4_096;
+/// The ids that are looked up in the ledgers together, on the runtime's thread.
+const LOOKUPS_PER_STEP: usize = 64;
 /// Objects per signature batch. From 700 signatures on, a batch uses wider windows.
 const OBJECTS_PER_SLICE: usize = 1_024;
 
@@ -62,11 +65,12 @@ impl Context {
             let objects = gathering.into_ordered_objects();
             let rejected = self.store_gathered_objects(&objects, group[0], sources, payer).await?;
             // A proof with more does not fit a frame.
-            invalid_objects.extend(rejected.into_iter().take_while(|object| {
+            let kept = rejected.iter().take_while(|object| {
                 let has_room = invalid_bytes < MAX_GATHERED_BYTES;
                 invalid_bytes += estimate_bytes(object);
                 has_room
-            }));
+            });
+            invalid_objects.extend(kept.map(|object| object.get_object().clone()));
         }
         Ok(invalid_objects)
     }
@@ -78,7 +82,7 @@ impl Context {
         request: EvidenceRequest,
         sources: &[Link],
         payer: Payer,
-    ) -> Result<Vec<SharedObject>> {
+    ) -> Result<Vec<HashedEvidence>> {
         let (workers, mut invalid_objects) = (self.select_workers(request.named_by), Vec::new());
         for slice in objects.chunks(OBJECTS_PER_SLICE) {
             if let (None, Some(sender)) = (request.named_by, sources.first()) {
@@ -119,7 +123,7 @@ impl Context {
             }
             // Nothing is downloaded that could not be stored.
             self.charge_fetch(payer, first_missing.id, 0)?;
-            let mut fetched = ObjectMap::default();
+            let mut fetched = ObjectMap::with_capacity(missing.len());
             self.fetch_objects(missing.clone(), sources, &mut fetched).await?;
             if !gathering.add_fetched_objects(fetched) {
                 return Err(FederationError::EvidenceUnavailable(first_missing.id));
@@ -135,27 +139,30 @@ impl Context {
         self: &Arc<Self>,
         gathering: &mut Gathering,
     ) -> Result<Vec<EvidenceRequest>> {
-        let mut missing = Vec::new();
-        while let Some(request) = gathering.pending.pop() {
-            let id = request.id;
-            if !gathering.visited_ids.insert(id) {
-                continue;
-            }
-            tokio::task::consume_budget().await;
-            if self.ledgers.has_evidence(&id)? {
-                // Its closure may hold a long revocation log that the cache or the mirror lacks.
-                let is_loaded =
-                    self.evidence_cache.contains(&id) && self.ledgers.mirror.has_evidence(&id)?;
-                let is_large = !is_loaded && !self.has_cached_dependencies(&id)?;
-                let context = self.clone();
-                self.workers.run_job(is_large, move || context.load_local_evidence(&id)).await?;
-            } else if let Some(object) = gathering.objects.get(&id) {
-                gathering.pending.extend(list_dependency_requests(request, object));
-            } else {
-                missing.push(request);
+        let mut missing = Vec::with_capacity(gathering.pending.len());
+        while let requests @ [_, ..] = &gathering.take_unvisited(LOOKUPS_PER_STEP)[..] {
+            let ids = Vec::from_iter(requests.iter().map(|request| request.id));
+            let mut missing_ids = self.ledgers.list_missing_evidence(&ids)?.into_iter().peekable();
+            for request in requests {
+                tokio::task::consume_budget().await;
+                if missing_ids.next_if_eq(&request.id).is_none() {
+                    self.load_stored_closure(request.id).await?;
+                } else if let Some(object) = gathering.objects.get(&request.id) {
+                    gathering.pending.extend(list_dependency_requests(*request, object));
+                } else {
+                    missing.push(*request);
+                }
             }
         }
         Ok(missing)
+    }
+
+    /// The closure of `id` may hold a long revocation log that the cache or the mirror lacks.
+    async fn load_stored_closure(self: &Arc<Self>, id: EvidenceId) -> Result<()> {
+        let is_loaded =
+            self.evidence_cache.contains(&id) && self.ledgers.mirror.has_evidence(&id)?;
+        let (is_large, context) = (!is_loaded && !self.has_cached_dependencies(&id)?, self.clone());
+        self.workers.run_job(is_large, move || context.load_local_evidence(&id)).await.map(drop)
     }
 
     fn has_cached_dependencies(&self, id: &EvidenceId) -> Result<bool> {

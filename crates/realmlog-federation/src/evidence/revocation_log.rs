@@ -143,7 +143,8 @@ impl Context {
         let mut entries = segment.list_objects().peekable();
         while entries.peek().is_some() {
             let (ids, objects): (Vec<_>, Vec<_>) = entries.by_ref().take(ENTRIES_PER_WRITE).unzip();
-            self.charge_fetch(payer, ids[0], objects.iter().map(estimate_stored_bytes).sum())?;
+            let entry_bytes = estimate_stored_bytes(borsh::object_length(&objects[0]).unwrap_or(0));
+            self.charge_fetch(payer, ids[0], objects.len() * entry_bytes)?;
             let mut verdicts = self.evidence_cache.verify_and_insert(&objects).into_iter();
             if let Some((id, _)) = verdicts.find(|(_, verdict)| verdict.is_err()) {
                 return Err(FederationError::EvidenceUnavailable(id));

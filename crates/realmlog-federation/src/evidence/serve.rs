@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashMap, HashSet, HashSetExt};
 use parking_lot::Mutex;
 use realmlog_ledger::EvidenceReader;
-use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, RealmId, encode};
+use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, RealmId};
+use realmlog_store::codec::write_borsh;
 
 use super::SharedObject;
-use super::quota::estimate_stored_bytes;
 use crate::cache::{GenerationalCache, UseCounts};
 use crate::context::Context;
 use crate::topology::PeerSet;
@@ -20,6 +20,8 @@ use crate::wire::{
 const OBJECT_CACHE_CAPACITY: usize = 1 << 15;
 /// A larger object is read for each request, which bounds the cache in bytes.
 const MAX_CACHED_OBJECT_BYTES: usize = 4 << 10;
+/// A bundle part from a control realm of about 100,000 grants.
+const TYPICAL_OBJECT_BYTES: usize = 1_280;
 const OFFER_CAPACITY: usize = 1 << 16;
 const NAMED_GRANT_CAPACITY: usize = 1 << 16;
 /// How long a request waits for a follower to apply the commit that the caller already has.
@@ -78,8 +80,8 @@ impl Context {
     /// Returns the encoded response.
     pub fn serve_evidence(&self, caller: &OrganizationId, requests: &[EvidenceRequest]) -> Vec<u8> {
         let caller = &mut self.describe_caller(caller);
-        let mut objects = Vec::new();
-        let mut served_ids = HashSet::default();
+        let mut objects = Vec::with_capacity(requests.len());
+        let mut served_ids = HashSet::with_capacity(requests.len());
         let mut ancestor_budget = MAX_ANCESTOR_COUNT;
         for request in requests {
             let Some(mut object) = self.read_evidence(&request.id) else { continue };
@@ -96,7 +98,8 @@ impl Context {
             }
         }
         self.counters.evidence_objects_served.add(objects.len());
-        let payload = encode(&Response::Evidence(objects));
+        let mut payload = Vec::with_capacity(objects.len() * TYPICAL_OBJECT_BYTES);
+        write_borsh(&Response::Evidence(objects), &mut payload);
         self.counters.evidence_bytes_served.add(payload.len());
         payload
     }
@@ -135,7 +138,7 @@ impl Context {
         self.counters
             .evidence_max_builds_per_object
             .raise_to(self.evidence_source.build_counts.record_use(id));
-        if estimate_stored_bytes(&object) <= MAX_CACHED_OBJECT_BYTES {
+        if borsh::object_length(&object).is_ok_and(|length| length <= MAX_CACHED_OBJECT_BYTES) {
             objects.insert(*id, object.clone());
         }
         Some(object)

@@ -1,6 +1,6 @@
 //! Verifies received evidence and stores it in the mirror ledger.
 
-use foldhash::HashSet;
+use foldhash::{HashSet, HashSetExt};
 use realmlog_core::{CheckError, HashedEvidence, SignaturePolicy};
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
@@ -26,6 +26,7 @@ impl Context {
         let result = self.store_evidence(&HashedEvidence::hash_objects(objects), policy, None);
         result
             .inspect_err(|error| tracing::warn!(%error, "cannot store pushed evidence"))
+            .map(|rejected| rejected.iter().map(|object| object.get_object().clone()).collect())
             .unwrap_or_default()
     }
 
@@ -56,16 +57,21 @@ impl Context {
         objects: &[HashedEvidence],
         policy: SignaturePolicy,
         payer: Option<Payer>,
-    ) -> Result<Vec<SharedObject>> {
-        let dependencies = objects.iter().flat_map(|object| object.list_dependencies());
-        for dependency in HashSet::from_iter(dependencies) {
-            self.load_local_evidence(&dependency)?;
+    ) -> Result<Vec<HashedEvidence>> {
+        let mut dependencies = HashSet::default();
+        for id in objects.iter().flat_map(|object| object.list_dependencies()) {
+            if dependencies.insert(id) {
+                self.load_local_evidence(&id)?;
+            }
         }
         let verdicts = self.evidence_cache.insert_hashed(objects, policy);
         let (mut new_objects, mut rejected_objects) = (Vec::new(), Vec::new());
-        let mut stored_ids = HashSet::default();
+        let ids = Vec::from_iter(objects.iter().map(HashedEvidence::get_id));
+        let mut missing_ids =
+            self.ledgers.mirror.list_missing_evidence(&ids)?.into_iter().peekable();
+        let mut stored_ids = HashSet::with_capacity(ids.len() + ids.len() / 8);
         for (object, (id, verdict)) in objects.iter().zip(verdicts) {
-            if stored_ids.contains(&id) || self.ledgers.mirror.has_evidence(&id)? {
+            if missing_ids.next_if_eq(&id).is_none() || stored_ids.contains(&id) {
                 continue;
             }
             let is_valid = match verdict {
@@ -81,12 +87,15 @@ impl Context {
                 stored_ids.insert(id);
                 new_objects.push(object);
             } else {
-                self.evidence_fetcher.stage_object(object);
-                rejected_objects.push(object.get_object().clone());
+                self.evidence_fetcher.stage_objects([object]);
+                rejected_objects.push(object.clone());
             }
         }
         if let (Some(payer), Some(first)) = (payer, new_objects.first()) {
-            let byte_count = new_objects.iter().map(|object| estimate_stored_bytes(object)).sum();
+            let byte_count = new_objects
+                .iter()
+                .map(|object| estimate_stored_bytes(object.get_encoded_length()))
+                .sum();
             self.charge_fetch(payer, first.get_id(), byte_count)?;
         }
         self.write_evidence(new_objects.iter().map(|object| (object.get_id(), &***object)))?;

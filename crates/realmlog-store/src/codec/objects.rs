@@ -32,6 +32,9 @@ const ALL_EVENT_FLAGS: u8 = 15;
 /// Items for which a decoder allocates before it has read them.
 const MAX_PREALLOCATED_ITEMS: usize = 256;
 
+/// An entry's nonce and its producer's signature are never abbreviated.
+const MIN_ENTRY_BYTES: usize = 72;
+
 /// Encodes a long-lived id.
 pub fn encode_id(id: &Hash, dictionary: &mut impl EncodeDictionary, output: &mut Vec<u8>) {
     dictionary.encode_value(Identifier, &id.0, output);
@@ -352,7 +355,9 @@ pub fn decode_bounded_run(
         let state_digest = Hash(dictionary.decode_value(Transient, input)?);
         let handoff: Option<_> = read_borsh(input)?;
         budget.charge_commit(handoff.is_some(), read_list_length(&mut &input[..])?)?;
-        let entries = decode_list(input, |input| decode_entry(input, &context, dictionary))?;
+        let max_count = input.len() / MIN_ENTRY_BYTES;
+        let entries =
+            decode_sized_list(input, max_count, |input| decode_entry(input, &context, dictionary))?;
         context.commit_number = context.commit_number.wrapping_add(1);
         Ok(Commit { timestamp: context.timestamp, state_digest, handoff, entries })
     })?;
@@ -362,10 +367,20 @@ pub fn decode_bounded_run(
 /// Reads a varint count and that many items of at least one byte each.
 pub fn decode_list<T>(
     input: &mut &[u8],
+    decode_item: impl FnMut(&mut &[u8]) -> Result<T, CodecError>,
+) -> Result<Vec<T>, CodecError> {
+    decode_sized_list(input, MAX_PREALLOCATED_ITEMS, decode_item)
+}
+
+/// Like [`decode_list`], and allocates for up to `max_capacity` items before it reads them.
+#[inline]
+fn decode_sized_list<T>(
+    input: &mut &[u8],
+    max_capacity: usize,
     mut decode_item: impl FnMut(&mut &[u8]) -> Result<T, CodecError>,
 ) -> Result<Vec<T>, CodecError> {
     let count = read_list_length(input)?;
-    let mut items = Vec::with_capacity(count.min(MAX_PREALLOCATED_ITEMS));
+    let mut items = Vec::with_capacity(count.min(max_capacity));
     for _ in 0..count {
         items.push(decode_item(input)?);
     }
