@@ -179,3 +179,21 @@ The tutorial, the Python and TypeScript workers (150 tasks, each completed once)
 - Without a worker name, `record get`, `get`, `put` makes every later write of that record fail until it has `--expect` or a worker name. One user at a terminal meets this.
 - Without a worker name, a `put --expect VERSION` uses up another script's read. After one more `get`, that script's `put` overwrites the value with no error.
 - Python's `since` and `until` take milliseconds. A time in seconds silently selects every event, or none.
+
+## New-user run on `84ececf`
+
+A model that had not read the product's source followed the tutorial and the SDK page with default settings, on a dev build with two organizations of three nodes on loopback.
+It varied them through the CLI, Python, TypeScript, MCP and HTTP, and compared the results with what it had written.
+
+| Finding | Evidence |
+|---|---|
+| **A background job's `put` overwrites a newer value** if the calling shell made the read or claim and there is no worker name | `claim --hold 1s; (sleep 4; put stale) & sleep 1.5; claim; put fresh; wait` ends with `stale` and no error. After one `get`, two `(sleep N; put) &` jobs both commit, in bash and dash. A later `list` in the shell also lets an outdated job commit |
+| **The stream of all realms can skip messages after a member returns** | After `member remove`, `post` and `invite`, the post never arrived in 3 of 6 CLI trials and 11 of 20 Python trials. In the CLI trials `events` listed it. `invite` adds the root and the child circle in separate commits, which is the likely cause |
+| Polling locks a single worker out | After `until [ "$(record get … 2>/dev/null)" = ready ]`, `claim` exits with status 2; without the redirection it succeeds. A sequential Python `subprocess` caller stays locked out after `get`, another's write and `get` |
+| MCP rounds numbers in a JSON `value` | `123456789012345678901234` is stored as `1.2345678901234567e+23` |
+| `tail --all --cursor-file` does not save its position on SIGINT | Three consecutive runs printed the same event |
+| A refused `audit export` names a circle outside the agent's scope | The error has the id of a circle that `circle list` omits |
+
+These held: revocation of renewed agents and sub-agents; scopes; ambiguous and pending names; 40 first joins of a running stream; streams during renewals and leader kills;
+800 tasks, each completed once by four SDK workers; shell workers that read and write in one process tree of their own; filters, paging, prefixes, labels, display names and audit printing;
+and MCP's size limit and continuation. No content of another circle was revealed.
