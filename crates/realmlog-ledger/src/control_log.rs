@@ -26,23 +26,6 @@ impl LedgerBatch<'_> {
 }
 
 impl Ledger {
-    /// Returns the number of control records, which is the index of the next one.
-    pub fn get_control_record_count(&self) -> u64 {
-        self.shared.lock_content().state.lock().control_record_count
-    }
-
-    /// Reads the control record at `index`.
-    pub fn read_control_record(&self, index: u64) -> Result<Option<Bytes>> {
-        self.shared.read(|content| {
-            content.find_side_record(Key::ControlIndex(index), 0, |record| match record {
-                SideRecord::Control { index: found, content, .. } if found == index => {
-                    Some(content)
-                }
-                _ => None,
-            })
-        })
-    }
-
     /// Returns the index and content of the newest control record that has `lookup_key`.
     pub fn find_control_record(&self, lookup_key: &Hash) -> Result<Option<(u64, Bytes)>> {
         self.shared.read(|content| {

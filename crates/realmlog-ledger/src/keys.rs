@@ -26,7 +26,6 @@ pub(crate) enum Key<'a> {
     LateBody(&'a RealmId, u64),
     /// A certificate stored after its commit.
     LateCertificate(&'a RealmId, u64),
-    ControlIndex(u64),
     ControlLookup(&'a Hash),
     /// The mountain range over this many commit hashes.
     CommitHashes(&'a RealmId, u64),
@@ -51,7 +50,7 @@ impl Key<'_> {
             Self::LateCertificate(realm, number) => {
                 hasher.hash_sequence_number(7, realm.as_bytes(), number)
             }
-            Self::ControlIndex(index) => hasher.hash_sequence_number(8, &[0; 32], index),
+            // Existing index runs have unused keys in namespace 8.
             Self::ControlLookup(key) => hasher.hash_id(9, key.as_bytes()),
             Self::CommitHashes(realm, count) => {
                 hasher.hash_sequence_number(12, realm.as_bytes(), count)

@@ -123,7 +123,6 @@ impl Content {
             }
             SideRecord::DropRealm { realm } => self.remove_realm(&realm, || location),
             SideRecord::Control { index, lookup_keys, .. } => {
-                insert_key(Key::ControlIndex(index));
                 lookup_keys.iter().map(Key::ControlLookup).for_each(insert_key);
                 self.state.lock().control_record_count = index + 1;
             }

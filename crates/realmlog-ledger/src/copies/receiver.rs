@@ -31,7 +31,7 @@ pub struct CopyDecoder {
 }
 
 impl LedgerBatch<'_> {
-    /// Appends the runs of `frame`, for which its sender vouches, that continue this ledger's logs.
+    /// Appends the runs of `frame`, which its sender has verified, that continue this ledger's logs.
     /// `decoder` must get all frames of that sender in order.
     ///
     /// A run is applied only if `is_accepted` holds for it, and `has_evidence` finds all that it
@@ -85,7 +85,7 @@ impl LedgerBatch<'_> {
                     // The dictionary is ahead of a run that was written in part.
                     if templates.count_operations() == run.templates.count_operations()
                         && run.genesis_station.is_none()
-                        && header.number >= self.get_commit_count(&header.realm)
+                        && header.number >= self.ledger.get_commit_count(&header.realm)
                     {
                         decoder.early_runs.insert_run(run, &decoder.templates);
                     }
@@ -94,10 +94,6 @@ impl LedgerBatch<'_> {
             }
         }
         unapplied
-    }
-
-    fn get_commit_count(&self, realm: &RealmId) -> u64 {
-        self.ledger.get_head(realm).map_or(0, |head| head.number + 1)
     }
 
     /// Applies the kept runs of `realm` that no longer follow a gap, while the disk has room.
@@ -109,13 +105,13 @@ impl LedgerBatch<'_> {
     ) {
         let mut dictionary = None;
         while let Some(early) = decoder.early_runs.pop_run_if(realm, |early| {
-            early.first_number <= self.get_commit_count(realm)
+            early.first_number <= self.ledger.get_commit_count(realm)
                 && self
                     .ledger
                     .get_disk_budget()
                     .has_room(WriteClass::Bulk, early.frame.len() as u64)
         }) {
-            let is_new = early.last_number >= self.get_commit_count(realm);
+            let is_new = early.last_number >= self.ledger.get_commit_count(realm);
             let Some(Ok(frame)) = is_new.then(|| CopyFrame::parse(&early.frame)) else { continue };
             let (dictionary, run) =
                 (dictionary.get_or_insert_with(TemplateDecoder::default), &frame.runs[0]);

@@ -37,10 +37,7 @@ fn governed_ledger_reopens_at_the_state_in_which_its_checkpoint_began() {
     let ledger = &fixture.governed;
     assert_eq!(ledger.get_checkpoint_blob().unwrap(), Some("blob".into()));
     assert_eq!(ledger.find_control_record(&key).unwrap(), Some((0, "saved".into())));
-    assert_eq!(
-        (ledger.get_control_record_count(), ledger.read_control_record(1).unwrap()),
-        (1, None)
-    );
+    assert_eq!(ledger.write_batch(|batch| batch.append_control_record(&[], b"next")), 1);
     assert_eq!(ledger.list_realm_metadata("note"), []);
     fixture.assert_entries(ledger, saved_count);
 
@@ -140,7 +137,8 @@ fn exported_checkpoint_replaces_another_ledger_although_the_source_moved_on() {
     assert!(fixture.governed.list_files(".snapshot").len() <= 2);
 
     let replica = TestLedger::new(LedgerKind::Governed, |_| {});
-    replica.write_batch(|batch| batch.append_control_record(&[], b"replaced"));
+    let key = Hash([1; 32]);
+    replica.write_batch(|batch| batch.append_control_record(&[key], b"replaced"));
     let stale_checkpoint = replica.begin_checkpoint(Bytes::from("stale"));
     let input_directory = replica.root.path().join("received");
     fs::create_dir(&input_directory).unwrap();
@@ -149,7 +147,8 @@ fn exported_checkpoint_replaces_another_ledger_although_the_source_moved_on() {
     stale_checkpoint.write().unwrap();
 
     assert_eq!(replica.get_checkpoint_blob().unwrap(), Some("exported".into()));
-    assert_eq!(replica.get_control_record_count(), 0);
+    assert_eq!(replica.find_control_record(&key).unwrap(), None);
+    assert_eq!(replica.write_batch(|batch| batch.append_control_record(&[], b"next")), 0);
     fixture.assert_entries(&replica, exported_count);
     replica.reset().unwrap();
     assert_eq!((replica.list_heads(), replica.get_checkpoint_blob().unwrap()), (vec![], None));
