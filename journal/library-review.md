@@ -206,12 +206,14 @@ so it was read against the semantics of Linux's fsync.
 |---|---|---|---|
 | openraft purges a log through a snapshot without truncating it, if the log is shorter. Its last entry can have a higher term than the snapshot's. The log compared the two by log id, term first. | The purge left a gap. The next start called the log damaged, and an uncommitted membership outranked the snapshot's. | Compare indexes. | `snapshot_replaces_a_shorter_log_of_a_higher_term` |
 | After a failed fsync, Linux keeps the pages readable and marks them clean. A restarted node synced the mirror's tail and the floor file without writing them again. | A checkpoint or a floor could cover bytes that were only in the page cache. | Write them again, as the write-ahead log does. | `kept_tail_is_written_again_and_checkpointed_segments_are_not`, `loaded_floors_are_written_again` |
+| A file system quota gives `EDQUOT`, which only the store treated like `ENOSPC`. | The replica stopped instead of waiting for space. | One predicate for both. | `exceeded_quota_fails_the_checkpoint_and_not_the_node` |
+| A snapshot's receiver closed each file before it synced it. | A failed write-back can be forgotten with the inode, so a damaged snapshot could be installed. | The files stay open. | `incoming_file_is_synced_through_the_descriptor_that_wrote_it` |
 | `object_store`'s local writes run on a blocking thread and outlive a dropped future. A timeout released the erasure's lock, and a tombstone never took it. | A late rename could restore erased bodies. | The write holds the lock until it ends. | `edit_that_times_out_excludes_other_writers_until_its_write_ends` |
 | It lists a missing directory as empty. | An unmounted archive looked like one without objects. | An error. | `missing_directory_is_not_listed_as_empty` |
 | `AWS_ENDPOINT_URL_S3` overrides `with_endpoint`. Single deletions use the bulk request, which some stores lack. | With platform credentials, history could go to another store than the configured one. Deletions could fail. | Set the overriding key, and turn bulk deletion off. | `s3_client_has_the_overriding_endpoint_and_deletes_single_objects` |
 | It syncs no deletion, and an audit export did not sync its directory. | After a power loss, a removed object could return, and a reported export could be missing. | Sync the directory. | None: these paths have no injected power loss. |
 
-The tests of the first two rows failed before their fixes. Those of the archive call functions that came with the fixes, and were not run without them.
+The tests of the first three rows failed before their fixes. The others call functions that came with the fixes, and were not run without them.
 
 | Library | Compared without findings |
 |---|---|

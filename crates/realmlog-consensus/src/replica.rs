@@ -280,7 +280,7 @@ impl Replica {
     ) -> io::Result<T> {
         let node = Arc::clone(&self.node);
         run_blocking(move || operation(&node.machine)).await.map_err(|error| match error {
-            StateMachineError::Io(error) if error.kind() == io::ErrorKind::StorageFull => error,
+            StateMachineError::Io(error) if realmlog_store::is_out_of_space(&error) => error,
             error => self.report_machine_error(error),
         })
     }

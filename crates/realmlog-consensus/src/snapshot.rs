@@ -1,6 +1,7 @@
 //! Transfers a snapshot's files to a sibling in chunks, with bounded memory on both sides.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
@@ -9,7 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
-use realmlog_store::disk::Disk;
+use parking_lot::Mutex;
+use realmlog_store::disk::{Disk, DiskFile};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -140,7 +142,7 @@ struct Receiver {
     replica: Arc<Replica>,
     raft: Raft,
     transfer_id: Option<u64>,
-    paths: BTreeSet<PathBuf>,
+    files: IncomingFiles,
     /// Whether a chunk has arrived since the directory was last emptied.
     has_files: bool,
 }
@@ -156,7 +158,7 @@ pub(crate) fn start_receiver(
         replica: Arc::clone(replica),
         raft: raft.clone(),
         transfer_id: None,
-        paths: BTreeSet::new(),
+        files: IncomingFiles::default(),
         has_files: false,
     };
     let idle_timeout = replica.node.config.snapshot_idle_timeout;
@@ -184,7 +186,7 @@ pub(crate) fn start_receiver(
 impl Receiver {
     async fn discard_transfer(&mut self) -> io::Result<()> {
         self.transfer_id = None;
-        self.paths.clear();
+        self.files = IncomingFiles::default();
         let directory = get_incoming_directory(&self.replica.node.config);
         run_blocking(move || remove_directory(&directory)).await?;
         self.has_files = false;
@@ -218,14 +220,14 @@ impl Receiver {
                     discard_outdated_state(&self.replica);
                     return Err(io::Error::other("the snapshot exceeds storage.disk_budget"));
                 };
-                self.paths.insert(path.clone());
                 self.has_files = true;
-                run_blocking(move || write_chunk(&disk, &path, offset, &content)).await?;
+                let files = self.files.clone();
+                run_blocking(move || files.write_chunk(&disk, path, offset, &content)).await?;
             }
             SnapshotStep::Install { vote, metadata } => {
                 self.transfer_id = None;
-                let paths = std::mem::take(&mut self.paths);
-                run_blocking(move || sync_files(&disk, &directory, &paths)).await?;
+                let files = std::mem::take(&mut self.files);
+                run_blocking(move || files.sync_files(&disk, &directory)).await?;
                 return self.install_snapshot(vote, &metadata).await;
             }
         }
@@ -258,17 +260,54 @@ fn resolve_path(directory: &Path, relative_path: &str) -> io::Result<PathBuf> {
     Ok(directory.join(relative_path))
 }
 
-fn write_chunk(disk: &Disk, path: &Path, offset: u64, content: &[u8]) -> io::Result<()> {
-    path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
-    disk.open_or_create_file(path)?.write_all_at(content, offset)
+/// The files of one transfer. Each stays open until it is synced, because Linux reports a failed
+/// write-back to a descriptor that is opened later only while the inode stays cached.
+#[derive(Clone, Default)]
+struct IncomingFiles(Arc<Mutex<BTreeMap<PathBuf, DiskFile>>>);
+
+impl IncomingFiles {
+    fn write_chunk(
+        &self,
+        disk: &Disk,
+        path: PathBuf,
+        offset: u64,
+        content: &[u8],
+    ) -> io::Result<()> {
+        match self.0.lock().entry(path) {
+            Entry::Occupied(entry) => entry.get().write_all_at(content, offset),
+            Entry::Vacant(entry) => {
+                entry.key().parent().map_or(Ok(()), std::fs::create_dir_all)?;
+                let file = disk.open_or_create_file(entry.key())?;
+                entry.insert(file).write_all_at(content, offset)
+            }
+        }
+    }
+
+    /// Syncs the files, and their directories up to `root`.
+    fn sync_files(self, disk: &Disk, root: &Path) -> io::Result<()> {
+        let files = self.0.lock();
+        files.values().try_for_each(DiskFile::sync)?;
+        let ancestors = files.keys().flat_map(|path| path.ancestors().skip(1));
+        let directories: BTreeSet<_> = ancestors.filter(|path| path.starts_with(root)).collect();
+        directories.into_iter().try_for_each(|directory| disk.sync_directory(directory))
+    }
 }
 
-fn sync_files(disk: &Disk, root: &Path, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
-    let mut directories = BTreeSet::new();
-    for path in paths {
-        disk.open_file(path)?.sync()?;
-        directories
-            .extend(path.ancestors().skip(1).take_while(|ancestor| ancestor.starts_with(root)));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn incoming_file_is_synced_through_the_descriptor_that_wrote_it() {
+        let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+        let (files, path) = (IncomingFiles::default(), directory.path().join("nested/file"));
+        files.write_chunk(&disk, path.clone(), 0, b"first ").unwrap();
+        let moved_path = path.with_file_name("moved");
+        std::fs::rename(&path, &moved_path).unwrap();
+
+        files.write_chunk(&disk, path, 6, b"second").unwrap();
+        files.sync_files(&disk, directory.path()).unwrap();
+
+        assert_eq!(std::fs::read(moved_path).unwrap(), b"first second");
     }
-    directories.into_iter().try_for_each(|directory| disk.sync_directory(directory))
 }

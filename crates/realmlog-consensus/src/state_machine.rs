@@ -92,8 +92,8 @@ pub enum StateMachineError {
     /// Stored data is damaged. The replica discards its state and recovers from its siblings.
     #[error("the state machine's data is corrupt: {0}")]
     Corrupt(String),
-    /// A write or fsync failed. The replica stops, except that a checkpoint that failed with
-    /// [`io::ErrorKind::StorageFull`] is tried again later.
+    /// A write or fsync failed. The replica stops, except that a checkpoint that failed for
+    /// lack of space or quota is tried again later.
     #[error("the state machine's storage failed: {0}")]
     Io(#[from] io::Error),
 }

@@ -53,7 +53,7 @@ pub(crate) async fn supervise_node(node: Arc<Node>, inspection: Inspection) {
                 node.report_doubt(Doubt::CorruptState, &description)
             }
             Err(StateMachineError::Io(error))
-                if error.kind() == io::ErrorKind::StorageFull
+                if realmlog_store::is_out_of_space(&error)
                     && !node.requests.lock().is_shutdown_requested =>
             {
                 tracing::warn!(%error, "the replica waits for disk space");

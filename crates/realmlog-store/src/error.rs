@@ -59,7 +59,11 @@ impl StoreError {
 
     /// Returns whether the operation can succeed once disk space is free.
     pub fn is_disk_full(&self) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+        matches!(self, Self::Io(error) if is_out_of_space(error))
     }
+}
+
+/// Returns whether `error` reports a full file system or an exhausted quota.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -212,12 +212,12 @@ impl Writer {
         let has_room = self.has_room();
         let segment = loop {
             match self.obtain_next_segment(SECTOR_BYTES + self.buffer.len()) {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull && has_room => {
+                Err(error) if realmlog_store::is_out_of_space(&error) && has_room => {
                     self.first_entry_at = Some(Instant::now());
                     return Ok(());
                 }
                 Err(error)
-                    if error.kind() == io::ErrorKind::StorageFull
+                    if realmlog_store::is_out_of_space(&error)
                         && !self.shared.queue.lock().is_closed =>
                 {
                     self.shared.is_out_of_space.store(true, Ordering::Relaxed);

@@ -5,6 +5,7 @@ use realmlog_consensus::{ConsensusError, NodeIndex, Priority, Role};
 use realmlog_store::disk::DiskFaults;
 
 use crate::basics::start_stable_station;
+use crate::machine::QUOTA_MARKER_NAME;
 use crate::station::Station;
 
 async fn set_disks_full(station: &Station, indexes: &[NodeIndex], is_full: bool) {
@@ -28,6 +29,22 @@ async fn failed_fsync_stops_the_node_without_confirming() {
     assert!(error.to_string().contains("injected fsync failure"), "{error}");
     assert_eq!(node.consensus.get_health().role, Role::Stopped);
     assert_eq!(node.propose("write", Priority::Normal).await, Err(ConsensusError::Stopped));
+}
+
+#[tokio::test]
+async fn exceeded_quota_fails_the_checkpoint_and_not_the_node() {
+    let station = Station::start(1).await;
+    station.commit_payload("before").await;
+    let marker_path = station.get_directory(0).join(QUOTA_MARKER_NAME);
+    std::fs::write(&marker_path, []).unwrap();
+    station.commit_payload("uncheckpointed").await;
+    let node = station.get_node(0);
+
+    assert!(node.consensus.compact_log().await.is_err());
+
+    std::fs::remove_file(marker_path).unwrap();
+    node.propose("after", Priority::Normal).await.unwrap();
+    node.consensus.compact_log().await.unwrap();
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! A state machine that records every payload with its time.
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ type Result<T> = std::result::Result<T, StateMachineError>;
 const SNAPSHOT_PATH: &str = "nested/checkpoint";
 /// A file of this name beside the checkpoint makes each exported snapshot fail its verification.
 pub const DAMAGE_MARKER_NAME: &str = "damaged";
+/// A file of this name beside the checkpoint makes each checkpoint exceed the disk quota.
+pub const QUOTA_MARKER_NAME: &str = "over-quota";
 
 /// This payload is not applied while [`APPLY_GATE`] is locked.
 pub const GATED_PAYLOAD: &str = "gated";
@@ -85,6 +88,9 @@ impl StateMachine for RecordingMachine {
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob> {
         let mut content = borsh::to_vec(&(metadata, &*self.history.lock()))?;
         content.extend(crc32fast::hash(&content).to_le_bytes());
+        if self.path.with_file_name(QUOTA_MARKER_NAME).exists() {
+            return Ok(Box::new(|| Err(io::Error::from(io::ErrorKind::QuotaExceeded).into())));
+        }
         let (disk, path) = (self.disk.clone(), self.path.clone());
         Ok(Box::new(move || Ok(disk.replace_file(&path, &content)?)))
     }
