@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use realmlog_protocol::{
-    Body, Commit, CommitCertificate, CommitHeader, CommitRun, Entry, Hash, RealmId, ReceiptBuilder,
+    Body, Commit, CommitCertificate, CommitHeader, CommitRun, Entry, EvidenceId, Hash, RealmId,
+    ReceiptBuilder,
 };
 use realmlog_store::StoreError;
 
@@ -124,6 +125,21 @@ impl Ledger {
         number: u64,
     ) -> Result<Option<StoredCommit>> {
         self.read_stored_commit(realm, number, false)
+    }
+
+    /// Reads the evidence id of each event of commit `number`, and hashes nothing.
+    pub fn list_signer_evidence(
+        &self,
+        realm: &RealmId,
+        number: u64,
+    ) -> Result<Option<Vec<EvidenceId>>> {
+        self.read_log(realm, number, |reader| {
+            if number > reader.view.head.number {
+                return Ok(None);
+            }
+            let commit = reader.read_commit(number, number, false, &mut Vec::new())?.commit;
+            Ok(Some(commit.entries.iter().map(|entry| entry.event.evidence_id).collect()))
+        })
     }
 
     /// Reads the header of commit `number`.

@@ -18,6 +18,9 @@ use crate::realm_groups::MAX_GROUP_ENTRIES;
 /// The CPU prefetches the rest of a longer body by itself.
 const PREFETCHED_BODY_BYTES: usize = 192;
 
+/// The entries of a long commit that are prefetched. Their slots still fit a 1 MiB cache.
+const MAX_PREFETCHED_ENTRIES: usize = 1_024;
+
 /// Speeds up copying the first bodies of each of `lists` soon.
 pub(crate) fn prefetch_bodies<'a>(lists: impl Iterator<Item = &'a [Option<Body>]>) {
     for list in lists {
@@ -59,7 +62,7 @@ impl Content {
                 entries
                     .iter()
                     .map(|entry| (realm, entry))
-                    .take(2 * MAX_GROUP_ENTRIES - items.len()),
+                    .take(MAX_PREFETCHED_ENTRIES - items.len()),
             );
         }
         items.iter().for_each(|(_, entry)| prefetch_value(entry.get_entry()));

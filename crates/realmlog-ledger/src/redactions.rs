@@ -7,9 +7,9 @@ use realmlog_protocol::{
     Action, CircleId, Cursor, Event, EventId, EvidenceObject, MessageId, MessageReference, RealmId,
     Rejection, Timestamp, decode, encode, reject,
 };
-use realmlog_store::Result;
+use realmlog_store::{Result, StoreError};
 
-use crate::commit_facts::{CommitFacts, EntryKind};
+use crate::commit_facts::{CommitFacts, EntryFacts, EntryKind};
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::content::Content;
 use crate::keys::{Key, hash_identity};
@@ -224,28 +224,22 @@ impl Content {
             self.set_early_redactions(realm, None);
         }
         for (entry_index, entry) in commit.entries.iter().enumerate() {
-            let read_stored = |realm: &Realm| {
-                let position =
-                    Cursor { commit_number: commit.header.number, entry_index: entry_index as u32 };
-                let stored = RealmReader::starting_at(self, realm, position.commit_number)
-                    .peek_entry(position, false)?;
-                stored.ok_or_else(|| {
-                    self.build_corruption_error(format!("event {} is not stored", entry.event_id))
-                })
-            };
             match &entry.kind {
                 EntryKind::Redaction(target) => {
                     realm.summary.view.has_redactions = true;
-                    let location = match entry_index < MAX_CHUNK_ENTRIES {
-                        true => commit_location,
-                        false => read_stored(realm)?.chunk_location,
-                    };
+                    let location =
+                        self.locate_chunk(realm, commit, commit_location, entry_index)?;
                     self.redact_message(realm, target.0, &target.1, location)?;
                 }
                 EntryKind::Edit(target) => {
                     let mut reader = RealmReader::new(self, &realm.summary.view);
                     if reader.is_message_redacted(target.0, &target.1)? {
-                        self.erase_body(realm, &read_stored(realm)?)?;
+                        let (commit_number, entry_index) =
+                            (commit.header.number, entry_index as u32);
+                        let stored = RealmReader::starting_at(self, realm, commit_number)
+                            .peek_entry(Cursor { commit_number, entry_index }, false)?;
+                        let stored = stored.ok_or_else(|| self.build_lost_event_error(entry))?;
+                        self.erase_body(realm, &stored)?;
                     }
                 }
                 EntryKind::Post { .. } if let Some(early) = realm.early_redactions => {
@@ -259,6 +253,34 @@ impl Content {
             }
         }
         Ok(())
+    }
+
+    /// Finds the chunk of an entry of `commit` through the index, without reading those before it.
+    fn locate_chunk(
+        &self,
+        realm: &Realm,
+        commit: &CommitFacts,
+        commit_location: u64,
+        entry_index: usize,
+    ) -> Result<u64> {
+        let first_index = entry_index - entry_index % MAX_CHUNK_ENTRIES;
+        if first_index == 0 {
+            return Ok(commit_location);
+        }
+        let (entry, mut reader) =
+            (&commit.entries[entry_index], RealmReader::new(self, &realm.summary.view));
+        let expected =
+            Cursor { commit_number: commit.header.number, entry_index: first_index as u32 };
+        let key = self.hash_key(Key::Event(&entry.event_id));
+        let location = self.store.find_by_key(key, commit_location, |location| {
+            let chunk = reader.read_chunk_record(location)?;
+            Ok(chunk.filter(|chunk| chunk.header.get_cursor(0) == expected).map(|_| location))
+        })?;
+        location.ok_or_else(|| self.build_lost_event_error(entry))
+    }
+
+    fn build_lost_event_error(&self, entry: &EntryFacts) -> StoreError {
+        self.build_corruption_error(format!("event {} is not stored", entry.event_id))
     }
 
     /// Reverses [`Self::set_early_redactions`], before the tail is replayed.

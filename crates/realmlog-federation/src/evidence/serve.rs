@@ -33,7 +33,7 @@ struct Caller<'a> {
     organization: &'a OrganizationId,
     peer_index: Option<usize>,
     last_visible_numbers: HashMap<RealmId, Option<u64>>,
-    /// The commits that this request has read, whose bundle parts are in `named_grants`.
+    /// The commits that this request has read, all of whose bundle parts are in `named_grants`.
     read_commits: HashSet<CommitReference>,
 }
 
@@ -206,22 +206,23 @@ impl Context {
         if self.evidence_source.named_grants.lock().get(&(commit, id)).is_some() {
             return true;
         }
-        if !read_commits.insert(commit) {
+        if read_commits.contains(&commit) {
             return false;
         }
-        let Some(ledger) = self.ledgers.select_ledger(&commit.realm) else { return false };
-        let Ok(Some(stored)) = ledger.read_commit_without_bodies(&commit.realm, commit.number)
-        else {
-            return false;
-        };
-        let mut named_ids = HashSet::default();
-        for entry in &stored.entries {
-            let mut part_id = entry.event.evidence_id;
-            while !named_ids.contains(&part_id)
-                && let Some(EvidenceObject::Grant(part)) = self.read_evidence(&part_id).as_deref()
-            {
-                named_ids.insert(part_id);
-                part_id = part.issuer;
+        let ledger = self.ledgers.select_ledger(&commit.realm);
+        let signer_ids = ledger
+            .and_then(|ledger| ledger.list_signer_evidence(&commit.realm, commit.number).ok()?);
+        let mut named_ids = HashSet::from_iter(signer_ids.unwrap_or_default());
+        // Most requests are for a signer's own part, and the ancestors cost a read of each.
+        if !named_ids.contains(&id) {
+            read_commits.insert(commit);
+            for mut part_id in Vec::from_iter(named_ids.iter().copied()) {
+                while let Some(EvidenceObject::Grant(part)) =
+                    self.read_evidence(&part_id).as_deref()
+                    && named_ids.insert(part.issuer)
+                {
+                    part_id = part.issuer;
+                }
             }
         }
         let mut named_grants = self.evidence_source.named_grants.lock();
