@@ -77,6 +77,14 @@ With a constant state, memory stops growing once the bounded tables have filled.
 creates, since an active realm's whole state is in memory.
 Both runs stalled during the same minute, on a machine with other heavy work. A repeat of the first 510 s did not stall there.
 
+### What grows in an hour
+
+One hour at 1,000 events/s with a constant number of live grants (`b23be89`, one grant and one revocation per second) kept p99 flat. From minute 10 to 60, the nodes' mean grew from 46 to 60 MiB and from 129 to 166 descriptors.
+The descriptors were segments that a checkpoint covered and nobody read, up to 16 in each of six logs. A checkpoint now closes them. With that, a run at 6,000 events/s had means of 146, 147, 150, 149, 147 and 145 from its second million events to its sixth.
+
+Two heap profiles of that run's busiest node, 4.2 million events apart, differ by 22 MiB. Index filters are 8 MiB of that, and verified evidence, revocation entries and evidence ids 14 MiB. All these have a bound,
+which one grant per second takes days to reach. No other allocation grew by more than its fluctuation. Expiring evidence by age was not built: the cache evicts in insertion order, so it would drop the oldest live grants first.
+
 ## Reading dictionary values
 
 A profile of history pages showed that reading each referenced value, one system call each, dominated. A cache per reader (commit `d8d3918`) starts

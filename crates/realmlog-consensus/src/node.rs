@@ -87,7 +87,9 @@ impl Node {
     }
 
     pub fn set_phase(&self, phase: Phase) {
-        *self.phase.write() = phase;
+        let previous = std::mem::replace(&mut *self.phase.write(), phase);
+        // Dropping a replica joins its log's thread, which may be waiting for that lock.
+        drop(previous);
         self.reports.lock().clear();
         self.needs_forced_recovery.store(false, Ordering::Relaxed);
     }

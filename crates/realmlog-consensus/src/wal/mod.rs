@@ -358,6 +358,9 @@ impl Wal {
         self.shared.queue.lock().is_closed = true;
         self.shared.work_available.notify_one();
         let writer_thread = self.writer_thread.lock().take();
+        // A callback on the writer's own thread can drop the last reference to the log.
+        let current_id = std::thread::current().id();
+        let writer_thread = writer_thread.filter(|thread| thread.thread().id() != current_id);
         writer_thread.map_or(Ok(()), writer::join_thread)
     }
 }

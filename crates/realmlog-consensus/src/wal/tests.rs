@@ -297,3 +297,20 @@ async fn snapshot_replaces_a_shorter_log_of_a_higher_term() {
         assert_eq!(snapshot.select_membership(logged), snapshot.membership);
     }
 }
+
+#[test]
+fn flush_callback_can_drop_the_last_reference() {
+    let directory = tempfile::tempdir().unwrap();
+    let wal = Arc::new(open_wal(&directory, LoadedLog::default()));
+    let log_id = LogId { ballot: Ballot { term: 1, leader: 1 }, index: 0 };
+    let entry = Entry { log_id, content: EntryContent::Membership(Membership::default()) };
+    let (wal_sender, wal_receiver) = std::sync::mpsc::channel();
+    let (done_sender, done_receiver) = std::sync::mpsc::channel();
+    let callback = move || {
+        drop::<Arc<Wal>>(wal_receiver.recv().unwrap());
+        done_sender.send(()).unwrap();
+    };
+    wal.append_entries([entry], Box::new(callback));
+    wal_sender.send(wal).unwrap();
+    done_receiver.recv().unwrap();
+}
