@@ -12,9 +12,10 @@ use crate::catalog::{Catalog, read_volume};
 use crate::checking::CheckProgress;
 use crate::error::{ArchiveError, Result};
 use crate::index::IndexEntry;
+use crate::manifest::ArchivedEvidence;
 use crate::objects::{ArchiveLocation, Objects};
 use crate::reading::ReadAhead;
-use crate::volume::Volume;
+use crate::volume::{Volume, VolumeId};
 
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 16;
 const MAX_INDEX_CACHE_BYTES: usize = 4 << 20;
@@ -39,6 +40,7 @@ pub struct Archive {
     pub(crate) index_pages: SizedCache<([u8; 32], u64), Vec<IndexEntry>>,
     pub(crate) read_ahead: Mutex<ReadAhead>,
     pub(crate) check_progress: Mutex<CheckProgress>,
+    pub(crate) evidence: Mutex<ArchivedEvidence>,
     pub(crate) organization: OrganizationId,
     pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
     write_error: Mutex<Option<String>>,
@@ -79,6 +81,7 @@ impl Archive {
             index_pages: SizedCache::new(MAX_INDEX_CACHE_BYTES),
             read_ahead: Mutex::default(),
             check_progress: Mutex::default(),
+            evidence: Mutex::default(),
             organization,
             last_cleanup_time: Mutex::default(),
             write_error: Mutex::default(),
@@ -144,5 +147,13 @@ impl Drop for Archive {
 impl Session {
     pub fn read_volume(&self, number: u64) -> Result<Volume> {
         read_volume(&self.governed, number)
+    }
+
+    pub fn read_last_volume(&self) -> Result<Option<Volume>> {
+        self.catalog.volume_count.checked_sub(1).map(|number| self.read_volume(number)).transpose()
+    }
+
+    pub fn is_listed(&self, id: &VolumeId) -> Result<bool> {
+        Ok(id.number < self.catalog.volume_count && self.read_volume(id.number)?.id == *id)
     }
 }

@@ -71,6 +71,11 @@ impl BlockEncoder {
         self.content.len() as u64 + self.descriptor.count_bytes()
     }
 
+    /// Returns the number of the commit that can be appended.
+    pub fn get_next_number(&self) -> u64 {
+        self.descriptor.numbers.end
+    }
+
     pub fn append_commit(&mut self, commit: &RemoteCommit, objects: &mut [Vec<u8>; 3]) {
         let Self { descriptor, dictionary, content, previous_timestamp } = self;
         let CommitSummary { state_digest, timestamp, event_count } = commit.summary;
@@ -117,6 +122,19 @@ impl BlockDescriptor {
         self.ranges.iter().map(|range| range.end - range.start).sum()
     }
 
+    pub fn overlaps(&self, numbers: &Range<u64>) -> bool {
+        self.numbers.start < numbers.end && numbers.start < self.numbers.end
+    }
+
+    /// Returns this block's ranges of a volume's whole `objects`.
+    pub fn select_bytes(&self, objects: &BlockBytes) -> BlockBytes {
+        std::array::from_fn(|index| {
+            let (object, range) = (objects[index].as_ref()?, &self.ranges[index]);
+            let bytes = object.get(range.start as usize..range.end as usize);
+            Some(object.slice_ref(bytes.unwrap_or_default()))
+        })
+    }
+
     pub fn append_to(&self, volume: &Volume, commits: &mut Vec<u8>) {
         volume.append_tagged(Part::Commits, 0, &encode(self), commits);
     }
@@ -129,6 +147,19 @@ impl BlockDescriptor {
             borsh::from_slice(content).map_err(|_| volume.describe_damage(Part::Commits, offset))
         };
         bytes.chunks(DESCRIPTOR_BYTES as usize).zip(offsets).map(decode).collect()
+    }
+
+    /// Verifies all descriptors in the whole `objects` of `volume`.
+    pub fn decode_all(volume: &Volume, objects: &BlockBytes) -> Result<Vec<Self>> {
+        let commits = objects[Part::Commits as usize].as_deref().unwrap_or_default();
+        if commits.len() as u64 != volume.lengths[Part::Commits as usize] {
+            return Err(volume.describe_damage(Part::Commits, commits.len() as u64));
+        }
+        Self::decode_list(
+            volume,
+            volume.descriptor_offset,
+            &commits[volume.descriptor_offset as usize..],
+        )
     }
 
     /// Verifies and decodes the block, and calls `visit_body` for each body that it holds. A body
@@ -228,7 +259,11 @@ impl BlockDescriptor {
         if event.body == Some(body.compute_digest()) {
             return Ok(Some(BodyStatus::Present(body)));
         }
-        (*salt == volume.compute_tag(*part, offsets.start, &[])).then_some(None).ok_or_else(damage)
+        let is_erased = match volume.is_key_unknown {
+            true => content.iter().all(|byte| *byte == 0),
+            false => *salt == volume.compute_tag(*part, offsets.start, &[]),
+        };
+        is_erased.then_some(None).ok_or_else(damage)
     }
 }
 
@@ -244,6 +279,11 @@ pub(crate) fn erase_body(
     body.fill(0);
     body[..TAG_BYTES].copy_from_slice(&volume.compute_tag(part, offsets.start, &[]));
     Ok(())
+}
+
+/// Returns whether the event of `entry` has a body that is neither present nor known to be redacted.
+pub(crate) fn is_body_missing((entry, status): &(Entry, BodyStatus)) -> bool {
+    entry.event.body.is_some() && matches!(status, BodyStatus::Gone | BodyStatus::Unavailable)
 }
 
 fn select_body_part(event: &Event) -> Part {

@@ -26,6 +26,8 @@ pub struct Catalog {
     /// Keeps signers from choosing ids that share an index page. The first volume sets it.
     pub(crate) index_seed: Hash,
     pub(crate) sweeps: Vec<Sweep>,
+    /// The volumes with a redaction that damage has kept from erasing a body.
+    pub(crate) deferred_erasures: Vec<u64>,
 }
 
 /// The archived commits of one realm whose bodies must all be erased.
@@ -42,21 +44,29 @@ pub struct Sweep {
 pub struct ArchivedCommits {
     pub(crate) realm: RealmId,
     pub(crate) numbers: Range<u64>,
-    /// The last of them before which no basis is accepted any more, if there is one.
+    /// A commit before which no basis is accepted any more, if that has advanced.
     pub(crate) oldest_basis: Option<u64>,
 }
 
 /// A change of the catalog, for the Raft log.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatalogUpdate {
-    /// Lists a volume whose objects have been verified, with the commits that it holds.
-    AddVolume { volume: Volume, index_seed: Hash, commits: Vec<ArchivedCommits> },
+    /// Lists a volume whose objects have been verified, with the commits that it adds to the archive.
+    /// It has further copies of commits of `copied_realms`, maybe with bodies that the others lack.
+    AddVolume {
+        volume: Box<Volume>,
+        index_seed: Hash,
+        commits: Vec<ArchivedCommits>,
+        copied_realms: Vec<RealmId>,
+    },
     /// The message bodies of the volumes in `numbers`, `byte_count` bytes, have been deleted.
     ExpireMessages { numbers: Range<u64>, byte_count: u64 },
     /// The bodies of this sweep have been erased.
     FinishSweep(Sweep),
     /// The bodies that the first `count` redactions of the closed `realm` cover have been erased.
     FinishClosedRedactions { realm: RealmId, count: u64 },
+    /// The bodies that the redactions in this volume cover have been erased.
+    FinishDeferredErasure(u64),
 }
 
 impl Catalog {
@@ -98,22 +108,29 @@ impl CatalogUpdate {
     ) -> Result<bool, LedgerError> {
         let mut catalog = Catalog::read(governed);
         match self {
-            Self::AddVolume { volume, index_seed, commits } => {
+            Self::AddVolume { volume, index_seed, commits, copied_realms } => {
                 let extends_prefix = |ArchivedCommits { realm, numbers, .. }: &ArchivedCommits| {
                     governed.get_head(realm).is_some_and(|head| numbers.end <= head.number + 1)
                         && governed.count_remote_commits(realm) == numbers.start
                 };
-                if (volume.number, Some(volume.key_epoch)) != (catalog.volume_count, key_epoch)
+                if volume.id.number != catalog.volume_count
+                    || !(volume.is_adopted || Some(volume.id.key_epoch) == key_epoch)
                     || !commits.iter().all(extends_prefix)
                 {
                     return Ok(false);
                 }
-                batch.append_control_record(&[compute_key(volume.number)], &encode(volume))?;
+                batch.append_control_record(&[compute_key(volume.id.number)], &encode(volume))?;
                 catalog.volume_count += 1;
                 catalog.byte_count += volume.lengths.iter().sum::<u64>();
                 catalog.index_seed = *index_seed;
+                catalog
+                    .deferred_erasures
+                    .extend(volume.has_deferred_erasure.then_some(volume.id.number));
                 // A reader that sees a longer prefix must find its volume.
                 catalog.write(batch)?;
+                for realm in copied_realms {
+                    governed.forget_remote_commits(realm);
+                }
                 for ArchivedCommits { realm, numbers, oldest_basis } in commits {
                     batch.extend_remote_prefix(realm, numbers.end, *oldest_basis)?;
                 }
@@ -136,6 +153,9 @@ impl CatalogUpdate {
             Self::FinishClosedRedactions { realm, count } => {
                 let value = Some(encode(count).into());
                 batch.set_realm_metadata(realm, CLOSED_REDACTIONS_METADATA_NAME, value)?;
+            }
+            Self::FinishDeferredErasure(number) => {
+                catalog.deferred_erasures.retain(|other| other != number)
             }
             Self::FinishSweep(sweep) => catalog.sweeps.retain(|other| other != sweep),
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_ledger::{BodyStatus, PrefixMark};
@@ -12,9 +13,9 @@ use realmlog_protocol::{KeyEpoch, RealmId};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Session};
-use crate::block::BlockDescriptor;
+use crate::block::{BlockBytes, BlockDescriptor};
 use crate::error::{ArchiveError, Result};
-use crate::volume::{Part, Volume};
+use crate::volume::{Part, TAG_BYTES, Volume};
 
 /// Without new volumes, the newest one is checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -41,8 +42,8 @@ pub struct ArchiveReport {
     pub damaged_volume_count: u64,
     /// What is wrong with the first of them.
     pub errors: Vec<String>,
-    /// Objects that the catalog does not list, such as those written after the backup that the
-    /// station was restored from, and that hold no commit which the station lacks.
+    /// Objects that the catalog does not list, such as those that a recovery could not adopt, and
+    /// that hold no commit which the station lacks.
     pub unlisted_object_count: u64,
     /// The other unlisted objects. They are never removed.
     pub preserved_object_count: u64,
@@ -168,7 +169,8 @@ impl Session {
 
     /// Returns the number of events.
     async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
-        self.check_lengths(volume.number).await?;
+        self.check_lengths(volume.id.number).await?;
+        self.read_manifest(volume.id).await?;
         let event_count = self.verify_blocks(volume, None).await?;
         self.verify_run(volume).await.map(|()| event_count)
     }
@@ -179,29 +181,35 @@ impl Session {
         volume: &Volume,
         own_copy: Option<(Part, &[u8])>,
     ) -> Result<u64> {
-        let mut objects =
-            Part::OF_BLOCKS.map(|part| (!self.is_expired(volume, part)).then(bytes::Bytes::new));
-        for part in self.list_parts(volume).filter(|part| *part != Part::Index) {
-            let bytes = match own_copy {
-                Some((own_part, bytes)) if own_part == part => bytes::Bytes::copy_from_slice(bytes),
-                _ => self.archive.objects.read_object(&volume.get_name(part)).await?,
+        let mut objects = BlockBytes::default();
+        for part in Part::OF_BLOCKS {
+            objects[part as usize] = match own_copy {
+                Some((own_part, bytes)) if own_part == part => Some(Bytes::copy_from_slice(bytes)),
+                _ => self.read_part(volume, part).await?,
             };
-            let is_expired = part == Part::Messages && bytes == volume.compute_tombstone()[..];
-            objects[part as usize] = (!is_expired).then_some(bytes);
         }
-        let commits = objects[Part::Commits as usize].as_deref().unwrap_or_default();
-        let descriptors = commits.get(volume.descriptor_offset as usize..).unwrap_or_default();
         let mut event_count = 0;
-        for block in BlockDescriptor::decode_list(volume, volume.descriptor_offset, descriptors)? {
-            let bytes = std::array::from_fn(|index| {
-                let (object, range) = (objects[index].as_ref()?, &block.ranges[index]);
-                Some(object.slice_ref(
-                    object.get(range.start as usize..range.end as usize).unwrap_or_default(),
-                ))
-            });
+        for block in BlockDescriptor::decode_all(volume, &objects)? {
+            let bytes = block.select_bytes(&objects);
             let commits = block.decode_commits(volume, &bytes, &BodyStatus::Gone, |_, _| ())?;
             event_count += commits.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
         }
         Ok(event_count)
+    }
+
+    /// Reads a whole object. Returns `None` for expired messages.
+    pub async fn read_part(&self, volume: &Volume, part: Part) -> Result<Option<Bytes>> {
+        if self.is_expired(volume, part) {
+            return Ok(None);
+        }
+        if volume.lengths[part as usize] == 0 {
+            return Ok(Some(Bytes::new()));
+        }
+        let bytes = self.archive.objects.read_object(&volume.get_name(part)).await?;
+        let is_tombstone = match volume.is_key_unknown {
+            true => bytes.len() == TAG_BYTES && volume.lengths[part as usize] != TAG_BYTES as u64,
+            false => bytes == volume.compute_tombstone()[..],
+        };
+        Ok((part != Part::Messages || !is_tombstone).then_some(bytes))
     }
 }

@@ -5,23 +5,53 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use realmlog_ledger::{BodyStatus, RemoteKey};
 use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId, Timestamp};
 
 use crate::archive::Session;
-use crate::block::{BlockDescriptor, erase_body};
+use crate::block::{BlockDescriptor, BodyRange, erase_body};
 use crate::catalog::{CatalogUpdate, Sweep, count_finished_closed_redactions};
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::index::IndexKey;
+use crate::reading::ExtentKey;
 use crate::volume::{Part, Volume};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
-const MAX_CLOSED_REDACTIONS_PER_UPDATE: usize = 4096;
+const MAX_CLOSED_REDACTIONS_PER_READ: usize = 4096;
 const MAX_EXPIRED_VOLUMES_PER_UPDATE: u64 = 256;
 
-/// The offsets of the bodies to erase, by volume number and object.
-type Erasures = BTreeMap<(u64, Part), Vec<Range<u64>>>;
+/// The extents to search for bodies, each with its realm and the commits that matter.
+type Targets = BTreeMap<(ExtentKey, RealmId), Vec<Range<u64>>>;
+
+/// A step of erasure that is independent of the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ErasureTask {
+    /// The redactions in the volume of this number.
+    Deferred(u64),
+    Sweep(Sweep),
+    ClosedRealm(RealmId),
+}
+
+/// Remembers the first damage, so that an erasure goes on in the intact volumes.
+#[derive(Default)]
+struct FirstDamage(Option<ArchiveError>);
+
+impl FirstDamage {
+    fn tolerate<T: Default>(&mut self, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error @ ArchiveError::Damaged { .. }) => {
+                self.0.get_or_insert(error);
+                Ok(T::default())
+            }
+            result => result,
+        }
+    }
+
+    fn into_result(self) -> Result<()> {
+        self.0.map_or(Ok(()), Err)
+    }
+}
 
 /// What a `message.redact` names.
 #[derive(Clone, Copy)]
@@ -39,23 +69,69 @@ impl Redaction {
 }
 
 impl Session {
-    /// Erases the archived bodies that `redactions`, which the ledger has applied, cover.
+    pub fn list_erasure_tasks(&self) -> Vec<ErasureTask> {
+        let mut closed_lists = self.governed.list_closed_redactions();
+        closed_lists.retain(|list| {
+            count_finished_closed_redactions(&self.governed, &list.realm) < list.count
+                && self.governed.count_remote_commits(&list.realm) > 0
+        });
+        let sweeps = self.catalog.sweeps.iter().copied().map(ErasureTask::Sweep);
+        let deferred = self.catalog.deferred_erasures.iter().copied().map(ErasureTask::Deferred);
+        let closed_realms = closed_lists.iter().map(|list| ErasureTask::ClosedRealm(list.realm));
+        sweeps.chain(closed_realms).chain(deferred).collect()
+    }
+
+    /// Erases all that it can, also if it then reports damage.
+    pub async fn run_erasure_task(&self, task: ErasureTask) -> Result<CatalogUpdate> {
+        match task {
+            ErasureTask::Deferred(number) => self.repeat_redactions(number).await,
+            ErasureTask::Sweep(sweep) => self.sweep_realm(sweep).await,
+            ErasureTask::ClosedRealm(realm) => self.erase_in_closed_realm(realm).await,
+        }
+    }
+
+    /// Erases every archived copy of the bodies that `redactions`, which the ledger has applied, cover.
     pub async fn erase_messages(&self, redactions: &[Redaction]) -> Result<()> {
-        let lookups = stream::iter(redactions).map(|redaction| self.find_message(*redaction));
-        let commits: Vec<_> = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS).try_concat().await?;
-        let (mut erasures, mut searched_end) = (Erasures::new(), None);
-        for (realm, number) in BTreeSet::from_iter(commits) {
-            if Some((realm, number)) < searched_end {
-                continue;
+        let (mut damage, mut targets) = (FirstDamage::default(), Targets::new());
+        let find_extents = async |redaction: Redaction| {
+            let mut extents = Vec::new();
+            for (realm, number) in self.find_message(redaction).await? {
+                let numbers = number..number + 1;
+                let keys =
+                    self.find_all_extents(&realm, &numbers, self.catalog.volume_count).await?;
+                extents.extend(keys.into_iter().map(|key| ((key, realm), numbers.clone())));
             }
-            let extent = self.find_extent(&realm, number, self.catalog.volume_count).await?;
-            for block in extent.blocks.iter().filter(|block| block.numbers.contains(&number)) {
-                let is_redacted = |event: &Event| Ok(self.governed.is_redacted(&realm, event)?);
-                self.select_bodies(&extent.volume, block, is_redacted, &mut erasures).await?;
-                searched_end = Some((realm, block.numbers.end));
+            Ok(extents)
+        };
+        let lookups = stream::iter(redactions.iter().copied()).map(find_extents);
+        let mut lookups = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+        while let Some(extents) = lookups.next().await {
+            for (key, numbers) in damage.tolerate(extents)? {
+                targets.entry(key).or_default().push(numbers);
             }
         }
-        self.erase_bodies(erasures).await
+        let is_redacted =
+            |realm: &RealmId, event: &Event| Ok(self.governed.is_redacted(realm, event)?);
+        self.erase_targets(targets, is_redacted).await?;
+        damage.into_result()
+    }
+
+    async fn repeat_redactions(&self, number: u64) -> Result<CatalogUpdate> {
+        let (volume, mut redactions) = (self.read_volume(number)?, Vec::new());
+        let objects = [self.read_part(&volume, Part::Commits).await?, None, None];
+        for block in BlockDescriptor::decode_all(&volume, &objects)? {
+            // The sweep of a dropped realm covers its redactions.
+            if self.governed.count_remote_commits(&block.realm) > 0 {
+                let bytes = block.select_bytes(&objects);
+                let commits =
+                    block.decode_commits(&volume, &bytes, &BodyStatus::Gone, |_, _| ())?;
+                let entries = commits.iter().flat_map(|commit| &commit.entries);
+                redactions
+                    .extend(entries.filter_map(|(entry, _)| Redaction::from_event(&entry.event)));
+            }
+        }
+        self.erase_messages(&redactions).await?;
+        Ok(CatalogUpdate::FinishDeferredErasure(number))
     }
 
     /// Lists the archived commits that may hold the post or an edit of `message`.
@@ -84,80 +160,97 @@ impl Session {
         Ok(commits)
     }
 
-    /// Carries out the next redactions of a closed realm, which are in no commit.
-    pub async fn erase_in_closed_realm(&self) -> Result<Option<CatalogUpdate>> {
-        for list in self.governed.list_closed_redactions() {
-            let (realm, first_index) =
-                (list.realm, count_finished_closed_redactions(&self.governed, &list.realm));
-            if first_index < list.count && self.governed.count_remote_commits(&realm) > 0 {
-                let entries = self.governed.read_closed_redactions(
-                    &realm,
-                    first_index,
-                    MAX_CLOSED_REDACTIONS_PER_UPDATE,
-                )?;
-                self.erase_messages(&Vec::from_iter(
-                    entries.iter().filter_map(|entry| Redaction::from_event(&entry.event)),
-                ))
-                .await?;
-                let count = first_index + entries.len() as u64;
-                return Ok(Some(CatalogUpdate::FinishClosedRedactions { realm, count }));
+    /// Carries out the new redactions of a closed realm, which are in no commit.
+    async fn erase_in_closed_realm(&self, realm: RealmId) -> Result<CatalogUpdate> {
+        let (mut count, mut damage) =
+            (count_finished_closed_redactions(&self.governed, &realm), FirstDamage::default());
+        loop {
+            let entries = self.governed.read_closed_redactions(
+                &realm,
+                count,
+                MAX_CLOSED_REDACTIONS_PER_READ,
+            )?;
+            if entries.is_empty() {
+                return damage
+                    .into_result()
+                    .map(|()| CatalogUpdate::FinishClosedRedactions { realm, count });
             }
+            let redactions = entries.iter().filter_map(|entry| Redaction::from_event(&entry.event));
+            damage.tolerate(self.erase_messages(&Vec::from_iter(redactions)).await)?;
+            count += entries.len() as u64;
         }
-        Ok(None)
     }
 
     /// Erases every body of `sweep`.
-    pub async fn sweep_realm(&self, sweep: &Sweep) -> Result<CatalogUpdate> {
-        let mut number = 0;
-        while number < sweep.commit_count {
-            let extent = self.find_extent(&sweep.realm, number, sweep.volume_count).await?;
-            let mut erasures = Erasures::new();
-            for block in &extent.blocks {
-                if block.numbers.contains(&number) {
-                    self.select_bodies(&extent.volume, block, |_| Ok(true), &mut erasures).await?;
-                    number = block.numbers.end;
-                }
-            }
-            self.erase_bodies(erasures).await?;
-        }
-        Ok(CatalogUpdate::FinishSweep(*sweep))
+    async fn sweep_realm(&self, sweep: Sweep) -> Result<CatalogUpdate> {
+        let numbers = 0..sweep.commit_count;
+        let keys = self.find_all_extents(&sweep.realm, &numbers, sweep.volume_count).await?;
+        let targets = keys.into_iter().map(|key| ((key, sweep.realm), vec![numbers.clone()]));
+        self.erase_targets(targets.collect(), |_, _| Ok(true)).await?;
+        Ok(CatalogUpdate::FinishSweep(sweep))
     }
 
-    async fn select_bodies(
+    /// Erases the bodies in `targets` for which `is_selected` holds, with one write per object.
+    async fn erase_targets(
+        &self,
+        targets: Targets,
+        is_selected: impl Fn(&RealmId, &Event) -> Result<bool>,
+    ) -> Result<()> {
+        let (targets, mut damage) = (Vec::from_iter(targets), FirstDamage::default());
+        for targets in targets.chunk_by(|((left, _), _), ((right, _), _)| left.0 == right.0) {
+            let erase_in_volume = async {
+                let ((((number, _), _), _), mut bodies) =
+                    (&targets[0], BTreeMap::<_, BTreeSet<_>>::new());
+                let volume = self.read_volume(*number)?;
+                for ((key, realm), ranges) in targets {
+                    let mut blocks = self.read_extent(realm, *key).await?.blocks;
+                    blocks.retain(|block| ranges.iter().any(|numbers| block.overlaps(numbers)));
+                    for block in blocks {
+                        let (bytes, mut candidates) =
+                            (self.read_block(&volume, &block).await?, Vec::new());
+                        block.decode_commits(
+                            &volume,
+                            &bytes,
+                            &BodyStatus::Gone,
+                            |event, body| candidates.push((is_selected(realm, event), body)),
+                        )?;
+                        for (is_selected, BodyRange { part, offsets }) in candidates {
+                            if is_selected? {
+                                bodies
+                                    .entry(part)
+                                    .or_default()
+                                    .insert((offsets.start, offsets.end));
+                            }
+                        }
+                    }
+                }
+                for (part, offsets) in bodies {
+                    self.erase_bodies(&volume, part, offsets).await?;
+                }
+                Ok(())
+            };
+            damage.tolerate(erase_in_volume.await)?;
+        }
+        damage.into_result()
+    }
+
+    async fn erase_bodies(
         &self,
         volume: &Volume,
-        block: &BlockDescriptor,
-        is_selected: impl Fn(&Event) -> Result<bool>,
-        erasures: &mut Erasures,
+        part: Part,
+        offsets: BTreeSet<(u64, u64)>,
     ) -> Result<()> {
-        let (bytes, mut bodies) = (self.read_block(volume, block).await?, Vec::new());
-        block.decode_commits(volume, &bytes, &BodyStatus::Gone, |event, body| {
-            bodies.push((is_selected(event), body))
-        })?;
-        for (is_selected, body) in bodies {
-            if is_selected? {
-                erasures.entry((volume.number, body.part)).or_default().push(body.offsets);
-            }
+        let (name, objects) = (volume.get_name(part), &self.archive.objects);
+        let mut edit = objects.begin_edit(&name).await?;
+        for (start, end) in offsets {
+            erase_body(volume, part, start..end, &mut edit.bytes)?;
         }
-        Ok(())
-    }
-
-    async fn erase_bodies(&self, erasures: Erasures) -> Result<()> {
-        for ((number, part), bodies) in erasures {
-            let volume = self.read_volume(number)?;
-            let (name, objects) = (volume.get_name(part), &self.archive.objects);
-            let mut edit = objects.begin_edit(&name).await?;
-            for offsets in bodies {
-                erase_body(&volume, part, offsets, &mut edit.bytes)?;
-            }
-            // The read may have been faulty, and the write replaces the only copy.
-            if edit.bytes.len() as u64 != volume.lengths[part as usize] {
-                return Err(volume.describe_damage(part, edit.bytes.len() as u64));
-            }
-            self.verify_blocks(&volume, Some((part, &edit.bytes))).await?;
-            objects.finish_edit(&name, edit).await?;
+        // The read may have been faulty, and the write replaces the only copy.
+        if edit.bytes.len() as u64 != volume.lengths[part as usize] {
+            return Err(volume.describe_damage(part, edit.bytes.len() as u64));
         }
-        Ok(())
+        self.verify_blocks(volume, Some((part, &edit.bytes))).await?;
+        objects.finish_edit(&name, edit).await
     }
 
     /// Deletes the message bodies of the oldest volumes that are past retention at `time`.

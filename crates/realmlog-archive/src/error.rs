@@ -14,6 +14,9 @@ pub enum ArchiveError {
     /// An object is missing, truncated or altered.
     #[error("archive object {name} {reason}")]
     Damaged { name: String, reason: String },
+    /// The archive holds a history that this station cannot continue.
+    #[error("{0}")]
+    Conflict(String),
     /// The node's own files could not be read, or do not list what was asked for.
     #[error("the archive's catalog cannot be used: {0}")]
     Catalog(String),
@@ -22,6 +25,11 @@ pub enum ArchiveError {
 impl ArchiveError {
     pub(crate) fn damaged(name: &str, reason: impl Into<String>) -> Self {
         Self::Damaged { name: name.to_owned(), reason: reason.into() }
+    }
+
+    /// Returns whether the same request may succeed later, without a repair.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Catalog(_))
     }
 
     /// Leaves out the store's address, which only the operator needs.

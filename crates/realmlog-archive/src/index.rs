@@ -35,7 +35,7 @@ pub(crate) type IndexEntry = (u64, u64);
 
 #[derive(Clone, Copy)]
 pub(crate) enum IndexKey {
-    /// A group of commits. The values are [`BlockPointer`]s.
+    /// A group of commits. The values are [`ExtentPointer`]s.
     Group(u64),
     /// The values are commit numbers.
     Commit(RemoteKey),
@@ -53,22 +53,29 @@ impl IndexKey {
     }
 }
 
-/// Says that a volume has the commits of a group from `group_offset` on, in this block and the next.
+/// Says that an extent has commits of a group from `first_offset` through `last_offset`, and no others.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct BlockPointer {
+pub(crate) struct ExtentPointer {
+    /// Below 2^27.
     pub volume: u64,
-    pub group_offset: u64,
+    pub first_offset: u64,
+    pub last_offset: u64,
+    /// Of the extent's first block. Below 2^17, since a commit takes over 128 bytes of a volume.
     pub descriptor_index: u64,
 }
 
-impl BlockPointer {
+impl ExtentPointer {
     pub fn encode(self) -> u64 {
-        self.volume << 32 | self.group_offset << 22 | self.descriptor_index
+        self.volume << 37 | self.first_offset << 27 | self.last_offset << 17 | self.descriptor_index
     }
 
     pub fn decode(value: u64) -> Self {
-        let (group_offset, descriptor_index) = ((value >> 22) % GROUP_COMMITS, value % (1 << 22));
-        Self { volume: value >> 32, group_offset, descriptor_index }
+        Self {
+            volume: value >> 37,
+            first_offset: (value >> 27) % GROUP_COMMITS,
+            last_offset: (value >> 17) % GROUP_COMMITS,
+            descriptor_index: value % (1 << 17),
+        }
     }
 }
 
@@ -182,8 +189,8 @@ impl Session {
         entries.sort_unstable();
         volume.index_entry_count = entries.len() as u64;
         let mut inputs = vec![stream::iter(entries).map(Ok).boxed()];
-        let first_number = volume.number + 1 - count_run_volumes(volume.number);
-        for number in list_runs(volume.number).take_while(|number| *number >= first_number) {
+        let first_number = volume.id.number + 1 - count_run_volumes(volume.id.number);
+        for number in list_runs(volume.id.number).take_while(|number| *number >= first_number) {
             let input = self.read_volume(number)?;
             volume.index_entry_count += input.index_entry_count;
             inputs.push(self.scan_run(input));
@@ -283,7 +290,7 @@ mod tests {
             entries.extend(
                 (1..500_000u64).map(|index| (index.wrapping_mul(0x9e37_79b9_7f4a_7c15), index)),
             );
-            let mut volume = Volume::new(0, Default::default(), 0, 0);
+            let mut volume = Volume::default();
             session.write_run(&mut volume, entries.clone()).await?;
             assert!(volume.lengths[Part::Index as usize] > UPLOAD_PART_BYTES as u64);
 

@@ -4,6 +4,7 @@
 //! volumes. One copy therefore serves all replicas, whatever their files look like.
 //! `docs/archive.md` describes the objects.
 
+mod adoption;
 mod archive;
 mod block;
 mod catalog;
@@ -11,17 +12,21 @@ mod checking;
 mod erasure;
 mod error;
 mod index;
+mod manifest;
 mod objects;
 mod reading;
+mod supplement;
 #[cfg(test)]
 mod tests;
 mod unlisted;
 mod volume;
 mod writing;
 
+pub use adoption::{Adoption, ArchivedRun, LaterVolume, Recoverer};
 pub use archive::{Archive, ArchiveOptions};
 pub use catalog::{Catalog, CatalogUpdate};
 pub use checking::ArchiveReport;
 pub use error::{ArchiveError, Result};
+pub use manifest::VolumeSigner;
 pub use objects::{ArchiveLocation, S3Credentials, S3Location};
 pub use writing::Round;

@@ -1,6 +1,6 @@
 //! Finding and fetching blocks, ahead of a reader that goes through a log in order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,12 +11,12 @@ use realmlog_ledger::{BodyStatus, LogId, ReleasePolicy, RemoteCommit, RemoteHist
 use realmlog_protocol::RealmId;
 
 use crate::archive::{Archive, Session};
-use crate::block::{BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES};
+use crate::block::{BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES, is_body_missing};
 use crate::error::{ArchiveError, Result};
-use crate::index::{BlockPointer, GROUP_COMMITS, IndexKey};
+use crate::index::{ExtentPointer, GROUP_COMMITS, IndexKey};
 use crate::volume::{Part, Volume};
 
-/// The descriptors of one request. Every so many blocks of a realm have an index entry.
+/// The descriptors of one request.
 pub(crate) const DESCRIPTORS_PER_READ: u64 = 32;
 const READ_AHEAD_BLOCKS: usize = 8;
 /// A block with a large commit is fetched only when it is needed.
@@ -24,7 +24,7 @@ const MAX_READ_AHEAD_BLOCK_BYTES: u64 = 1 << 20;
 const MAX_REMEMBERED_ITEMS: usize = 48;
 const MAX_FETCH_AGE: Duration = Duration::from_secs(10);
 
-/// Consecutive blocks of one realm in one volume.
+/// Up to [`DESCRIPTORS_PER_READ`] blocks of one realm in one volume, in order.
 pub(crate) struct Extent {
     pub volume: Volume,
     pub blocks: Vec<BlockDescriptor>,
@@ -38,8 +38,11 @@ impl Extent {
     }
 }
 
-/// `None` if the block was too large to read ahead, or the fetch failed.
-type Fetch = Shared<BoxFuture<'static, Option<BlockBytes>>>;
+/// A volume's number, and the index of the descriptor with which an extent begins.
+pub(crate) type ExtentKey = (u64, u64);
+
+/// The block's volume and bytes. `None` if it was too large to read ahead, or the fetch failed.
+type Fetch = Shared<BoxFuture<'static, Option<(u64, BlockBytes)>>>;
 
 /// What recent reads have found, each list oldest first. A [`LogId`] changes with the catalog's
 /// history and with the copy of the realm.
@@ -69,41 +72,105 @@ fn remember_item<T>(items: &mut VecDeque<T>, item: T) {
 }
 
 impl Session {
-    /// Returns the newest extent among the first `volume_count` volumes that has commit `number`.
-    pub async fn find_extent(
+    async fn list_pointers(
         &self,
         realm: &RealmId,
-        number: u64,
+        group: u64,
         volume_count: u64,
-    ) -> Result<Extent> {
-        let (group, group_offset) = (number / GROUP_COMMITS, number % GROUP_COMMITS);
+    ) -> Result<Vec<ExtentPointer>> {
         let values = self.find_values(realm, IndexKey::Group(group), volume_count).await?;
-        let mut pointers = Vec::from_iter(values.into_iter().map(BlockPointer::decode));
+        let mut pointers = Vec::from_iter(values.into_iter().map(ExtentPointer::decode));
         pointers.sort_unstable();
-        // Keys can collide, and a dropped copy of the realm can have left pointers.
+        Ok(pointers)
+    }
+
+    pub async fn read_extent(
+        &self,
+        realm: &RealmId,
+        (number, descriptor_index): ExtentKey,
+    ) -> Result<Extent> {
+        let volume = self.read_volume(number)?;
+        let start = volume.descriptor_offset + descriptor_index * DESCRIPTOR_BYTES;
+        let end = volume.lengths[Part::Commits as usize]
+            .min(start + DESCRIPTORS_PER_READ * DESCRIPTOR_BYTES);
+        let name = volume.get_name(Part::Commits);
+        let bytes = self.archive.objects.read_range(&name, start..end).await?;
+        let mut blocks = BlockDescriptor::decode_list(&volume, start, &bytes)?;
+        // Index keys can collide.
+        blocks.retain(|block| block.realm == *realm);
+        Ok(Extent { volume, blocks, next_starts: Vec::new() })
+    }
+
+    /// Returns the newest extent that has commit `number`.
+    async fn find_extent(&self, realm: &RealmId, number: u64) -> Result<Extent> {
+        let (group, offset) = (number / GROUP_COMMITS, number % GROUP_COMMITS);
+        let pointers = self.list_pointers(realm, group, self.catalog.volume_count).await?;
         for (index, pointer) in pointers.iter().enumerate().rev() {
-            if pointer.group_offset > group_offset {
-                continue;
-            }
-            let volume = self.read_volume(pointer.volume)?;
-            let start = volume.descriptor_offset + pointer.descriptor_index * DESCRIPTOR_BYTES;
-            let end = volume.lengths[Part::Commits as usize]
-                .min(start + DESCRIPTORS_PER_READ * DESCRIPTOR_BYTES);
-            let bytes = self
-                .archive
-                .objects
-                .read_range(&volume.get_name(Part::Commits), start..end)
-                .await?;
-            let mut blocks = BlockDescriptor::decode_list(&volume, start, &bytes)?;
-            blocks.retain(|block| block.realm == *realm);
-            let next_starts =
-                pointers[index + 1..].iter().map(|next| group * GROUP_COMMITS + next.group_offset);
-            let extent = Extent { volume, blocks, next_starts: next_starts.collect() };
-            if extent.find_block(number).is_some() {
-                return Ok(extent);
+            if (pointer.first_offset..=pointer.last_offset).contains(&offset) {
+                let extent =
+                    self.read_extent(realm, (pointer.volume, pointer.descriptor_index)).await?;
+                if extent.find_block(number).is_some() {
+                    let next_starts = pointers[index + 1..]
+                        .iter()
+                        .map(|next| group * GROUP_COMMITS + next.first_offset);
+                    return Ok(Extent { next_starts: next_starts.collect(), ..extent });
+                }
             }
         }
         Err(ArchiveError::Catalog(format!("no volume has commit {number} of realm {realm}")))
+    }
+
+    /// Points to each extent in the first `volume_count` volumes that may have one of the commits
+    /// `numbers`. A realm that has left the station and returned has several copies of a commit.
+    pub async fn find_all_extents(
+        &self,
+        realm: &RealmId,
+        numbers: &Range<u64>,
+        volume_count: u64,
+    ) -> Result<BTreeSet<ExtentKey>> {
+        let mut keys = BTreeSet::new();
+        for group in numbers.start / GROUP_COMMITS..numbers.end.div_ceil(GROUP_COMMITS) {
+            let start = group * GROUP_COMMITS;
+            for pointer in self.list_pointers(realm, group, volume_count).await? {
+                if start + pointer.first_offset < numbers.end
+                    && start + pointer.last_offset >= numbers.start
+                {
+                    keys.insert((pointer.volume, pointer.descriptor_index));
+                }
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Gives `commits`, which are the block `block` of `volume`, the bodies that only other copies have.
+    async fn merge_copies(
+        &self,
+        volume: &Volume,
+        block: &BlockDescriptor,
+        commits: &mut [RemoteCommit],
+    ) -> Result<()> {
+        let keys =
+            self.find_all_extents(&block.realm, &block.numbers, self.catalog.volume_count).await?;
+        for key in keys.into_iter().rev().filter(|(number, _)| *number != volume.id.number) {
+            let Extent { volume, blocks, .. } = self.read_extent(&block.realm, key).await?;
+            for other in blocks.iter().filter(|other| other.overlaps(&block.numbers)) {
+                let bytes = self.read_block(&volume, other).await?;
+                for copy in other.decode_commits(&volume, &bytes, &BodyStatus::Gone, |_, _| ())? {
+                    let index = copy.number.checked_sub(block.numbers.start);
+                    let commit = index.and_then(|index| commits.get_mut(index as usize));
+                    let Some(commit) = commit.filter(|commit| commit.summary == copy.summary)
+                    else {
+                        continue;
+                    };
+                    for (entry, (_, body)) in commit.entries.iter_mut().zip(copy.entries) {
+                        if is_body_missing(entry) && body.get_present().is_some() {
+                            entry.1 = body;
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     pub async fn read_block(&self, volume: &Volume, block: &BlockDescriptor) -> Result<BlockBytes> {
@@ -137,7 +204,9 @@ impl Session {
     }
 
     pub fn is_expired(&self, volume: &Volume, part: Part) -> bool {
-        part == Part::Messages && volume.number < self.catalog.expired_volume_count
+        part == Part::Messages
+            && volume.id.number < self.catalog.expired_volume_count
+            && !volume.is_key_unknown
     }
 
     async fn find_recent_extent(
@@ -153,17 +222,16 @@ impl Session {
         if let Some((_, extent)) = recent {
             return Ok(extent);
         }
-        let extent = Arc::new(self.find_extent(realm, number, self.catalog.volume_count).await?);
+        let extent = Arc::new(self.find_extent(realm, number).await?);
         remember_item(&mut self.archive.read_ahead.lock().extents, (log, extent.clone()));
         Ok(extent)
     }
 
-    pub async fn read_commits(
-        &self,
-        log: LogId,
-        realm: RealmId,
-        number: u64,
-    ) -> Result<Vec<RemoteCommit>> {
+    /// Returns the block that has commit `number`.
+    pub async fn read_commits(&self, realm: RealmId, number: u64) -> Result<Vec<RemoteCommit>> {
+        let log = self.governed.get_log_id(&realm);
+        let log =
+            log.ok_or_else(|| ArchiveError::Catalog(format!("realm {realm} has been dropped")))?;
         let extent = self.find_recent_extent(log, &realm, number).await?;
         let block = extent.find_block(number).expect("the extent was selected by this commit");
         let fetched = match self.plan_reads(log, &extent, block) {
@@ -171,8 +239,9 @@ impl Session {
             None => None,
         };
         let bytes = match fetched {
-            Some(bytes) => bytes,
-            None => self.read_block(&extent.volume, block).await?,
+            // The fetch may have found another copy of the block.
+            Some((number, bytes)) if number == extent.volume.id.number => bytes,
+            _ => self.read_block(&extent.volume, block).await?,
         };
         // A restored catalog does not know that the bodies of a transferred realm were erased here.
         let station = self.governed.get_head(&realm).map(|head| head.station);
@@ -182,7 +251,12 @@ impl Session {
             true => BodyStatus::Gone,
             false => BodyStatus::Unavailable,
         };
-        block.decode_commits(&extent.volume, &bytes, &erased_status, |_, _| ())
+        let mut commits =
+            block.decode_commits(&extent.volume, &bytes, &erased_status, |_, _| ())?;
+        if commits.iter().flat_map(|commit| &commit.entries).any(is_body_missing) {
+            self.merge_copies(&extent.volume, block, &mut commits).await?;
+        }
+        Ok(commits)
     }
 
     /// Returns the fetch of `block` if one has started. If the block before it was read recently,
@@ -210,12 +284,12 @@ impl Session {
         own_fetch
     }
 
-    async fn read_ahead(self, log: LogId, realm: RealmId, start: u64) -> Option<BlockBytes> {
+    async fn read_ahead(self, log: LogId, realm: RealmId, start: u64) -> Option<(u64, BlockBytes)> {
         let extent = self.find_recent_extent(log, &realm, start).await.ok()?;
         let block = extent.find_block(start).filter(|block| {
             block.numbers.start == start && block.count_bytes() <= MAX_READ_AHEAD_BLOCK_BYTES
         })?;
-        self.read_block(&extent.volume, block).await.ok()
+        Some((extent.volume.id.number, self.read_block(&extent.volume, block).await.ok()?))
     }
 }
 
@@ -236,31 +310,9 @@ impl ArchiveSource {
     }
 }
 
-impl Archive {
-    /// Returns whether the archived bodies of `realm` were erased after a transfer that the catalog
-    /// does not know of. That erasure begins with the body of commit 0, which no redaction can name.
-    pub async fn is_realm_swept(self: &Arc<Self>, realm: RealmId) -> Result<bool> {
-        self.run_job(async move |session| {
-            let log = session.governed.get_log_id(&realm);
-            let Some(log) = log.filter(|_| session.governed.count_remote_commits(&realm) > 0)
-            else {
-                return Ok(false);
-            };
-            let commits = session.read_commits(log, realm, 0).await?;
-            Ok(commits[0].entries[0].1.get_present().is_none())
-        })
-        .await
-    }
-}
-
 impl RemoteHistory for ArchiveSource {
     fn read_commits(&self, realm: &RealmId, number: u64) -> Result<Vec<RemoteCommit>, String> {
-        self.run_read(async |session| {
-            let log = session.governed.get_log_id(realm);
-            let log = log
-                .ok_or_else(|| ArchiveError::Catalog(format!("realm {realm} has been dropped")))?;
-            session.read_commits(log, *realm, number).await
-        })
+        self.run_read(async |session| session.read_commits(*realm, number).await)
     }
 
     fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String> {

@@ -6,14 +6,17 @@ use std::time::Duration;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{EvidenceCache, SignaturePolicy, Verifier};
 use realmlog_ledger::{Ledger, LedgerKind, LedgerOptions, RemoteHistory, RemoteKey};
-use realmlog_protocol::{Action, Body, Entry, KeyEpoch, OrganizationId, RealmId, Signable};
+use realmlog_protocol::{Action, Body, Entry, Hash, KeyEpoch, RealmId, Signable};
 use realmlog_store::disk::Disk;
 use tempfile::TempDir;
 
 use crate::reading::ArchiveSource;
-use crate::{Archive, ArchiveLocation, ArchiveOptions, Catalog, CatalogUpdate, Round};
+use crate::{
+    Archive, ArchiveLocation, ArchiveOptions, Catalog, CatalogUpdate, Round, VolumeSigner,
+};
 
 const KEY_EPOCH: KeyEpoch = KeyEpoch { root_generation: 0, counter: 0 };
+const SECRET: Hash = Hash([7; 32]);
 
 pub fn open_archive(round_bytes: u64) -> (TempDir, Arc<Archive>, Arc<Ledger>) {
     let directory = TempDir::new().unwrap();
@@ -24,7 +27,9 @@ pub fn open_archive(round_bytes: u64) -> (TempDir, Arc<Archive>, Arc<Ledger>) {
     let options =
         ArchiveOptions { min_local_history, interval, round_bytes, message_retention: None };
     let location = ArchiveLocation::Directory(directory.path().to_owned());
-    let archive = Archive::open(&location, OrganizationId::ZERO, options, &ledger).unwrap();
+    let archive =
+        Archive::open(&location, TestOrganization::new(1, &Arc::default()).id, options, &ledger)
+            .unwrap();
     (directory, archive, ledger)
 }
 
@@ -88,8 +93,19 @@ impl Fixture {
         is_applied
     }
 
+    fn begin_round(&self) -> Round {
+        let signer = VolumeSigner {
+            signing_key: self.station.station_key.clone(),
+            identity: self.station.identity.clone(),
+            checkpoint: self.station.control.get_checkpoint(),
+            secret: SECRET,
+            read_generation: |_, _| Default::default(),
+        };
+        Round::new(self.realm.time, signer)
+    }
+
     async fn write_round(&self) {
-        let mut round = Round::new(self.realm.time, KEY_EPOCH);
+        let mut round = self.begin_round();
         while let Some(update) = self.archive.prepare_update(&mut round).await.unwrap() {
             assert!(self.apply_update(&update, KEY_EPOCH));
         }
@@ -157,7 +173,7 @@ async fn volumes_of_deposed_leaders_are_refused_and_deleted() {
     fixture.commit_posts(3, 10);
     let mut updates = Vec::new();
     for _ in 0..2 {
-        let mut round = Round::new(fixture.realm.time, KEY_EPOCH);
+        let mut round = fixture.begin_round();
         updates.push(fixture.archive.prepare_update(&mut round).await.unwrap().unwrap());
     }
 
@@ -173,7 +189,7 @@ async fn volumes_of_deposed_leaders_are_refused_and_deleted() {
             .unwrap()
             .unlisted_object_count
     };
-    assert_eq!(count_unlisted().await, 4);
+    assert_eq!(count_unlisted().await, 5);
     fixture.write_round().await;
     assert_eq!(count_unlisted().await, 0);
     fixture.assert_archived_log(false);
@@ -184,7 +200,7 @@ async fn failed_attempt_is_deleted_although_nothing_is_left_to_archive() {
     let mut fixture = Fixture::new(u64::MAX);
     fixture.commit_posts(3, 10);
     let commit_time = fixture.realm.time;
-    fixture.archive.prepare_update(&mut Round::new(commit_time, KEY_EPOCH)).await.unwrap();
+    fixture.archive.prepare_update(&mut fixture.begin_round()).await.unwrap();
 
     fixture.realm.time = 0;
     fixture.write_round().await;

@@ -1,8 +1,8 @@
-//! A volume: the four objects that one step of archiving writes, and how they are authenticated.
+//! A volume: the objects that one step of archiving writes, and how they are authenticated.
 
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::{KeyEpoch, Timestamp};
+use realmlog_protocol::{Domain, Hash, KeyEpoch, Timestamp};
 
 use crate::error::{ArchiveError, Result};
 
@@ -17,86 +17,90 @@ pub(crate) enum Part {
     Messages,
     Values,
     Index,
+    /// What a station needs to adopt the volume if its catalog lacks it. It is written last.
+    Manifest,
 }
 
 impl Part {
-    pub const ALL: [Self; 4] = [Self::Commits, Self::Messages, Self::Values, Self::Index];
+    pub const ALL: [Self; 5] =
+        [Self::Commits, Self::Messages, Self::Values, Self::Index, Self::Manifest];
     /// The parts that hold a range of every block.
     pub const OF_BLOCKS: [Self; 3] = [Self::Commits, Self::Messages, Self::Values];
 }
 
-/// A volume's entry in the catalog.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Volume {
-    pub(crate) number: u64,
+/// One attempt to write a volume. Within one history, later volumes have greater ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct VolumeId {
     /// Differs after every restore, so that a restored station never deletes what it does not know.
-    pub(crate) key_epoch: KeyEpoch,
-    /// Random. It authenticates the objects, and is stored in none of them.
+    pub key_epoch: KeyEpoch,
+    pub number: u64,
+    pub nonce: u128,
+}
+
+impl VolumeId {
+    pub fn format_group_name(number: u64) -> String {
+        format!("{:06}", number / VOLUMES_PER_GROUP)
+    }
+
+    /// Returns the name under which all attempts at volume `number` are.
+    pub fn format_directory_name(number: u64) -> String {
+        format!("{}/{number:09}", Self::format_group_name(number))
+    }
+
+    pub fn get_name(&self, part: Part) -> String {
+        let Self { key_epoch: KeyEpoch { root_generation, counter }, number, nonce } = self;
+        let extension = ["commits", "messages", "values", "index", "manifest"][part as usize];
+        let directory = Self::format_directory_name(*number);
+        format!("{directory}/{root_generation}.{counter}-{nonce:032x}.{extension}")
+    }
+
+    /// Reverses [`Self::get_name`].
+    pub fn parse_name(name: &str) -> Option<(Self, Part)> {
+        let mut fields = name.split(['/', '.', '-']).skip(1);
+        let number = fields.next()?.parse().ok()?;
+        let (root_generation, counter) =
+            (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        let nonce = u128::from_str_radix(fields.next()?, 16).ok()?;
+        let id = Self { key_epoch: KeyEpoch { root_generation, counter }, number, nonce };
+        Some((id, Part::ALL.into_iter().find(|part| id.get_name(*part) == name)?))
+    }
+
+    /// Returns the volume's key. `secret` is in the station's replicated state.
+    pub fn derive_key(&self, secret: &Hash) -> [u8; 32] {
+        Domain::StateKey.hash(&("archive volume key", secret, self)).0
+    }
+}
+
+/// A volume's entry in the catalog.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Volume {
+    pub(crate) id: VolumeId,
+    /// It authenticates the objects, and is stored in none of them.
     pub(crate) key: [u8; 32],
+    /// The length of the station's revocation log when the volume was written.
+    pub(crate) revocation_count: u64,
     /// When the volume was written, by station time.
     pub(crate) write_time: Timestamp,
     /// No commit in the volume is later.
     pub(crate) cutoff_time: Timestamp,
     /// Of each [`Part`]. An empty one has no object.
-    pub(crate) lengths: [u64; 4],
+    pub(crate) lengths: [u64; 5],
     /// Where the block descriptors begin in the commits.
     pub(crate) descriptor_offset: u64,
     pub(crate) index_entry_count: u64,
+    /// Whether damage kept one of this volume's redactions from erasing an earlier body.
+    pub(crate) has_deferred_erasure: bool,
+    /// Whether a recovery has listed the volume, from its manifest.
+    pub(crate) is_adopted: bool,
     /// True only for a volume outside the catalog, whose content is then not authenticated.
     #[borsh(skip)]
     pub(crate) is_key_unknown: bool,
 }
 
 impl Volume {
-    /// Returns an empty volume with a new key.
-    pub(crate) fn new(
-        number: u64,
-        key_epoch: KeyEpoch,
-        write_time: Timestamp,
-        cutoff_time: Timestamp,
-    ) -> Self {
-        let (lengths, descriptor_offset, index_entry_count) = Default::default();
-        Self {
-            number,
-            key_epoch,
-            key: rand::random(),
-            write_time,
-            cutoff_time,
-            lengths,
-            descriptor_offset,
-            index_entry_count,
-            is_key_unknown: false,
-        }
-    }
-
-    pub(crate) fn format_group_name(number: u64) -> String {
-        format!("{:06}", number / VOLUMES_PER_GROUP)
-    }
-
-    /// Returns the name under which all attempts at this volume's number are.
-    pub(crate) fn get_directory_name(&self) -> String {
-        format!("{}/{:09}", Self::format_group_name(self.number), self.number)
-    }
-
-    /// Returns the start of the names of all attempts in this volume's key epoch.
-    pub(crate) fn get_epoch_prefix(&self) -> String {
-        let KeyEpoch { root_generation, counter } = self.key_epoch;
-        format!("{}/{root_generation}.{counter}-", self.get_directory_name())
-    }
-
     pub(crate) fn get_name(&self, part: Part) -> String {
-        let id = hex::encode(&self.compute_tag(Part::Index, u64::MAX, &[])[..8]);
-        let extension = ["commits", "messages", "values", "index"][part as usize];
-        format!("{}{id}.{extension}", self.get_epoch_prefix())
-    }
-
-    /// Returns the volume number and the key epoch in the result of [`Self::get_name`].
-    pub(crate) fn parse_name(name: &str) -> Option<(u64, KeyEpoch)> {
-        let mut fields = name.split(['/', '.', '-']).skip(1);
-        let number = fields.next()?.parse().ok()?;
-        let (root_generation, counter) =
-            (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-        Some((number, KeyEpoch { root_generation, counter }))
+        self.id.get_name(part)
     }
 
     pub(crate) fn compute_tag(&self, part: Part, offset: u64, bytes: &[u8]) -> [u8; TAG_BYTES] {
@@ -138,6 +142,11 @@ impl Volume {
     /// catalog that is older than the expiry, such as a restored one, that nothing is damaged.
     pub(crate) fn compute_tombstone(&self) -> [u8; TAG_BYTES] {
         self.compute_tag(Part::Messages, u64::MAX, &[])
+    }
+
+    /// Returns a value that shows whether a key is this volume's.
+    pub(crate) fn compute_key_check(&self) -> [u8; TAG_BYTES] {
+        self.compute_tag(Part::Manifest, 0, &[])
     }
 
     pub(crate) fn describe_damage(&self, part: Part, offset: u64) -> ArchiveError {

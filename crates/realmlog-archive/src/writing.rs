@@ -1,43 +1,48 @@
 //! A round of archiving: the leader writes all commits up to a cutoff time, realm by realm.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use realmlog_ledger::{BodyStatus, RemoteCommit};
+use realmlog_ledger::RemoteCommit;
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
-use realmlog_protocol::{Hash, KeyEpoch, RealmId, Timestamp};
+use realmlog_protocol::{EvidenceId, Hash, RealmId, Timestamp};
 
 use crate::archive::{Archive, Session};
 use crate::block::{BlockDescriptor, BlockEncoder};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
-use crate::erasure::Redaction;
-use crate::error::Result;
-use crate::index::{BlockPointer, GROUP_COMMITS, IndexEntry, IndexKey};
+use crate::erasure::{ErasureTask, Redaction};
+use crate::error::{ArchiveError, Result};
+use crate::index::{ExtentPointer, GROUP_COMMITS, IndexEntry, IndexKey};
+use crate::manifest::{Manifest, VolumeSigner, hash_object};
 use crate::reading::DESCRIPTORS_PER_READ;
-use crate::volume::{Part, VOLUMES_PER_GROUP, Volume};
+use crate::volume::{Part, Volume, VolumeId};
 
 /// Bounds the leader's memory, and what the erasure of one body rewrites.
 const MAX_VOLUME_BYTES: u64 = 16 << 20;
 /// What reading one event fetches.
 const BLOCK_BYTES: u64 = 256 << 10;
-/// The shortest time between two listings of whole groups.
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The progress of one round.
 #[derive(Clone)]
 pub struct Round {
     pub(crate) time: Timestamp,
-    key_epoch: KeyEpoch,
+    signer: VolumeSigner,
     /// The realms that may still have commits for this round, the next one last. `None` at first.
     remaining_realms: Option<Vec<RealmId>>,
+    /// The next round tries them again.
+    failed_tasks: Vec<(ErasureTask, ArchiveError)>,
 }
 
 impl Round {
     /// Starts a round at station time `time`.
-    pub fn new(time: Timestamp, key_epoch: KeyEpoch) -> Self {
-        Self { time, key_epoch, remaining_realms: None }
+    pub fn new(time: Timestamp, signer: VolumeSigner) -> Self {
+        Self { time, signer, remaining_realms: None, failed_tasks: Vec::new() }
+    }
+
+    /// Returns the damage that has kept this round from erasing a body.
+    pub fn get_erasure_error(&self) -> Option<&ArchiveError> {
+        self.failed_tasks.first().map(|(_, error)| error)
     }
 }
 
@@ -73,87 +78,80 @@ impl Session {
             }
             remaining_realms.pop();
         }
-        // Only a volume in the catalog proves that the other attempts at its number have failed.
-        if !builder.commits.is_empty() || self.has_attempts(&builder.volume).await? {
+        if !builder.commits.is_empty() || self.needs_empty_volume(&builder.volume).await? {
             return builder.write_volume().await.map(Some);
         }
-        if let Some(sweep) = self.catalog.sweeps.first() {
-            return self.sweep_realm(sweep).await.map(Some);
-        }
-        match self.erase_in_closed_realm().await? {
-            None => self.expire_messages(round.time).await,
-            update => Ok(update),
-        }
-    }
-
-    /// Deletes the objects of the attempts that never entered the catalog. A former leader can finish
-    /// its upload at any time, so this sometimes covers the last two groups and not only one volume.
-    async fn remove_failed_attempts(&self) -> Result<()> {
-        let Some(number) = self.catalog.volume_count.checked_sub(1) else { return Ok(()) };
-        let (volume, objects) = (self.read_volume(number)?, &self.archive.objects);
-        let last_time = *self.archive.last_cleanup_time.lock();
-        if last_time.is_some_and(|time| time.elapsed() < CLEANUP_INTERVAL) {
-            self.remove_attempts_under(&volume.get_directory_name()).await?;
-        } else {
-            for number in number.checked_sub(VOLUMES_PER_GROUP).into_iter().chain([number]) {
-                self.remove_attempts_under(&Volume::format_group_name(number)).await?;
-            }
-            *self.archive.last_cleanup_time.lock() = Some(Instant::now());
-        }
-        objects.remove_partial_files(&volume.get_name(Part::Commits)).await
-    }
-
-    async fn has_attempts(&self, volume: &Volume) -> Result<bool> {
-        let names = self.archive.objects.list_objects(&volume.get_directory_name()).await?;
-        Ok(names.iter().any(|name| name.starts_with(&volume.get_epoch_prefix())))
-    }
-
-    /// Keeps the objects of other key epochs, which a newer backup may list.
-    async fn remove_attempts_under(&self, prefix: &str) -> Result<()> {
-        for name in self.archive.objects.list_objects(prefix).await? {
-            let number = Volume::parse_name(&name).map(|(number, _)| number);
-            let Some(number) = number.filter(|number| *number < self.catalog.volume_count) else {
-                continue;
-            };
-            let volume = self.read_volume(number)?;
-            if name.starts_with(&volume.get_epoch_prefix())
-                && Part::ALL.into_iter().all(|part| volume.get_name(part) != name)
-            {
-                self.archive.objects.delete_object(&name).await?;
+        for task in self.list_erasure_tasks() {
+            if round.failed_tasks.iter().all(|(failed, _)| *failed != task) {
+                match self.run_erasure_task(task).await {
+                    Err(error @ ArchiveError::Damaged { .. }) => {
+                        round.failed_tasks.push((task, error))
+                    }
+                    result => return result.map(Some),
+                }
             }
         }
-        Ok(())
+        self.expire_messages(round.time).await
+    }
+
+    /// A volume without commits records new revocations or a new key. It also proves, by entering the
+    /// catalog, that the other attempts at its number have failed.
+    async fn needs_empty_volume(&self, volume: &Volume) -> Result<bool> {
+        let get_authority = |volume: &Volume| (volume.id.key_epoch, volume.revocation_count);
+        if self.read_last_volume()?.as_ref().map(get_authority) != Some(get_authority(volume)) {
+            return Ok(true);
+        }
+        let attempts =
+            self.list_attempts(&VolumeId::format_directory_name(volume.id.number)).await?;
+        Ok(attempts.keys().any(|id| id.key_epoch == volume.id.key_epoch))
     }
 }
 
-struct VolumeBuilder<'a> {
+pub(crate) struct VolumeBuilder<'a> {
     session: &'a Session,
+    signer: VolumeSigner,
     volume: Volume,
     index_seed: Hash,
     keeps_basis_window: bool,
     objects: [Vec<u8>; 3],
     blocks: Vec<BlockDescriptor>,
+    open_block: Option<BlockEncoder>,
+    evidence_ids: BTreeSet<EvidenceId>,
     index_entries: Vec<IndexEntry>,
     commits: Vec<ArchivedCommits>,
+    copied_realms: Vec<RealmId>,
     redactions: Vec<Redaction>,
 }
 
 impl<'a> VolumeBuilder<'a> {
-    fn new(session: &'a Session, round: &Round) -> Self {
+    pub fn new(session: &'a Session, round: &Round) -> Self {
         let (catalog, options) = (&session.catalog, &session.archive.options);
         let cutoff_time = round.time.saturating_sub(options.min_local_history.as_millis() as u64);
-        let volume = Volume::new(catalog.volume_count, round.key_epoch, round.time, cutoff_time);
-        let index_seed = if volume.number == 0 { Hash(rand::random()) } else { catalog.index_seed };
+        let (signer, number) = (round.signer.clone(), catalog.volume_count);
+        let id = VolumeId {
+            key_epoch: signer.identity.certificate.key_epoch,
+            number,
+            nonce: rand::random(),
+        };
+        let (key, write_time) = (id.derive_key(&signer.secret), round.time);
+        let revocation_count = signer.checkpoint.revocation_count;
+        let volume =
+            Volume { id, key, revocation_count, write_time, cutoff_time, ..Volume::default() };
+        let index_seed = if number == 0 { Hash(rand::random()) } else { catalog.index_seed };
         let (objects, blocks, index_entries, commits, redactions) = Default::default();
         Self {
             keeps_basis_window: session.governed.can_keep_basis_window(),
             session,
+            signer,
+            open_block: None,
+            evidence_ids: BTreeSet::new(),
             volume,
             index_seed,
             objects,
             blocks,
             index_entries,
             commits,
+            copied_realms: Vec::new(),
             redactions,
         }
     }
@@ -180,37 +178,52 @@ impl<'a> VolumeBuilder<'a> {
             (governed.count_remote_commits(&realm), self.blocks.len());
         // No later commit is older than this.
         let next_time = if is_unsettled { head.timestamp } else { self.volume.write_time };
-        let (mut open_block, mut oldest_basis) = (None, None);
+        let mut oldest_basis = None;
         governed.visit_commits(&realm, first_number, |commit| {
-            // An import can still supply a missing body.
-            let lacks_body = || commit.entries.iter().any(|(_, body)| *body == BodyStatus::Gone);
-            if commit.summary.timestamp > cutoff_time || (is_unsettled && lacks_body()) {
+            if commit.summary.timestamp > cutoff_time {
                 return false;
             }
-            let block = open_block
-                .get_or_insert_with(|| BlockEncoder::new(realm, commit.number, &self.objects));
-            block.append_commit(&commit, &mut self.objects);
+            self.append_commit(realm, &commit);
             self.index_commit(realm, &commit);
             if !self.keeps_basis_window
                 || next_time.saturating_sub(commit.summary.timestamp) > BASIS_WINDOW_MILLISECONDS
             {
                 oldest_basis = Some(commit.number);
             }
-            if let Some(block) = open_block.take_if(|block| block.count_bytes() >= BLOCK_BYTES) {
-                self.blocks.push(block.finish(&self.volume, &mut self.objects));
-            }
             !self.is_full()
         })?;
-        self.blocks.extend(open_block.map(|block| block.finish(&self.volume, &mut self.objects)));
+        self.finish_realm(realm, first_block);
         if let Some(last) = self.blocks[first_block..].last() {
             self.commits.push(ArchivedCommits {
                 realm,
                 numbers: first_number..last.numbers.end,
                 oldest_basis,
             });
-            self.index_blocks(realm, first_block);
         }
         Ok(())
+    }
+
+    /// Appends further copies of archived `commits` of `realm`, which ascend and may have gaps.
+    pub fn append_copies(&mut self, realm: RealmId, commits: &[RemoteCommit]) {
+        let first_block = self.blocks.len();
+        commits.iter().for_each(|commit| self.append_commit(realm, commit));
+        self.finish_realm(realm, first_block);
+        self.copied_realms.push(realm);
+    }
+
+    fn append_commit(&mut self, realm: RealmId, commit: &RemoteCommit) {
+        let is_complete = |block: &mut BlockEncoder| {
+            block.count_bytes() >= BLOCK_BYTES || block.get_next_number() != commit.number
+        };
+        if let Some(block) = self.open_block.take_if(is_complete) {
+            self.blocks.push(block.finish(&self.volume, &mut self.objects));
+        }
+        let create_block = || BlockEncoder::new(realm, commit.number, &self.objects);
+        self.open_block.get_or_insert_with(create_block).append_commit(commit, &mut self.objects);
+        let certificates = commit.handoff.iter().chain(&commit.certificate);
+        self.evidence_ids.extend(certificates.map(|certificate| certificate.station_certificate));
+        self.evidence_ids
+            .extend(commit.entries.iter().flat_map(|(entry, _)| entry.list_evidence_ids()));
     }
 
     fn index_commit(&mut self, realm: RealmId, commit: &RemoteCommit) {
@@ -222,35 +235,48 @@ impl<'a> VolumeBuilder<'a> {
         );
     }
 
-    /// Points to the block in which each group begins, and to enough others that one read of
-    /// descriptors reaches every block.
-    fn index_blocks(&mut self, realm: RealmId, first_block: usize) {
-        for (offset, block) in (0u64..).zip(&self.blocks[first_block..]) {
-            let Range { start, end } = block.numbers;
-            let group_starts = (start.div_ceil(GROUP_COMMITS)..end.div_ceil(GROUP_COMMITS))
-                .map(|group| group * GROUP_COMMITS);
-            let own_start = offset.is_multiple_of(DESCRIPTORS_PER_READ).then_some(start);
-            for number in group_starts.chain(own_start) {
-                let pointer = BlockPointer {
-                    volume: self.volume.number,
-                    group_offset: number % GROUP_COMMITS,
-                    descriptor_index: first_block as u64 + offset,
+    /// Ends the open block, and points to each extent of the blocks from `first_block` on.
+    fn finish_realm(&mut self, realm: RealmId, first_block: usize) {
+        let last_block = self.open_block.take();
+        self.blocks.extend(last_block.map(|block| block.finish(&self.volume, &mut self.objects)));
+        let extents = self.blocks[first_block..].chunks(DESCRIPTORS_PER_READ as usize);
+        let descriptor_indexes = (first_block as u64..).step_by(DESCRIPTORS_PER_READ as usize);
+        for (blocks, descriptor_index) in extents.zip(descriptor_indexes) {
+            let (first, last) = (blocks[0].numbers.start, blocks[blocks.len() - 1].numbers.end - 1);
+            for group in first / GROUP_COMMITS..=last / GROUP_COMMITS {
+                let start = group * GROUP_COMMITS;
+                let pointer = ExtentPointer {
+                    volume: self.volume.id.number,
+                    first_offset: first.saturating_sub(start),
+                    last_offset: (last - start).min(GROUP_COMMITS - 1),
+                    descriptor_index,
                 };
-                let key =
-                    IndexKey::Group(number / GROUP_COMMITS).compute_hash(&self.index_seed, &realm);
+                let key = IndexKey::Group(group).compute_hash(&self.index_seed, &realm);
                 self.index_entries.push((key, pointer.encode()));
             }
         }
     }
 
-    async fn write_volume(self) -> Result<CatalogUpdate> {
-        let Self { session, mut volume, mut objects, index_seed, commits, .. } = self;
-        // Once a redaction is in the catalog, nothing would repeat its erasure.
-        session.erase_messages(&self.redactions).await?;
-        volume.descriptor_offset = objects[Part::Commits as usize].len() as u64;
-        self.blocks
-            .iter()
-            .for_each(|block| block.append_to(&volume, &mut objects[Part::Commits as usize]));
+    pub async fn write_volume(self) -> Result<CatalogUpdate> {
+        let Self {
+            session,
+            signer,
+            mut volume,
+            mut objects,
+            index_seed,
+            commits,
+            copied_realms,
+            ..
+        } = self;
+        // Once a redaction is in the catalog, only this flag repeats its erasure.
+        volume.has_deferred_erasure = match session.erase_messages(&self.redactions).await {
+            Err(ArchiveError::Damaged { .. }) => true,
+            result => result.map(|()| false)?,
+        };
+        let commit_bytes = &mut objects[Part::Commits as usize];
+        volume.descriptor_offset = commit_bytes.len() as u64;
+        self.blocks.iter().for_each(|block| block.append_to(&volume, commit_bytes));
+        let commits_hash = hash_object(Part::Commits, commit_bytes);
         let mut writes = Vec::new();
         for (part, bytes) in
             Part::OF_BLOCKS.into_iter().zip(objects).filter(|(_, bytes)| !bytes.is_empty())
@@ -263,6 +289,35 @@ impl<'a> VolumeBuilder<'a> {
         }
         try_join_all(writes).await?;
         session.write_run(&mut volume, self.index_entries).await?;
-        Ok(CatalogUpdate::AddVolume { volume, index_seed, commits })
+
+        let roots = [signer.checkpoint.station_certificate, signer.checkpoint.revocation_hash];
+        let roots = Vec::from_iter(roots.into_iter().chain(self.evidence_ids));
+        let generations = commits.iter().map(|ArchivedCommits { realm, .. }| {
+            (*realm, (signer.read_generation)(&session.governed, realm))
+        });
+        let manifest = Manifest {
+            volume: Volume { key: [0; 32], ..volume.clone() },
+            key_check: volume.compute_key_check(),
+            previous: session.read_last_volume()?.map(|last| last.id),
+            index_seed,
+            commits_hash,
+            generations: generations.filter(|(_, generation)| !generation.is_original()).collect(),
+            evidence: session.collect_evidence(volume.id, &roots)?,
+            checkpoint: signer.checkpoint,
+            identity: signer.identity,
+        };
+        let bytes = manifest.sign(&signer.signing_key);
+        volume.lengths[Part::Manifest as usize] = bytes.len() as u64;
+        session
+            .archive
+            .objects
+            .write_object(&volume.get_name(Part::Manifest), bytes.into())
+            .await?;
+        Ok(CatalogUpdate::AddVolume {
+            volume: Box::new(volume),
+            index_seed,
+            commits,
+            copied_realms,
+        })
     }
 }

@@ -146,6 +146,7 @@ impl Node {
             transport: transport.clone(),
         })
         .await?;
+        archive.iter().for_each(|archive| station.set_archive(archive.clone()));
         station.set_peer_services(Arc::new(FederationAdapter(federation.clone())));
         federation.start(Arc::new(StationAdapter(station.clone())));
         let started_at = Instant::now();

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use realmlog_archive::{Archive, Round};
+use realmlog_archive::{Archive, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{RealmId, Rejection, reject, require};
+use realmlog_protocol::{Hash, RealmId, Rejection, decode, reject};
 
 use crate::Station;
-use crate::errors::convert_consensus_error;
-use crate::machine::{Command, StationState};
+use crate::errors::{convert_archive_error, convert_consensus_error, convert_ledger_error};
+use crate::machine::{Command, RecordKey, read_generation};
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,9 +22,13 @@ const URGENT_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 const AWAITED_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Station {
-    /// Keeps `archive` current, for as long as the returned future is polled.
+    /// Gives the station its archive. Call it before [`Self::set_peer_services`], which lets a recovery begin.
+    pub fn set_archive(&self, archive: Arc<Archive>) {
+        self.node.maintenance.archive.get_or_init(|| archive);
+    }
+
+    /// Keeps the archive current, for as long as the returned future is polled.
     pub async fn run_archiving(self, archive: Arc<Archive>) {
-        self.node.maintenance.archive.get_or_init(|| archive.clone());
         tokio::join!(confirm_volumes(&self.node, &archive), write_rounds(&self.node, &archive));
     }
 }
@@ -45,7 +49,7 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
     let (mut last_round, mut last_failure) = (None::<(Instant, u64)>, None);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        if !node.is_leader() {
+        if !node.is_leader() || node.require_adopted_archive().is_err() {
             (last_round, last_failure) = (None, None);
             archive.set_write_error(None);
             continue;
@@ -63,39 +67,68 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
         }) {
             continue;
         }
-        let failure = node.write_round(archive).await.err().map(|rejection| rejection.message);
-        match &failure {
-            None => last_round = Some(start),
-            Some(error) if last_failure.is_none() => {
-                tracing::warn!(error, "archiving failed and will be retried")
-            }
-            Some(_) => {}
+        let result = node.write_round(archive).await;
+        let failure = result.clone().unwrap_or_else(|rejection| Some(rejection.message));
+        if let (None, Some(error)) = (&last_failure, &failure) {
+            tracing::warn!(error, "archiving failed and will be retried");
         }
         archive.set_write_error(failure.clone());
         last_failure = failure;
-        if last_failure.is_some() {
+        if result.is_ok() {
+            last_round = Some(start);
+        } else {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 }
 
 impl Node {
-    async fn write_round(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
-        require!(
-            self.has_machine_version(StationState::ARCHIVE_VERSION)?,
-            UpgradeRequired,
-            "archiving starts once every node of the station has reported a version that supports it"
-        );
+    pub fn read_archive_secret(&self) -> Result<Hash, Rejection> {
+        let value = RecordKey::ArchiveSecret
+            .read_value(&self.ledgers.governed)
+            .map_err(convert_ledger_error)?;
+        decode(&value.ok_or_else(|| {
+            reject!(UpgradeRequired, "archiving starts once every node of the station has reported a version that supports it")
+        })?)
+    }
+
+    /// A recovering station writes volumes too, once it has adopted those of the lost history.
+    pub async fn begin_round(&self) -> Result<Round, Rejection> {
+        let secret = self.read_archive_secret()?;
         let barrier =
             self.consensus.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
-        let key_epoch = self.read_state().check_operational()?.certificate.key_epoch;
-        let mut round = Round::new(barrier.time_ms, key_epoch);
+        let (signing_key, identity, checkpoint) = {
+            let state = self.read_state();
+            let identity = match &state.recovery {
+                Some(_) => state.control.get_identity().expect("a key's commit starts a recovery"),
+                None => state.check_operational()?,
+            };
+            (
+                self.find_signing_key(&identity.certificate)?,
+                identity.clone(),
+                state.control.get_checkpoint(),
+            )
+        };
+        self.require_adopted_archive()?;
+        Ok(Round::new(
+            barrier.time_ms,
+            VolumeSigner { signing_key, identity, checkpoint, secret, read_generation },
+        ))
+    }
+
+    /// Returns the damage that has kept the round from erasing a body.
+    pub async fn write_round(&self, archive: &Arc<Archive>) -> Result<Option<String>, Rejection> {
+        let mut round = self.begin_round().await?;
         loop {
+            let _guard = self.maintenance.archive_lock.lock().await;
             self.require_leadership()?;
             archive.set_unsettled_realms(self.list_unsettled_realms());
-            let update = archive.prepare_update(&mut round).await;
-            let update = update.map_err(|error| reject!(StorageUnavailable, "{error}"))?;
-            let Some(update) = update else { return Ok(()) };
+            let update = archive.prepare_update(&mut round).await.map_err(convert_archive_error)?;
+            let Some(update) = update else {
+                return Ok(round
+                    .get_erasure_error()
+                    .map(|error| format!("an erasure waits for a repair: {error}")));
+            };
             // It must pass on a full disk, which it relieves.
             self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                 .await?;
@@ -108,7 +141,7 @@ impl Node {
         let mut heads = ledger.list_heads();
         heads.retain(|head| {
             head.station != self.organization
-                || self.read_state().is_halted
+                || !self.shared_state.mode.borrow().is_operational
                 || self.read_state().check_realm_complete(ledger, &head.realm).is_err()
         });
         let mut realms = Vec::from_iter(heads.into_iter().map(|head| head.realm));

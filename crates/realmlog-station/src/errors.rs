@@ -1,5 +1,6 @@
 //! Converts the failures of lower layers into rejections with stable codes.
 
+use realmlog_archive::ArchiveError;
 use realmlog_consensus::ConsensusError;
 use realmlog_core::{CheckError, Pending};
 use realmlog_ledger::LedgerError;
@@ -22,6 +23,10 @@ pub(crate) fn convert_ledger_error(error: LedgerError) -> Rejection {
         LedgerError::MissingEvidence(_) => reject!(UnknownEvidence, "{error}"),
         _ => reject!(StorageUnavailable, "{error}"),
     }
+}
+
+pub(crate) fn convert_archive_error(error: ArchiveError) -> Rejection {
+    reject!(StorageUnavailable, "{error}")
 }
 
 pub(crate) fn convert_check_error(error: CheckError) -> Rejection {

@@ -2,8 +2,8 @@
 
 use parking_lot::RwLock;
 use realmlog_protocol::{
-    CommitCertificate, EvidenceId, Hash, PublicKey, Rejection, SigningKey, StationIdentity, reject,
-    require,
+    CommitCertificate, EvidenceId, Hash, PublicKey, Rejection, SigningKey, StationCertificate,
+    StationIdentity, reject, require,
 };
 
 use crate::machine::StationState;
@@ -64,15 +64,21 @@ impl Node {
             AuthorityUnavailable,
             "this replica is recovering its data"
         );
-        let certificate = &state.check_operational()?.certificate;
-        let key = self.keys.find_key(&certificate.station_key).ok_or_else(|| {
+        let key = self.find_signing_key(&state.check_operational()?.certificate)?;
+        Ok(Signer { key, certificate_id: state.control.get_checkpoint().station_certificate })
+    }
+
+    pub fn find_signing_key(
+        &self,
+        certificate: &StationCertificate,
+    ) -> Result<SigningKey, Rejection> {
+        self.keys.find_key(&certificate.station_key).ok_or_else(|| {
             reject!(
                 AuthorityUnavailable,
                 "this node lacks the station key of key_epoch {}",
                 certificate.key_epoch
             )
-        })?;
-        Ok(Signer { key, certificate_id: state.control.get_checkpoint().station_certificate })
+        })
     }
 
     /// Signs `leaves`, such as the hashes of applied commits, and returns one signature for each.

@@ -34,6 +34,7 @@ pub(crate) enum LeaderRequest {
     SkipUnreachableOrganizations,
     AcceptTransfer(RealmId),
     StoreGenerations(Vec<GenerationEntry>),
+    SkipArchiveFailure,
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -114,6 +115,7 @@ impl Node {
             LeaderRequest::StoreGenerations(entries) => {
                 encode(&self.store_generations(&entries).await?)
             }
+            LeaderRequest::SkipArchiveFailure => encode(&self.skip_archive_failure().await?),
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
         })
     }

@@ -42,5 +42,5 @@ pub use keys::StationKeys;
 pub use peers::PeerServices;
 pub use scheduling::{ClientId, encode_outcomes};
 pub use station::{Station, StationParts};
-pub use status::{RecoveryStatus, StationStatus};
+pub use status::{AdoptionStatus, RecoveryStatus, StationStatus};
 pub use submission::Submitter;

@@ -113,7 +113,7 @@ impl EncodedProposal {
         for object in std::mem::take(&mut proposal.evidence) {
             if evidence_bytes > MAX_EVIDENCE_BYTES_PER_PROPOSAL {
                 let evidence = std::mem::take(&mut proposal.evidence);
-                let part = Proposal { evidence, ..Proposal::default() };
+                let part = Proposal::from_evidence(evidence);
                 evidence_payloads.push(part.encode_with_entries(&[]));
                 evidence_bytes = 0;
             }
@@ -173,8 +173,7 @@ impl Node {
         while let Some(batch) = batches.recv().await {
             let objects = batch.map_err(convert_ledger_error)?.into_iter();
             let evidence = objects.map(|(_, object)| object).collect();
-            let proposal = Proposal { evidence, ..Proposal::default() };
-            let payload = proposal.encode_with_entries(&[]);
+            let payload = Proposal::from_evidence(evidence).encode_with_entries(&[]);
             self.propose(payload, GroupedEntries::default(), priority).await?;
         }
         Ok(())

@@ -49,14 +49,26 @@ pub struct StationStatus {
 pub struct RecoveryStatus {
     /// The organizations whose copies are not yet imported. Their realms take no commits.
     pub unreported_organizations: Vec<OrganizationId>,
+    /// Present until the archive has been read, which comes first.
+    #[serde(default)]
+    pub archive: Option<AdoptionStatus>,
+}
+
+/// How far a recovery has read the archive. Only the leader knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdoptionStatus {
+    /// The volumes that are still to be imported.
+    pub remaining_volume_count: u64,
+    /// Why the last attempt failed, if none has imported a volume since.
+    pub error: Option<String>,
 }
 
 impl Node {
     pub fn get_status(&self) -> StationStatus {
         let health = self.consensus.get_health();
-        let recovery = self
-            .list_unreported_organizations()
-            .map(|unreported_organizations| RecoveryStatus { unreported_organizations });
+        let recovery = self.list_unreported_organizations().map(|unreported_organizations| {
+            RecoveryStatus { unreported_organizations, archive: self.get_adoption_status() }
+        });
         let station_time = self.consensus.get_status().time_ms;
         let is_upgrade_complete =
             self.has_machine_version(StationState::LATEST_VERSION) == Ok(true);

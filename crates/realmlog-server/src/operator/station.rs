@@ -40,6 +40,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/state-acceptance", post(accept_state))
         .route("/backup", get(stream_backup))
         .route("/data-loss", post(declare_data_loss))
+        .route("/archive-skip", post(skip_archive_failure))
         .route("/recovery-skip", post(skip_unreachable_organizations))
 }
 
@@ -118,6 +119,11 @@ async fn declare_data_loss(
     let voters: Vec<_> = record.nodes.iter().map(|address| address.index).collect();
     tracing::warn!("an operator has declared that the station lost data");
     Ok(Json(node.station.declare_data_loss(&voters, new_key_epoch).await?))
+}
+
+async fn skip_archive_failure(State(node): NodeState) -> RouteResult<()> {
+    tracing::warn!("an operator has given up what the recovery cannot read from the archive");
+    Ok(Json(node.station.skip_archive_failure().await?))
 }
 
 async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {

@@ -60,6 +60,7 @@ impl Node {
         let is_signing =
             || self.read_state().recovery.as_ref().is_some_and(|state| state.is_authority_restored);
         let _guard = self.generations.resumption_lock.lock().await;
+        self.require_adopted_archive()?;
         if is_signing() || !matches!(progress, RecoveryProgress::OrganizationReported(_)) {
             self.require_generation_version()?;
             // A node that leads has applied every earlier step, also one that it had abandoned.

@@ -1,10 +1,12 @@
 //! Appends commits that were certified elsewhere: before a transfer, or before a loss of data.
 
 use bytes::Buf;
-use realmlog_archive::Catalog;
-use realmlog_core::{CommitError, RunError, SignaturePolicy, Unverified, VerifiedRun, Verifier};
+use realmlog_archive::{ArchivedRun, Catalog};
+use realmlog_core::{CommitError, VerifiedCommit, Verifier};
 use realmlog_ledger::{LedgerBatch, LedgerError};
-use realmlog_protocol::{Body, CertifiedRun, Commit, Cursor, RealmId, reject};
+use realmlog_protocol::{
+    Body, Commit, CommitCertificate, CommitRun, Cursor, RealmId, Rejection, reject,
+};
 
 use super::{Failure, Machine, RecordKey, StationState};
 
@@ -14,26 +16,52 @@ impl StationState {
         let stored = self.incomplete_realms.entry(realm).or_insert(0);
         *stored = min_number.max(*stored);
     }
+
+    fn mark_complete(&mut self, realm: &RealmId, last_number: u64) {
+        if self.covers_own_tenures(realm, last_number) {
+            self.incomplete_realms.remove(realm);
+        }
+    }
 }
 
 impl Machine {
+    pub(super) fn import_archived_runs(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        runs: Vec<ArchivedRun>,
+    ) -> Result<(), Failure> {
+        let mut result = Ok(());
+        for ArchivedRun { run, bodies, certificate } in runs {
+            // The recovery keeps each realm closed until its members have reported.
+            match self.import_run(batch, run, certificate, bodies, true) {
+                Err(Failure::Fatal(error)) => return Err(Failure::Fatal(error)),
+                Err(Failure::Rejected(Rejection { message, .. })) => {
+                    result = result.and(Err(reject!(Diverged, "{message}").into()))
+                }
+                Ok(()) => {}
+            }
+        }
+        result
+    }
+
+    /// The leader has verified `run`, by `certificate` or by a volume's manifest.
     pub(super) fn import_run(
         &self,
         batch: &mut LedgerBatch<'_>,
-        run: CertifiedRun,
+        run: CommitRun,
+        certificate: Option<CommitCertificate>,
         bodies: Vec<Option<Body>>,
         is_last: bool,
     ) -> Result<(), Failure> {
-        let realm = run.run.realm;
-        let ids = run.run.commits.iter().flat_map(Commit::list_evidence_ids);
-        let ids = Vec::from_iter(ids.chain([run.certificate.station_certificate]));
+        let realm = run.realm;
+        let mut ids = Vec::from_iter(run.commits.iter().flat_map(Commit::list_evidence_ids));
+        ids.extend(certificate.iter().map(|certificate| certificate.station_certificate));
         let _pin = self.ledger.get_evidence_cache().pin_evidence(ids.clone());
         self.load_required_evidence(&ids)?;
-        let VerifiedRun { commits, certificate, .. } = self.restore_run(run)?;
+        let commits = self.restore_run(run)?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
         // A basis is in the archive only if `min_local_history` is shorter than the basis window.
-        let apply_commits =
-            || batch.apply_commits(&realm, commits, bodies, Some(certificate.clone()));
+        let apply_commits = || batch.apply_commits(&realm, commits, bodies, certificate.clone());
         let outcome = realmlog_ledger::allow_remote_wait((), apply_commits)?;
         if outcome.applied_count > 0 {
             // A recovered log can end in the tenure of another station.
@@ -42,9 +70,9 @@ impl Machine {
                 self.ledger.read_state_with_history(&realm, |state, _| state.needs_handoff())?;
             let awaited_number = self.read_awaited_number(realm)?.unwrap_or(0);
             let mut state = self.shared.state.write();
-            match needs_handoff {
-                true => state.handoffs.insert(realm, certificate),
-                false => state.handoffs.remove(&realm),
+            match certificate.filter(|_| needs_handoff) {
+                Some(certificate) => state.handoffs.insert(realm, certificate),
+                None => state.handoffs.remove(&realm),
             };
             state.mark_incomplete(realm, awaited_number);
         }
@@ -59,11 +87,16 @@ impl Machine {
             }
             None => {}
         }
-        let mut state = self.shared.state.write();
-        if is_last && state.covers_own_tenures(&realm, last_number) {
-            state.incomplete_realms.remove(&realm);
+        if is_last {
+            self.shared.state.write().mark_complete(&realm, last_number);
         }
         Ok(())
+    }
+
+    pub(super) fn complete_import(&self, realm: &RealmId) {
+        if let Some(head) = self.ledger.get_head(realm) {
+            self.shared.state.write().mark_complete(realm, head.number);
+        }
     }
 
     pub(super) fn import_bodies(
@@ -128,18 +161,14 @@ impl Machine {
         Ok(())
     }
 
-    fn restore_run(&self, mut run: CertifiedRun) -> Result<VerifiedRun, Failure> {
-        let verifier = Verifier::new(self.ledger.get_evidence_cache(), SignaturePolicy::Trusted);
+    fn restore_run(&self, mut run: CommitRun) -> Result<Vec<VerifiedCommit>, LedgerError> {
         loop {
-            match verifier.verify_runs(vec![run]).swap_remove(0).map_err(|unverified| *unverified) {
-                Ok(run) => return Ok(run),
-                Err(Unverified { error: RunError::Uncertified(rejection), .. }) => {
-                    return Err(rejection.into());
-                }
+            match Verifier::restore_run(self.ledger.get_evidence_cache(), run) {
+                Ok(commits) => return Ok(commits),
                 // The cache has evicted bundles since they were loaded.
-                Err(Unverified { input, error: RunError::MissingEvidence { ids, .. } }) => {
-                    ids.iter().try_for_each(|id| self.load_evidence(id))?;
-                    run = input;
+                Err(unverified) => {
+                    unverified.error.iter().try_for_each(|id| self.load_evidence(id))?;
+                    run = unverified.input;
                 }
             }
         }

@@ -33,7 +33,7 @@ use realmlog_ledger::{AppliedBatch, ExportedFile, Ledger, LedgerBatch, LedgerErr
 use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, OrganizationId, Rejection, decode, encode, reject,
 };
-pub(crate) use records::RecordKey;
+pub(crate) use records::{ArchiveStep, RecordKey};
 pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
 
@@ -279,8 +279,10 @@ impl Machine {
                 self.recover_revocations(batch, time, &grants)?
             }
             Command::ImportRun { run, bodies, is_last } => {
-                self.import_run(batch, *run, bodies, is_last)?
+                self.import_run(batch, run.run, Some(run.certificate), bodies, is_last)?
             }
+            Command::ImportArchivedRuns(runs) => self.import_archived_runs(batch, runs)?,
+            Command::CompleteImport(realm) => self.complete_import(&realm),
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
             Command::LegacyBeginGenerations => self.begin_legacy_generations(batch)?,
             Command::PutGenerations(generations) => self.put_generations(batch, generations)?,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use realmlog_archive::CatalogUpdate;
+use realmlog_archive::{ArchivedRun, CatalogUpdate};
 use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
@@ -92,6 +92,10 @@ pub(crate) enum Command {
         realm: RealmId,
         last_number: u64,
     },
+    /// Appends commits from the station's own archive. A run that fails does not stop the others.
+    ImportArchivedRuns(Vec<ArchivedRun>),
+    /// Opens a realm whose last run was imported without `is_last`.
+    CompleteImport(RealmId),
 }
 
 impl From<Command> for Proposal {
@@ -101,6 +105,11 @@ impl From<Command> for Proposal {
 }
 
 impl Proposal {
+    /// Returns a proposal that only stores `evidence`. A recovering station would refuse one without a command.
+    pub fn from_evidence(evidence: Vec<EvidenceObject>) -> Self {
+        Self { evidence, ..Command::PutRecords(Vec::new()).into() }
+    }
+
     pub fn encode_with_entries(&self, entries: &[EntryWithBody]) -> Bytes {
         let body_bytes: usize =
             entries.iter().flat_map(|(_, body)| body).map(|body| body.content.len()).sum();

@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{Domain, GrantId, Hash, RealmId, Rejection, decode, encode, reject};
+use realmlog_protocol::{
+    Domain, GrantId, Hash, KeyEpoch, RealmId, Rejection, decode, encode, reject,
+};
 
 use super::Machine;
 
@@ -27,6 +29,17 @@ pub(crate) enum RecordKey {
     HaltKeyEpoch,
     /// The highest commit number that a peer showed of this realm while the station held none of it.
     AwaitedCommit(RealmId),
+    /// The random value from which the keys of the archive's volumes derive.
+    ArchiveSecret,
+    /// Empty. The recovery under this key epoch has taken this step.
+    ArchiveRecovery(KeyEpoch, ArchiveStep),
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ArchiveStep {
+    /// The operator has given up the volumes that are damaged.
+    DamageSkipped,
+    Finished,
 }
 
 impl RecordKey {

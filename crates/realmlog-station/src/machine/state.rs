@@ -84,7 +84,7 @@ impl StationState {
     /// The version that has `Command::PutGenerations` and `RecoveryProgress::OrganizationLost`, and
     /// that stores the redactions of closed realms.
     pub const GENERATION_VERSION: u32 = 3;
-    /// The version that has `Command::UpdateArchive` and `Command::AwaitCommits`.
+    /// The version that has `Command::UpdateArchive` and the commands after it.
     pub const ARCHIVE_VERSION: u32 = 4;
     pub const LATEST_VERSION: u32 = Self::ARCHIVE_VERSION;
 

@@ -1,9 +1,11 @@
 //! Fetches the bodies of recovered commits. The peer that returns a commit first may be outside
-//! its circle, so every peer is asked for the bodies that the governed ledger still lacks.
+//! its circle, so every peer is asked for the bodies that the governed ledger or the archive still lacks.
+
+use std::ops::Range;
 
 use realmlog_consensus::Priority;
 use realmlog_ledger::{MissingBody, RepairScope};
-use realmlog_protocol::{Cursor, OrganizationId, RealmId, Rejection, reject};
+use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, Rejection, reject};
 
 use crate::errors::convert_ledger_error;
 use crate::machine::Command;
@@ -17,19 +19,14 @@ impl Node {
             let plan = ledger
                 .plan_body_repair(&realm, RepairScope::All, |_, _| true)
                 .map_err(convert_ledger_error)?;
-            let Some(commits) = plan.map(|plan| plan.get_commit_range()) else { continue };
-            let mut start = Cursor { commit_number: commits.start, entry_index: 0 };
-            while start.commit_number < commits.end {
-                let page = ledger
-                    .list_missing_bodies(&realm, start, |_| true)
-                    .map_err(convert_ledger_error)?;
-                self.import_bodies(peer, realm, &page.bodies).await?;
-                if page.next.commit_number > page.head.number {
-                    break;
-                }
-                start = page.next;
-                tokio::task::yield_now().await;
-            }
+            let commits = plan.map_or(0..0, |plan| plan.get_commit_range());
+            self.import_bodies(peer, realm, commits.clone()).await?;
+            // After the import, which is refused for the commits that have been archived meanwhile.
+            let commits = match self.count_commits_before_departure(&realm) {
+                0 => commits,
+                count => 0..commits.end.max(count),
+            };
+            self.supplement_archive(peer, realm, commits).await?;
         }
         Ok(())
     }
@@ -38,31 +35,59 @@ impl Node {
         &self,
         peer: OrganizationId,
         realm: RealmId,
-        mut missing: &[MissingBody],
+        commits: Range<u64>,
     ) -> Result<(), Rejection> {
-        let peers = self.peers.get().expect("recovery starts once peer services are set");
-        while !missing.is_empty() {
-            let cursors = missing.iter().map(|body| body.position).collect();
-            let answers = peers.request_bodies(peer, realm, cursors).await.ok_or_else(|| {
-                reject!(
-                    StationUnavailable,
-                    "organization {peer} has not returned the bodies of realm {realm}"
-                )
-            })?;
-            let (answered, remaining) = missing.split_at(answers.len().min(missing.len()));
-            let bodies = answered.iter().zip(answers).filter_map(|(expected, body)| {
-                Some((
-                    expected.position,
-                    body.filter(|body| body.compute_digest() == expected.digest)?,
-                ))
-            });
-            let bodies: Vec<_> = bodies.collect();
-            if !bodies.is_empty() {
-                self.replicate_command(Command::ImportBodies { realm, bodies }, Priority::Normal)
+        let ledger = &self.ledgers.governed;
+        let mut start = Cursor {
+            commit_number: commits.start.max(ledger.count_remote_commits(&realm)),
+            entry_index: 0,
+        };
+        while start.commit_number < commits.end {
+            let page = ledger
+                .list_missing_bodies(&realm, start, |_| true)
+                .map_err(convert_ledger_error)?;
+            let mut missing = &page.bodies[..];
+            while !missing.is_empty() {
+                let (bodies, answered_count) = self.fetch_bodies(peer, realm, missing).await?;
+                if !bodies.is_empty() {
+                    // A volume that is being written would lack these bodies.
+                    let _guard = self.maintenance.archive_lock.lock().await;
+                    self.replicate_command(
+                        Command::ImportBodies { realm, bodies },
+                        Priority::Normal,
+                    )
                     .await?;
+                }
+                missing = &missing[answered_count..];
             }
-            missing = remaining;
+            if page.next.commit_number > page.head.number {
+                break;
+            }
+            start = page.next;
+            tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Asks `peer` for the first of `missing`. Returns the genuine bodies, and the number of answers.
+    pub(super) async fn fetch_bodies(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        missing: &[MissingBody],
+    ) -> Result<(Vec<(Cursor, Body)>, usize), Rejection> {
+        let peers = self.peers.get().expect("an import starts once peer services are set");
+        let cursors = missing.iter().map(|body| body.position).collect();
+        let answers = peers.request_bodies(peer, realm, cursors).await.ok_or_else(|| {
+            reject!(
+                StationUnavailable,
+                "organization {peer} has not returned the bodies of realm {realm}"
+            )
+        })?;
+        let answered_count = answers.len().min(missing.len());
+        let bodies = missing.iter().zip(answers).filter_map(|(expected, body)| {
+            Some((expected.position, body.filter(|body| body.compute_digest() == expected.digest)?))
+        });
+        Ok((bodies.collect(), answered_count))
     }
 }

@@ -1,12 +1,13 @@
 //! Rare work that runs in the background: key epochs, versions, transfers and recovery.
 
+mod archive_adoption;
+mod archived_bodies;
 mod blocked_realms;
 mod body_recovery;
 mod import_room;
 mod key_epochs;
 mod recovery;
 mod recovery_order;
-mod returned_realms;
 mod transfer_records;
 mod transfers;
 mod versions;
@@ -31,6 +32,10 @@ pub(crate) struct Maintenance {
     /// Held while commits move between the mirror and the governed ledger.
     import_lock: Mutex<()>,
     pub archive: OnceLock<Arc<Archive>>,
+    /// Held from the reading of a volume's commits until the catalog lists it.
+    pub archive_lock: Mutex<()>,
+    adoption: archive_adoption::AdoptionProgress,
+    archive_gaps: archived_bodies::ArchiveGaps,
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
     head_checks: Arc<Semaphore>,
@@ -42,6 +47,9 @@ impl Default for Maintenance {
             work_requested: watch::Sender::default(),
             import_lock: Mutex::default(),
             archive: OnceLock::new(),
+            archive_lock: Mutex::default(),
+            adoption: Default::default(),
+            archive_gaps: Default::default(),
             transfer_failures: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
         }

@@ -44,15 +44,18 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
     while let Some(organizations) =
         node.list_unreported_organizations().filter(|_| node.is_leader())
     {
+        node.adopt_archive().await?;
         if organizations.is_empty() {
             tracing::info!("the station has recovered from all its peers");
-            return node.advance_recovery(RecoveryProgress::Completed).await;
+            node.advance_recovery(RecoveryProgress::Completed).await?;
+            break;
         }
         node.recover_latest_key_first(&organizations).await?;
         let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
         let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
         results.into_iter().collect::<Result<(), _>>()?;
     }
+    node.maintenance.archive_gaps.clear().await;
     Ok(())
 }
 
@@ -150,7 +153,6 @@ impl Node {
             if let Some(frontier) = frontier.flatten() {
                 self.recover_checkpoint(&frontier.checkpoint).await?;
             }
-            self.release_returned_realm(head).await?;
             self.import_realm(head).await?;
             let awaits_next_station =
                 self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);
@@ -220,7 +222,10 @@ impl Node {
     /// Revokes the grants of the log of `checkpoint`, back to the common prefix. An honest peer may
     /// hold a checkpoint of a conflicting lineage or of a key retired before the loss, which revokes
     /// nothing.
-    async fn recover_checkpoint(&self, checkpoint: &AuthorityCheckpoint) -> Result<(), Rejection> {
+    pub(super) async fn recover_checkpoint(
+        &self,
+        checkpoint: &AuthorityCheckpoint,
+    ) -> Result<(), Rejection> {
         let AuthorityCheckpoint { station_certificate, mut revocation_hash, .. } = *checkpoint;
         self.load_evidence(&station_certificate)?;
         let station =

@@ -1,12 +1,14 @@
 //! Moves a transferred realm into the new station's replicated state, and out of the former one's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead, allow_remote_wait};
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
+use tokio::time::timeout;
 
 use super::import_room::ImportPacer;
 use super::transfer_records::SignedLeaf;
@@ -18,6 +20,7 @@ use crate::replication::EvidenceCollector;
 /// The size of one imported run. Live proposals pass between two runs.
 const IMPORT_PAGE_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
+const ARCHIVING_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) fn register_mirror_listener(node: &Arc<Node>) {
     let weak_node = Arc::downgrade(node);
@@ -51,6 +54,7 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
     for realm in &released_realms {
         node.record_own_transfers(realm).await?;
     }
+    node.open_returned_realms(&released_realms).await?;
     first_failure.map_or(Ok(()), |(_, rejection)| Err(rejection))
 }
 
@@ -81,8 +85,18 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
             "the former station has not sent all bodies of realm {realm}"
         ));
     }
-    node.release_returned_realm(mirror_head).await?;
-    node.import_realm(mirror_head).await?;
+    // A restored station can still have its copy from before the realm left, with erased bodies.
+    let find_former_station = |state: &RealmState| state.find_station_at(mirror_head.number);
+    if let Some(former_station) =
+        node.ledgers.mirror.read_state(&realm, find_former_station).flatten()
+    {
+        let numbers = 0..node.count_commits_before_departure(&realm);
+        node.supplement_archive(former_station, realm, numbers).await?;
+    }
+    let awaits_archive = node.maintenance.archive.get().is_some()
+        && node.count_commits_before_departure(&realm) > 0
+        && node.read_state().recovery.is_none();
+    node.import_pages(mirror_head, !awaits_archive).await?;
     tracing::info!(%realm, commit_number = mirror_head.number, "this station has taken over a realm");
     Ok(())
 }
@@ -103,8 +117,46 @@ impl Node {
         heads
     }
 
+    /// Opens those of `realms` that are imported through their transfer to this station, after a round of
+    /// archiving. The former station then deletes its copy, and the realm's departure has erased the
+    /// bodies that earlier backups list. A failing archive delays the realm only until the timeout.
+    async fn open_returned_realms(&self, realms: &[RealmId]) -> Result<(), Rejection> {
+        let is_imported = |realm: &&RealmId| {
+            let (head, state) = (self.ledgers.governed.get_head(realm), self.read_state());
+            state.recovery.is_none()
+                && state.handoffs.contains_key(realm)
+                && head.is_some_and(|head| {
+                    head.station == self.organization
+                        && state.covers_own_tenures(realm, head.number)
+                        && self
+                            .ledgers
+                            .mirror
+                            .get_head(realm)
+                            .is_none_or(|mirrored| mirrored.number <= head.number)
+                })
+        };
+        let realms = Vec::from_iter(realms.iter().filter(is_imported));
+        if let Some(archive) = self.maintenance.archive.get().filter(|_| !realms.is_empty())
+            && !matches!(timeout(ARCHIVING_TIMEOUT, self.write_round(archive)).await, Ok(Ok(_)))
+        {
+            tracing::warn!("a realm that has returned opens before its history is archived again");
+        }
+        for realm in realms {
+            self.replicate_command(Command::CompleteImport(*realm), Priority::High).await?;
+        }
+        Ok(())
+    }
+
     /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies.
     pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
+        self.import_pages(mirror_head, true).await
+    }
+
+    async fn import_pages(
+        &self,
+        mirror_head: RealmHead,
+        opens_realm: bool,
+    ) -> Result<(), Rejection> {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
         loop {
@@ -148,7 +200,7 @@ impl Node {
                 evidence_ids.chain([certificate.station_certificate]),
             )?;
             let run = Box::new(CertifiedRun { run, certificate });
-            let command = Command::ImportRun { run, bodies, is_last };
+            let command = Command::ImportRun { run, bodies, is_last: is_last && opens_realm };
             self.replicate(
                 Proposal { command: Some(command), ..evidence.into_proposal() },
                 Vec::new(),

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use realmlog_protocol::{Rejection, decode, encode, reject, require};
+use realmlog_protocol::{Hash, Rejection, decode, encode, reject, require};
 use realmlog_transport::{Channel, Frame, Link, Priority, Session};
 
 use crate::errors::convert_ledger_error;
@@ -60,14 +60,25 @@ async fn find_common_version(
 
 pub(super) async fn enable_machine_version(node: Arc<Node>) -> Result<(), Rejection> {
     let version = StationState::LATEST_VERSION;
-    if !node.is_leader() || node.has_machine_version(version)? {
+    if !node.is_leader()
+        || (node.has_machine_version(version)? && node.read_archive_secret().is_ok())
+    {
         return Ok(());
     }
     let own_version = node.config.max_machine_version;
     let common_version = find_common_version(&node, MACHINE_VERSION_CHANNEL, own_version).await?;
-    if common_version > 1 && !node.has_machine_version(common_version)? {
-        let build_record = |version| (RecordKey::MachineVersion(version), Bytes::new());
-        let command = Command::PutRecords((2..=common_version).map(build_record).collect());
+    let mut records = Vec::new();
+    for version in 2..=common_version {
+        if !node.has_machine_version(version)? {
+            records.push((RecordKey::MachineVersion(version), Bytes::new()));
+        }
+    }
+    // Every backup needs it, also one from before the station has an archive.
+    if common_version >= StationState::ARCHIVE_VERSION {
+        records.push((RecordKey::ArchiveSecret, encode(&Hash(rand::random())).into()));
+    }
+    if !records.is_empty() {
+        let command = Command::PutRecords(records);
         // A station with a full disk needs the version that archives.
         node.replicate_command(command, realmlog_consensus::Priority::High).await?;
     }

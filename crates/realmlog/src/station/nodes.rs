@@ -59,6 +59,18 @@ impl StationNodes {
         (client, status)
     }
 
+    /// Returns the status of the node that leads now or, without one, of any node.
+    pub async fn get_leader_status(&self) -> Result<StationStatus> {
+        for (_, client, _) in self.0.iter().rev() {
+            if let Ok(status @ StationStatus { is_leader: true, .. }) =
+                get_station_status(client).await
+            {
+                return Ok(status);
+            }
+        }
+        get_station_status(self.get_primary_node().0).await
+    }
+
     pub async fn check_key(&self, key: &CertifiedKey) -> Result<()> {
         self.post_key("/operator/station/key-check", key).await
     }

@@ -17,18 +17,24 @@ use crate::output::{Output, escape_text};
 use crate::setup::ConfigArgument;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// Longer than the station's delay between two attempts.
+const MIN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Arguments {
     /// A new key from `station certify`
     key: PathBuf,
-    /// How long to wait for the other organizations
+    /// How long to wait for the other organizations, and for an archive that fails
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     /// Then sign without those that have not reported. Their realms take no commits, and
     /// revocations known only to them are not in force, until they do
     #[arg(long)]
     skip_unreachable: bool,
+    /// Go on without what cannot be read from the archive. Commits that no member holds are lost
+    #[arg(long)]
+    skip_archive: bool,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -54,7 +60,16 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     }
     nodes.wait_until_key_is_current(&key).await?;
 
-    let unreported = wait_for_reports(node, Duration::from_secs(arguments.wait.into())).await?;
+    let timeout = Duration::from_secs(arguments.wait.into());
+    while let Some(error) = wait_for_archive(&nodes, timeout).await? {
+        ensure!(
+            arguments.skip_archive,
+            "the station signs nothing until it has read its archive: {error}; it keeps trying, or add --skip-archive"
+        );
+        eprintln!("skipping: {}", escape_text(&error));
+        node.post::<()>("/operator/station/archive-skip", &()).await?;
+    }
+    let unreported = wait_for_reports(node, timeout).await?;
     let names = format_organizations(node, &unreported).await?;
     let mut text = format!("the station signs again in key epoch {key_epoch}");
     if !unreported.is_empty() {
@@ -78,6 +93,31 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         "realms_awaiting_commits": awaiting_realms,
     });
     output.print(&result, text)
+}
+
+/// Waits for as long as the station imports volumes. Returns an error that has lasted for `timeout`.
+async fn wait_for_archive(nodes: &StationNodes, timeout: Duration) -> Result<Option<String>> {
+    let (mut progress_time, mut print_time) = (Instant::now(), Instant::now());
+    while let Some(status) =
+        nodes.get_leader_status().await?.recovery.and_then(|recovery| recovery.archive)
+    {
+        match status.error {
+            Some(error) if progress_time.elapsed() >= timeout.max(MIN_ARCHIVE_TIMEOUT) => {
+                return Ok(Some(error));
+            }
+            Some(_) => {}
+            None => progress_time = Instant::now(),
+        }
+        if print_time.elapsed() >= PROGRESS_INTERVAL && status.remaining_volume_count > 0 {
+            eprintln!(
+                "{} volumes of the archive remain to be imported",
+                status.remaining_volume_count
+            );
+            print_time = Instant::now();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(None)
 }
 
 /// Returns the organizations that have not reported after `timeout`.

@@ -1,5 +1,7 @@
 //! The disk budget, and a station's history in a directory or in MinIO.
 
+mod recovery;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -102,6 +104,16 @@ fn format_verification(node: &Node, flags: &str) -> String {
     format!("archive verify {flags} --config {}", node.directory().display())
 }
 
+/// An import can outlast `min_local_history`, and with it the basis of a waiting post.
+async fn post_after_import(partners: &Partners, text: &'static str) -> Committed {
+    let Partners { persons, organizations, realm, .. } = partners;
+    let post = || async {
+        let author = create_reader(&persons[0], organizations[0].node(0));
+        Ok(author.post_message(*realm, realm.get_root_circle(), text).await?)
+    };
+    retry_until_ok(TIMEOUT, post).await.unwrap()
+}
+
 /// Posts 48 MB, at a rate that a budget of 32 MiB can take.
 async fn post_filler(author: &Client, realm: RealmId) {
     for _ in 0..200 {
@@ -111,7 +123,13 @@ async fn post_filler(author: &Client, realm: RealmId) {
 }
 
 /// Wipes the first station, and recovers it from `backup.bin`.
-async fn restore_station(partners: &Partners) {
+async fn restore_station(partners: &Partners) -> serde_json::Value {
+    restore_backup(partners).await;
+    partners.run_station_command(0, "recover key.json").await
+}
+
+/// Wipes the first station, starts it from `backup.bin`, and certifies `key.json`.
+async fn restore_backup(partners: &Partners) {
     let nodes = partners.organizations[0].nodes();
     nodes.iter().for_each(|node| node.wipe_disk().unwrap());
     partners.run_station_command(0, "restore backup.bin").await;
@@ -119,8 +137,8 @@ async fn restore_station(partners: &Partners) {
     for node in partners.federation.list_local_nodes() {
         retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
     }
+    drop(fs::remove_file(partners.cli.directory().join("key.json")));
     partners.certify_key(0, "key.json").await;
-    partners.run_station_command(0, "recover key.json").await;
 }
 
 /// Kills the leader and cuts the power of all nodes while they archive, and then uses the history.
@@ -211,11 +229,8 @@ async fn check_archived_history(settings: &str, store_directory: &Path) {
     post_text(owner, realm, "after the restore").await;
     wait_for_release(station.nodes(), "after the restore").await;
     let report = cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
-    assert!(report["unlisted_object_count"].as_u64() > Some(0), "{report}");
-    assert_eq!(
-        cli.run_json(&format_verification(station.node(0), "")).await["unlisted_object_count"],
-        0
-    );
+    assert_eq!(report["preserved_object_count"], 0, "{report}");
+    assert_eq!(find_files_with_text(store_directory, "after the backup").len(), 1);
     assert_eq!(read_text(owner, realm, old_post.event_id).await.unwrap(), "an old post");
     assert_eq!(read_text(owner, realm, later_post.event_id).await.unwrap(), "after the backup");
     assert_eq!(read_text(owner, realm, secret_post.event_id).await, Err(BodyStatus::Redacted));
@@ -398,6 +413,7 @@ async fn transfer_moves_archived_history_and_erases_the_former_archive() {
     restore_station(&partners).await;
     post_text(owner, realm, "after the restore").await;
     assert_eq!(read_text(owner, realm, shared_post).await.unwrap(), "a shared post");
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "a private post");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -437,7 +453,7 @@ async fn realm_larger_than_the_budget_is_restored_and_late_uploads_are_removed()
     let old_post = post_text(owner, realm, "an old post").await.event_id;
     post_filler(owner, realm).await;
     let path = find_files_with_text(directory.path(), "an old post").remove(0);
-    fs::write(path.with_file_name("0.0-0000000000000000.messages"), "late upload").unwrap();
+    fs::write(path.with_file_name(format!("0.0-{:032}.messages", 0)), "late upload").unwrap();
     wait_for_text(directory.path(), "late upload", false).await;
     partners.run_station_command(0, "backup backup.bin").await;
     let later_post = post_text(owner, realm, "after the backup").await;
@@ -473,37 +489,41 @@ async fn realm_larger_than_the_budget_is_transferred_in() {
     retry_until_ok(TIMEOUT, require_room).await.unwrap();
 
     transfer_realm(&partners, 0).await;
-    // The import can outlast `min_local_history`, and with it the basis of a waiting post.
-    let post = || async {
-        let author = create_reader(owner, node);
-        Ok(author.post_message(realm, realm.get_root_circle(), "after the transfer").await?)
-    };
-    retry_until_ok(TIMEOUT, post).await.unwrap();
+    post_after_import(&partners, "after the transfer").await;
     assert_eq!(read_text(owner, realm, old_post).await.unwrap(), "an old post");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn volumes_with_commits_that_a_restore_has_lost_are_named_and_preserved() {
+async fn redaction_in_a_damaged_volume_waits_for_the_repair_and_stops_no_archiving() {
     let (directory, config) = create_archive_directory();
     let partners = start_partners(1, &config).await;
-    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
-    let realm = owner.create_realm("unshared", station.id()).await.unwrap();
-    post_text(owner, realm, "an old post").await;
-    wait_for_release(station.nodes(), "an old post").await;
-    partners.run_station_command(0, "backup backup.bin").await;
-    let number = post_text(owner, realm, "a lost post").await.commit_number;
-    wait_for_text(directory.path(), "a lost post", true).await;
-    wait_for_release(station.nodes(), "a lost post").await;
+    let (station, owner, realm) =
+        (&partners.organizations[0], &partners.persons[0], partners.realm);
+    let mut posts = Vec::new();
+    for text in ["in the damaged volume", "in an intact volume"] {
+        posts.push(post_text(owner, realm, text).await.event_id);
+        wait_for_text(directory.path(), text, true).await;
+    }
+    let path = find_files_with_text(directory.path(), "in the damaged volume").remove(0);
+    let path = path.with_extension("commits");
+    let original = fs::read(&path).unwrap();
+    fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
 
-    restore_station(&partners).await;
-    post_text(owner, partners.realm, "after the restore").await;
-    let command = format_verification(station.node(0), "--remove-unlisted");
-    let expected = serde_json::json!({ realm.to_string(): [number, number] });
-    assert_eq!(partners.cli.run_json(&command).await["lost_commits"], expected);
-    // The new history uses the same commit number.
-    post_text(&create_reader(owner, station.node(0)), realm, "another post").await;
-    assert_eq!(partners.cli.run_json(&command).await["lost_commits"], expected);
-    assert!(!find_files_with_text(directory.path(), "a lost post").is_empty());
+    for post in posts {
+        redact_event(owner, realm, post).await.unwrap();
+    }
+    post_text(owner, realm, "a later post").await;
+
+    wait_for_text(directory.path(), "a later post", true).await;
+    wait_for_text(directory.path(), "in an intact volume", false).await;
+    let is_failing = || async {
+        let counters = station.node(0).operator().get_counters().await?;
+        ensure!(counters["archive_is_failing"] == 1, "the node reports no failure");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, is_failing).await.unwrap();
+    fs::write(&path, original).unwrap();
+    wait_for_text(directory.path(), "in the damaged volume", false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -63,7 +63,7 @@ async fn drop_posts(node: &Node) {
 }
 
 /// Makes both members drop the history that the owner has written.
-async fn drop_history(partners: &Partners) -> [Arc<Node>; 2] {
+pub async fn drop_history(partners: &Partners) -> [Arc<Node>; 2] {
     write_history(&partners.persons[0], partners.realm).await;
     partners.wait_for_equal_heads().await;
     let drop_at = async |index: usize| {
@@ -91,7 +91,7 @@ async fn recover_from_backup(partners: &Partners) -> Value {
     partners.run_station_command(0, "recover key.json").await
 }
 
-async fn list_contents(
+pub async fn list_contents(
     reader: &Client,
     realm: RealmId,
     order: EventOrder,

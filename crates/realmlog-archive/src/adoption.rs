@@ -1,0 +1,414 @@
+//! The volumes that were written after the state from which a station recovers.
+//!
+//! They form a chain: each manifest names the volume before it. The station imports the commits of
+//! the newest chain, volume by volume, and lists each volume again, as the lost history did.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::{BodyStatus, Ledger, RemoteCommit};
+use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
+use realmlog_protocol::{
+    AuthorityCheckpoint, Body, Commit, CommitCertificate, CommitRun, Cursor, EvidenceObject,
+    Generation, Hash, KeyEpoch, RealmId, StationIdentity, Timestamp,
+};
+
+use crate::archive::{Archive, Session};
+use crate::block::{BlockBytes, BlockDescriptor};
+use crate::catalog::{ArchivedCommits, CatalogUpdate};
+use crate::error::{ArchiveError, Result};
+use crate::manifest::{Manifest, hash_object};
+use crate::unlisted::Attempts;
+use crate::volume::{Part, Volume, VolumeId};
+
+/// The station that recovers.
+#[derive(Clone)]
+pub struct Recoverer {
+    /// Its new key.
+    pub identity: StationIdentity,
+    /// It holds everything that keys below this epoch have signed.
+    pub min_key_epoch: KeyEpoch,
+    /// See [`crate::VolumeSigner::secret`].
+    pub secret: Hash,
+    /// Whether its operator has given up what is damaged or does not continue the restored logs.
+    pub skips_damage: bool,
+}
+
+/// Consecutive archived commits that the station's log lacks.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ArchivedRun {
+    /// The commits.
+    pub run: CommitRun,
+    /// One item per entry.
+    pub bodies: Vec<Option<Body>>,
+    /// The last commit's certificate, if the station had stored one.
+    pub certificate: Option<CommitCertificate>,
+}
+
+/// What the station lacks of one verified volume.
+pub struct LaterVolume {
+    /// The station's own checkpoint when it wrote the volume.
+    pub checkpoint: AuthorityCheckpoint,
+    /// Dependencies first.
+    pub evidence: Vec<EvidenceObject>,
+    /// The generations of the volume's realms, unless they are the original one.
+    pub generations: Vec<(RealmId, Generation)>,
+    /// In log order within each realm.
+    pub runs: Vec<ArchivedRun>,
+    /// Bodies of commits that the station holds without them.
+    pub late_bodies: BTreeMap<RealmId, Vec<(Cursor, Body)>>,
+}
+
+/// What is needed to list a volume.
+struct Listing {
+    volume: Volume,
+    index_seed: Hash,
+    /// Each block's realm and commits, and the time of the last one.
+    blocks: Vec<(RealmId, Range<u64>, Timestamp)>,
+}
+
+/// The progress of one pass over the later volumes.
+pub struct Adoption {
+    archive: Arc<Archive>,
+    recoverer: Recoverer,
+    /// The next one last.
+    remaining_volumes: Vec<VolumeId>,
+    /// Of the volume that was read last, unless it cannot be listed.
+    listing: Option<Listing>,
+    /// Per realm, listed commits that later ones may still name as their basis, with their times.
+    recent_commits: BTreeMap<RealmId, VecDeque<(u64, Timestamp)>>,
+}
+
+impl Recoverer {
+    /// Returns `None` in place of an error that the operator has chosen to skip.
+    fn tolerate<T>(&self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(error) if self.skips_damage && !error.is_transient() => {
+                tracing::error!(%error, "the recovery skips a part of the archive");
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
+
+impl Archive {
+    /// Finds the volumes that `recoverer` lacks.
+    pub async fn begin_adoption(self: &Arc<Self>, recoverer: Recoverer) -> Result<Adoption> {
+        let station = recoverer.clone();
+        let find_chain = async move |session: Session| session.find_chain(&station).await;
+        Ok(Adoption {
+            archive: self.clone(),
+            recoverer,
+            remaining_volumes: self.run_job(find_chain).await?,
+            listing: None,
+            recent_commits: BTreeMap::new(),
+        })
+    }
+}
+
+impl Adoption {
+    /// Returns the number of volumes that have not been read.
+    pub fn count_remaining_volumes(&self) -> u64 {
+        self.remaining_volumes.len() as u64
+    }
+
+    /// Returns the next volume. The caller imports it before the next call.
+    pub async fn read_next_volume(&mut self) -> Result<Option<LaterVolume>> {
+        while let Some(id) = self.remaining_volumes.pop() {
+            let recoverer = self.recoverer.clone();
+            let read =
+                async move |session: Session| session.read_later_volume(id, &recoverer).await;
+            if let Some((volume, listing)) =
+                self.recoverer.tolerate(self.archive.run_job(read).await)?
+            {
+                self.listing = listing;
+                return Ok(Some(volume));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the update that lists the volume which `governed` has just imported. If there is none,
+    /// the station later archives those commits again.
+    pub async fn prepare_listing(&mut self) -> Result<Option<CatalogUpdate>> {
+        let read_ledger = async |session: Session| {
+            Ok((session.governed.can_keep_basis_window(), session.governed))
+        };
+        let (keeps_basis_window, governed) = self.archive.run_job(read_ledger).await?;
+        Ok(self.build_update(&governed, keeps_basis_window))
+    }
+
+    fn build_update(
+        &mut self,
+        governed: &Ledger,
+        keeps_basis_window: bool,
+    ) -> Option<CatalogUpdate> {
+        let Listing { volume, index_seed, blocks } = self.listing.take()?;
+        let history_ms = self.archive.options.min_local_history.as_millis() as u64;
+        let window_ms =
+            BASIS_WINDOW_MILLISECONDS.min(if keeps_basis_window { u64::MAX } else { history_ms });
+        let (mut commits, mut copied_realms) = (Vec::new(), Vec::new());
+        for blocks in blocks.chunk_by(|left, right| left.0 == right.0) {
+            let realm = blocks[0].0;
+            let (head, count) = (governed.get_head(&realm)?, governed.count_remote_commits(&realm));
+            let (mut numbers, recent_commits) =
+                (count..count, self.recent_commits.entry(realm).or_default());
+            copied_realms.extend((blocks[0].1.start < count).then_some(realm));
+            for (_, block_numbers, time) in blocks.iter().filter(|block| block.1.end > count) {
+                (block_numbers.start <= numbers.end && block_numbers.end <= head.number + 1)
+                    .then_some(())?;
+                numbers.end = block_numbers.end;
+                recent_commits.push_back((numbers.end - 1, *time));
+            }
+            // The next commits to import are as old as the head, whatever the time is now.
+            let old_count =
+                recent_commits.partition_point(|(_, time)| head.timestamp - time > window_ms);
+            let oldest_basis =
+                recent_commits.drain(..old_count).next_back().map(|(number, _)| number);
+            commits.extend((!numbers.is_empty()).then_some(ArchivedCommits {
+                realm,
+                numbers,
+                oldest_basis,
+            }));
+        }
+        Some(CatalogUpdate::AddVolume {
+            volume: Box::new(volume),
+            index_seed,
+            commits,
+            copied_realms,
+        })
+    }
+}
+
+impl Session {
+    /// Lists the unlisted volumes of the newest history, newest first.
+    async fn find_chain(&self, recoverer: &Recoverer) -> Result<Vec<VolumeId>> {
+        self.archive.objects.check_access().await?;
+        let last_listed = self.read_last_volume()?.map(|volume| volume.id);
+        if let Some(id) = last_listed {
+            // Another directory or bucket would look like an archive without later volumes.
+            recoverer
+                .tolerate(self.archive.objects.read_length(&id.get_name(Part::Index)).await)?;
+        }
+        let is_later = |id: &VolumeId| {
+            id.key_epoch >= recoverer.min_key_epoch
+                && last_listed
+                    .is_none_or(|last| (id.key_epoch, id.number) > (last.key_epoch, last.number))
+        };
+        let mut attempts = Attempts::new();
+        self.visit_groups(async |group| {
+            let is_candidate =
+                |(id, parts): &(_, BTreeSet<_>)| is_later(id) && parts.contains(&Part::Manifest);
+            attempts.extend(group.into_iter().filter(is_candidate));
+            Ok(())
+        })
+        .await?;
+        let (mut chain, mut next) =
+            (Vec::new(), self.select_newest_attempt(&attempts, recoverer).await?);
+        while let Some(id) = next.filter(|id| id.key_epoch >= recoverer.min_key_epoch) {
+            if self.is_listed(&id)? {
+                break;
+            }
+            chain.push(id);
+            next = match recoverer.tolerate(self.read_own_manifest(id, recoverer).await)? {
+                Some(manifest) => manifest.previous.filter(|previous| previous.number < id.number),
+                None => attempts
+                    .range(..id)
+                    .map(|(other, _)| *other)
+                    .rfind(|other| other.number < id.number),
+            };
+        }
+        Ok(chain)
+    }
+
+    /// No volume names the newest one, so several attempts can have its number. All hold only
+    /// commits that had committed, but the leader may have begun to delete all but one.
+    async fn select_newest_attempt(
+        &self,
+        attempts: &Attempts,
+        recoverer: &Recoverer,
+    ) -> Result<Option<VolumeId>> {
+        let (mut ranked, mut position) = (Vec::new(), None);
+        for (id, parts) in attempts.iter().rev() {
+            if position.is_some_and(|position| position != (id.key_epoch, id.number)) {
+                break;
+            }
+            let Some(Manifest { volume, .. }) =
+                recoverer.tolerate(self.read_own_manifest(*id, recoverer).await)?
+            else {
+                continue;
+            };
+            let (key_epoch, own_epoch) = (id.key_epoch, recoverer.identity.certificate.key_epoch);
+            if key_epoch >= own_epoch {
+                return Err(ArchiveError::Conflict(format!(
+                    "the archive has volumes of key epoch {key_epoch}, expected only epochs below {own_epoch}; certify a later key and recover with it"
+                )));
+            }
+            let has_part = |part: Part| volume.lengths[part as usize] == 0 || parts.contains(&part);
+            ranked.push((Part::ALL.into_iter().all(has_part), volume.write_time, *id));
+            position = Some((key_epoch, id.number));
+        }
+        Ok(ranked.into_iter().max().map(|(.., id)| id))
+    }
+
+    async fn read_own_manifest(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
+        let manifest = self.read_manifest(id).await?;
+        let mut rotations = manifest.identity.rotations.iter().zip(&recoverer.identity.rotations);
+        match rotations.all(|(theirs, own)| theirs == own) {
+            true => Ok(manifest),
+            false => Err(ArchiveError::damaged(
+                &id.get_name(Part::Manifest),
+                "is signed under a conflicting root rotation",
+            )),
+        }
+    }
+
+    async fn read_later_volume(
+        &self,
+        id: VolumeId,
+        recoverer: &Recoverer,
+    ) -> Result<(LaterVolume, Option<Listing>)> {
+        let Manifest {
+            mut volume,
+            key_check,
+            previous,
+            index_seed,
+            commits_hash,
+            generations,
+            evidence,
+            checkpoint,
+            ..
+        } = self.read_own_manifest(id, recoverer).await?;
+        (volume.key, volume.is_adopted) = (id.derive_key(&recoverer.secret), true);
+        // A backup of an earlier version has no secret, and its station has made a new one.
+        volume.is_key_unknown = volume.compute_key_check() != key_check;
+        let (runs, late_bodies) = Default::default();
+        let mut later = LaterVolume { checkpoint, evidence, generations, runs, late_bodies };
+        let blocks = self.read_later_blocks(&volume, commits_hash, recoverer, &mut later).await;
+        let is_next =
+            previous == self.read_last_volume()?.map(|last| last.id) && !volume.is_key_unknown;
+        let Some(blocks) = recoverer.tolerate(blocks)?.flatten().filter(|_| is_next) else {
+            return Ok((later, None));
+        };
+        match self.verify_run(&volume).await {
+            Err(error) if error.is_transient() => Err(error),
+            result => Ok((later, result.ok().map(|()| Listing { volume, index_seed, blocks }))),
+        }
+    }
+
+    /// Adds the commits of `volume` to `later`. Returns its blocks, or `None` if a part was left out.
+    async fn read_later_blocks(
+        &self,
+        volume: &Volume,
+        commits_hash: Hash,
+        recoverer: &Recoverer,
+        later: &mut LaterVolume,
+    ) -> Result<Option<Vec<(RealmId, Range<u64>, Timestamp)>>> {
+        let (mut objects, mut is_whole) = (BlockBytes::default(), true);
+        for part in Part::OF_BLOCKS {
+            let object = recoverer.tolerate(self.read_part(volume, part).await)?;
+            is_whole &= object.is_some();
+            objects[part as usize] = object.flatten();
+        }
+        let commit_bytes = objects[Part::Commits as usize].as_deref().unwrap_or_default();
+        if hash_object(Part::Commits, commit_bytes) != commits_hash {
+            return Err(ArchiveError::damaged(
+                &volume.get_name(Part::Commits),
+                "differs from its manifest",
+            ));
+        }
+        let mut listed_blocks = Vec::new();
+        for blocks in BlockDescriptor::decode_all(volume, &objects)?
+            .chunk_by(|left, right| left.realm == right.realm)
+        {
+            let mut commits = Vec::new();
+            for block in blocks {
+                let mut bytes = block.select_bytes(&objects);
+                let decode =
+                    |bytes: &_| block.decode_commits(volume, bytes, &BodyStatus::Gone, |_, _| ());
+                let decoded = match recoverer.tolerate(decode(&bytes))? {
+                    Some(decoded) => decoded,
+                    None => {
+                        bytes[Part::Messages as usize..].fill(None);
+                        is_whole = false;
+                        decode(&bytes)?
+                    }
+                };
+                let time = decoded.last().map_or(0, |commit| commit.summary.timestamp);
+                listed_blocks.push((block.realm, block.numbers.clone(), time));
+                commits.push(decoded);
+            }
+            is_whole &= recoverer
+                .tolerate(self.add_new_commits(blocks[0].realm, commits, later).await)?
+                .is_some();
+        }
+        Ok(is_whole.then_some(listed_blocks))
+    }
+
+    /// Adds what the log of `realm` lacks of `blocks`, and fails if it has other commits at their numbers.
+    async fn add_new_commits(
+        &self,
+        realm: RealmId,
+        blocks: Vec<Vec<RemoteCommit>>,
+        later: &mut LaterVolume,
+    ) -> Result<()> {
+        let commit_count = self.governed.get_head(&realm).map_or(0, |head| head.number + 1);
+        // A state digest covers all commits before it.
+        if let Some(commit) = blocks.iter().flatten().rfind(|commit| commit.number < commit_count)
+            && self.find_summary(realm, commit.number).await? != Some(commit.summary)
+        {
+            return Err(ArchiveError::Conflict(format!(
+                "commit {} of realm {realm} differs between the archive and the restored data, which an earlier recovery has superseded; restore another backup",
+                commit.number
+            )));
+        }
+        let (mut bodies, archived_count) =
+            (BTreeMap::new(), self.governed.count_remote_commits(&realm));
+        for mut block in blocks {
+            let new_commits =
+                block.split_off(block.partition_point(|commit| commit.number < commit_count));
+            for commit in block.into_iter().filter(|commit| commit.number >= archived_count) {
+                for (entry_index, (_, status)) in (0..).zip(commit.entries) {
+                    if let BodyStatus::Present(body) = status {
+                        bodies.insert(Cursor { commit_number: commit.number, entry_index }, body);
+                    }
+                }
+            }
+            let runs = new_commits.split_inclusive(|commit| commit.certificate.is_some());
+            later.runs.extend(runs.map(|commits| ArchivedRun::new(realm, commits)));
+        }
+        for cursor in
+            self.governed.filter_missing_bodies(&realm, &Vec::from_iter(bodies.keys().copied()))?
+        {
+            later.late_bodies.entry(realm).or_default().extend(bodies.remove_entry(&cursor));
+        }
+        Ok(())
+    }
+}
+
+impl ArchivedRun {
+    /// `commits` is not empty.
+    fn new(realm: RealmId, commits: &[RemoteCommit]) -> Self {
+        let convert_commit = |commit: &RemoteCommit| Commit {
+            timestamp: commit.summary.timestamp,
+            state_digest: commit.summary.state_digest,
+            handoff: commit.handoff.clone(),
+            entries: commit.entries.iter().map(|(entry, _)| entry.clone()).collect(),
+        };
+        let RemoteCommit { number: first_number, previous_hash, .. } = commits[0];
+        let entries = commits.iter().flat_map(|commit| &commit.entries);
+        Self {
+            run: CommitRun {
+                realm,
+                first_number,
+                previous_hash,
+                commits: commits.iter().map(convert_commit).collect(),
+            },
+            bodies: entries.map(|(_, status)| status.get_present().cloned()).collect(),
+            certificate: commits[commits.len() - 1].certificate.as_deref().cloned(),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A volume's manifest: its catalog entry and its evidence, signed by the station.
+//!
+//! A station whose backup is older than the volume continues from it. The volume's key is not in
+//! the manifest, since whoever has that key can alter the objects.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::{EvidenceClosure, Ledger, SizedCache};
+use realmlog_protocol::{
+    AuthorityCheckpoint, Domain, EvidenceId, EvidenceObject, Generation, Hash, RealmId, Signature,
+    SigningKey, StationIdentity, decode, encode,
+};
+
+use crate::archive::Session;
+use crate::error::{ArchiveError, Result};
+use crate::volume::{Part, TAG_BYTES, Volume, VolumeId};
+
+/// About 100,000 ids. An object whose id is evicted is written again at its next use.
+const MAX_EVIDENCE_ID_BYTES: usize = 16 << 20;
+
+/// The station that writes volumes.
+#[derive(Clone)]
+pub struct VolumeSigner {
+    /// The station key that has committed.
+    pub signing_key: SigningKey,
+    /// Its certificate.
+    pub identity: StationIdentity,
+    /// The checkpoint of the control realm.
+    pub checkpoint: AuthorityCheckpoint,
+    /// The volumes' keys derive from it. It is in the replicated state, and so in every backup.
+    pub secret: Hash,
+    /// Reads a realm's generation from the governed ledger.
+    pub read_generation: fn(&Ledger, &RealmId) -> Generation,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Manifest {
+    /// Its key is zero, and so is the manifest's length.
+    pub volume: Volume,
+    pub key_check: [u8; TAG_BYTES],
+    /// The volume before this one in the catalog.
+    pub previous: Option<VolumeId>,
+    pub index_seed: Hash,
+    /// Authenticates the commits for a station that cannot derive the key.
+    pub commits_hash: Hash,
+    /// Those of the volume's realms that are not the original one.
+    pub generations: Vec<(RealmId, Generation)>,
+    /// What the commits and the checkpoint need and the earlier manifests lack, dependencies first.
+    pub evidence: Vec<EvidenceObject>,
+    pub checkpoint: AuthorityCheckpoint,
+    pub identity: StationIdentity,
+}
+
+pub(crate) fn hash_object(part: Part, bytes: &[u8]) -> Hash {
+    Domain::StateKey.hash(&("archive object", part as u8, bytes))
+}
+
+impl Manifest {
+    /// Returns the object's bytes.
+    pub fn sign(&self, key: &SigningKey) -> Vec<u8> {
+        let content = encode(self);
+        encode(&(key.sign(&hash_object(Part::Manifest, &content)), content))
+    }
+
+    /// Returns `None` unless a station key of the organization has signed `bytes` as the manifest of `id`.
+    fn verify(session: &Session, id: VolumeId, bytes: &[u8]) -> Option<Self> {
+        let (signature, content): (Signature, Vec<u8>) = decode(bytes).ok()?;
+        let mut manifest: Self = decode(&content).ok()?;
+        let station = manifest.identity.verify().ok()?;
+        let is_valid = (station.organization, station.key_epoch, manifest.volume.id)
+            == (session.archive.organization, id.key_epoch, id)
+            && station.station_key.verify(&hash_object(Part::Manifest, &content), &signature);
+        manifest.volume.lengths[Part::Manifest as usize] = bytes.len() as u64;
+        is_valid.then_some(manifest)
+    }
+}
+
+/// The evidence that this node knows to be in the manifests of listed volumes.
+pub(crate) struct ArchivedEvidence {
+    ids: SizedCache<EvidenceId, ()>,
+    /// The last manifest that this node has written, and its objects.
+    last_written: (VolumeId, Vec<EvidenceId>),
+}
+
+impl Default for ArchivedEvidence {
+    fn default() -> Self {
+        Self { ids: SizedCache::new(MAX_EVIDENCE_ID_BYTES), last_written: Default::default() }
+    }
+}
+
+impl Session {
+    pub async fn read_manifest(&self, id: VolumeId) -> Result<Manifest> {
+        let name = id.get_name(Part::Manifest);
+        let manifest = Manifest::verify(self, id, &self.archive.objects.read_object(&name).await?);
+        manifest.ok_or_else(|| ArchiveError::damaged(&name, "is not signed by this station"))
+    }
+
+    /// Returns the objects that the manifest of `volume` needs for `roots`.
+    pub fn collect_evidence(
+        &self,
+        volume: VolumeId,
+        roots: &[EvidenceId],
+    ) -> Result<Vec<EvidenceObject>> {
+        let ArchivedEvidence { ids, last_written } = &mut *self.archive.evidence.lock();
+        let (last_volume, last_ids) = std::mem::take(last_written);
+        if self.is_listed(&last_volume)? {
+            last_ids.into_iter().for_each(|id| ids.insert(id, Arc::default(), 0));
+        }
+        let closure = EvidenceClosure::find(&*self.governed, roots, |id| ids.get(id).is_some())?;
+        let (new_ids, objects) = closure.collect_objects()?.into_iter().unzip();
+        *last_written = (volume, new_ids);
+        Ok(objects)
+    }
+}

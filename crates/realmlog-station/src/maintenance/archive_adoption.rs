@@ -1,0 +1,247 @@
+//! The first step of a recovery: it takes back what the station archived after the restored state.
+//!
+//! The archive comes before the peers, because they may hold only the commits that follow it.
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use realmlog_archive::{ArchiveError, Catalog, LaterVolume, Recoverer};
+use realmlog_consensus::Priority;
+use realmlog_protocol::{ErrorCode, EvidenceId, EvidenceObject, RealmId, Rejection, require};
+
+use super::import_room::ImportPacer;
+use crate::errors::{convert_archive_error, convert_ledger_error};
+use crate::leader_requests::LeaderRequest;
+use crate::machine::{ArchiveStep, Command, Proposal, RecordKey};
+use crate::node::Node;
+use crate::{AdoptionStatus, Station};
+
+/// The size at which a proposal takes no further run.
+const PROPOSAL_BYTES: usize = 1 << 20;
+
+/// What the leader knows of its last attempt.
+#[derive(Default)]
+pub(crate) struct AdoptionProgress(Mutex<(u64, Option<Failure>)>);
+
+#[derive(Clone)]
+enum Failure {
+    Archive(ArchiveError),
+    Station(Rejection),
+}
+
+impl From<ArchiveError> for Failure {
+    fn from(error: ArchiveError) -> Self {
+        Self::Archive(error)
+    }
+}
+
+impl From<Rejection> for Failure {
+    fn from(rejection: Rejection) -> Self {
+        Self::Station(rejection)
+    }
+}
+
+impl Failure {
+    fn into_rejection(self) -> Rejection {
+        match self {
+            Self::Archive(error) => convert_archive_error(error),
+            Self::Station(rejection) => rejection,
+        }
+    }
+}
+
+impl Station {
+    /// Lets a recovery go on without the damaged volumes or, if it is unreachable, without the archive.
+    pub async fn skip_archive_failure(&self) -> Result<(), Rejection> {
+        self.node.call_leader(LeaderRequest::SkipArchiveFailure).await
+    }
+}
+
+impl Node {
+    fn get_step_key(&self, step: ArchiveStep) -> RecordKey {
+        RecordKey::ArchiveRecovery(self.read_state().get_key_epoch().unwrap_or_default(), step)
+    }
+
+    fn has_record(&self, key: RecordKey) -> Result<bool, Rejection> {
+        Ok(key.read_value(&self.ledgers.governed).map_err(convert_ledger_error)?.is_some())
+    }
+
+    async fn put_record(&self, key: RecordKey) -> Result<(), Rejection> {
+        self.replicate_command(Command::PutRecords(vec![(key, Bytes::new())]), Priority::High)
+            .await
+            .map(drop)
+    }
+
+    /// Fails while a recovery has yet to read the archive.
+    pub fn require_adopted_archive(&self) -> Result<(), Rejection> {
+        let is_recovering = self.read_state().recovery.is_some();
+        require!(
+            !is_recovering
+                || (self.maintenance.archive.get().is_none()
+                    && Catalog::read(&self.ledgers.governed).volume_count == 0)
+                || self.has_record(self.get_step_key(ArchiveStep::Finished))?,
+            AuthorityUnavailable,
+            "the station is recovering commits and revocations from its archive"
+        );
+        Ok(())
+    }
+
+    pub fn get_adoption_status(&self) -> Option<AdoptionStatus> {
+        self.require_adopted_archive().err()?;
+        let progress = self.maintenance.adoption.0.lock().clone();
+        let (remaining_volume_count, failure) = if self.is_leader() { progress } else { (0, None) };
+        Some(AdoptionStatus {
+            remaining_volume_count,
+            error: failure.map(|failure| failure.into_rejection().message),
+        })
+    }
+
+    pub async fn skip_archive_failure(&self) -> Result<(), Rejection> {
+        let failure = self.maintenance.adoption.0.lock().1.clone();
+        let step = match failure {
+            Some(Failure::Archive(ArchiveError::Unreachable(_))) => ArchiveStep::Finished,
+            _ => ArchiveStep::DamageSkipped,
+        };
+        self.put_record(self.get_step_key(step)).await?;
+        self.maintenance.request_work();
+        Ok(())
+    }
+
+    pub(super) async fn adopt_archive(&self) -> Result<(), Rejection> {
+        if self.require_adopted_archive().is_ok() {
+            return Ok(());
+        }
+        let failure = self.import_later_volumes().await.err();
+        self.maintenance.adoption.0.lock().1.clone_from(&failure);
+        failure.map_or(Ok(()), |failure| Err(failure.into_rejection()))
+    }
+
+    async fn import_later_volumes(&self) -> Result<(), Failure> {
+        let archive = self.maintenance.archive.get();
+        let archive = archive.ok_or_else(|| {
+            ArchiveError::Unreachable("node.toml has no [archive] table".to_owned())
+        })?;
+        let identity = self.read_state().control.get_identity().cloned();
+        let identity = identity.expect("a key's commit starts a recovery");
+        let key_epoch = identity.certificate.key_epoch;
+        let recoverer = Recoverer {
+            identity,
+            min_key_epoch: self.read_halt_key_epoch()?,
+            secret: self.read_archive_secret()?,
+            skips_damage: self
+                .has_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::DamageSkipped))?,
+        };
+        let skips_damage = recoverer.skips_damage;
+        let mut adoption = archive.begin_adoption(recoverer).await?;
+        let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
+        let mut pacer = ImportPacer::default();
+        while let Some(volume) = adoption.read_next_volume().await? {
+            self.import_volume(volume, skips_damage, &mut pacer).await?;
+            if let Some(update) = adoption.prepare_listing().await? {
+                self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
+                    .await?;
+                listed_count += 1;
+            }
+            let (remaining_count, failure) = &mut *self.maintenance.adoption.0.lock();
+            *remaining_count = adoption.count_remaining_volumes();
+            // A retry reads the unlisted volumes again, which is no progress.
+            failure.take_if(|_| listed_count > 0);
+        }
+        tracing::info!(volume_count, listed_count, "the station has recovered from its archive");
+        Ok(self.put_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::Finished)).await?)
+    }
+
+    async fn import_volume(
+        &self,
+        volume: LaterVolume,
+        skips_damage: bool,
+        pacer: &mut ImportPacer,
+    ) -> Result<(), Rejection> {
+        let LaterVolume { checkpoint, evidence, mut generations, mut runs, late_bodies } = volume;
+        let tolerate = |result: Result<(), Rejection>| match result {
+            Err(rejection) if skips_damage && is_gap(&rejection) => {
+                tracing::error!(%rejection, "the recovery skips a part of the archive");
+                Ok(())
+            }
+            result => result,
+        };
+        let evidence = self.select_importable_evidence(evidence)?;
+        if !evidence.is_empty() {
+            self.replicate(Proposal::from_evidence(evidence), Vec::new(), Priority::Normal).await?;
+        }
+        tolerate(self.recover_checkpoint(&checkpoint).await)?;
+        // Tokens of the generations that the backup lacks must not become valid again.
+        generations.retain(|(realm, generation)| {
+            let known = self.get_generation(realm);
+            known.is_original() || generation.first_commit < known.first_commit
+        });
+        if !generations.is_empty() {
+            self.replicate_command(Command::PutGenerations(generations), Priority::High).await?;
+        }
+        for (realm, bodies) in late_bodies {
+            for bodies in split_by_size(bodies) {
+                self.replicate_command(Command::ImportBodies { realm, bodies }, Priority::Normal)
+                    .await?;
+            }
+        }
+        // An upload that a transfer overtook can hold commits of a realm that has been released.
+        let is_released = |realm: &RealmId| {
+            self.ledgers.governed.get_head(realm).is_none()
+                && self.read_state().incomplete_realms.contains_key(realm)
+        };
+        let mut released_realms = Vec::new();
+        for runs in runs.chunk_by(|left, right| left.run.realm == right.run.realm) {
+            let run = &runs[0].run;
+            released_realms
+                .extend((run.first_number > 0 && is_released(&run.realm)).then_some(run.realm));
+        }
+        runs.retain(|run| !released_realms.contains(&run.run.realm));
+        for runs in split_by_size(runs) {
+            pacer.wait_for_room(self).await?;
+            let command = Command::ImportArchivedRuns(runs);
+            tolerate(self.replicate_command(command, Priority::Normal).await.map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// Leaves out what the ledger holds, and what depends on the evidence of a skipped volume.
+    fn select_importable_evidence(
+        &self,
+        mut objects: Vec<EvidenceObject>,
+    ) -> Result<Vec<EvidenceObject>, Rejection> {
+        let (mut new_ids, mut error) = (HashSet::default(), None);
+        let mut is_stored = |id: &EvidenceId| {
+            self.ledgers.governed.has_evidence(id).map_err(|cause| error = Some(cause)) == Ok(true)
+        };
+        objects.retain(|object| {
+            let id = object.compute_id();
+            !is_stored(&id)
+                && object.list_dependencies().all(|id| new_ids.contains(&id) || is_stored(&id))
+                && new_ids.insert(id)
+        });
+        error.map_or(Ok(objects), |error| Err(convert_ledger_error(error)))
+    }
+}
+
+/// Returns whether `rejection` says that commits or evidence before the imported ones are missing.
+fn is_gap(rejection: &Rejection) -> bool {
+    matches!(rejection.code, ErrorCode::Diverged | ErrorCode::UnknownEvidence)
+}
+
+/// Splits `items` into lists that each fill one proposal.
+pub(super) fn split_by_size<T: BorshSerialize>(items: Vec<T>) -> Vec<Vec<T>> {
+    let (mut lists, mut byte_count) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let length = borsh::object_length(&item).unwrap_or(0);
+        match lists.last_mut().filter(|_| byte_count + length <= PROPOSAL_BYTES) {
+            Some(list) => list.push(item),
+            None => {
+                lists.push(vec![item]);
+                byte_count = 0;
+            }
+        }
+        byte_count += length;
+    }
+    lists
+}

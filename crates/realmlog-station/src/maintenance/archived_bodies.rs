@@ -1,0 +1,147 @@
+//! Fetches the bodies that the archive lacks. A commit may have been archived before the peer with its
+//! body reported. And a realm that left the station in the lost history had its archived bodies erased.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use realmlog_archive::Archive;
+use realmlog_consensus::Priority;
+use realmlog_core::RealmState;
+use realmlog_ledger::{BodyStatus, MissingBody};
+use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, Rejection};
+use tokio::sync::Mutex;
+
+use crate::errors::convert_archive_error;
+use crate::machine::Command;
+use crate::node::Node;
+
+/// The size at which a supplement is written, counting 1 KiB per body for its commit.
+const SUPPLEMENT_BYTES: usize = 4 << 20;
+const MAX_BODIES_PER_REQUEST: usize = 256;
+
+/// What a search of each realm's archived commits has found. So they are read once, and not once per peer.
+#[derive(Default)]
+pub(crate) struct ArchiveGaps(Mutex<HashMap<RealmId, Search>>);
+
+#[derive(Default)]
+struct Search {
+    searched: Range<u64>,
+    /// The first commit of each block that lacks a body.
+    block_starts: Vec<u64>,
+}
+
+impl ArchiveGaps {
+    pub async fn clear(&self) {
+        self.0.lock().await.clear();
+    }
+
+    async fn list_blocks(
+        &self,
+        archive: &Arc<Archive>,
+        realm: RealmId,
+        numbers: Range<u64>,
+    ) -> Result<Vec<u64>, Rejection> {
+        let mut realms = self.0.lock().await;
+        let Search { searched, block_starts } = realms.entry(realm).or_default();
+        if searched.is_empty() || numbers.start < searched.start {
+            (*searched, *block_starts) = (numbers.start..numbers.start, Vec::new());
+        }
+        while searched.end < numbers.end {
+            let (missing, end) = archive
+                .list_missing_bodies(realm, searched.end)
+                .await
+                .map_err(convert_archive_error)?;
+            block_starts.extend((!missing.is_empty()).then_some(searched.end));
+            searched.end = end;
+        }
+        Ok(block_starts.clone())
+    }
+}
+
+impl Node {
+    /// Returns the number of commits of `realm` before its last departure from this station, if it has
+    /// come back since, and otherwise zero.
+    pub(super) fn count_commits_before_departure(&self, realm: &RealmId) -> u64 {
+        let find_departure = |state: &RealmState| {
+            let ((_, station), earlier) = state.list_tenures().split_last()?;
+            let index = earlier.iter().rposition(|(_, station)| *station == self.organization)?;
+            (*station == self.organization).then(|| state.list_tenures()[index + 1].0)
+        };
+        let ledger = self.ledgers.select_ledger(realm);
+        ledger.and_then(|ledger| ledger.read_membership(realm, find_departure)?).unwrap_or(0)
+    }
+
+    /// Adds to the archive what this node or `peer` holds of the bodies that it lacks in the commits `numbers`.
+    pub(super) async fn supplement_archive(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        numbers: Range<u64>,
+    ) -> Result<(), Rejection> {
+        let governed = &self.ledgers.governed;
+        let numbers = numbers.start..numbers.end.min(governed.count_remote_commits(&realm));
+        let Some(archive) = self.maintenance.archive.get().filter(|_| !numbers.is_empty()) else {
+            return Ok(());
+        };
+        let (mut bodies, mut byte_count) = (BTreeMap::new(), 0);
+        for block_start in
+            self.maintenance.archive_gaps.list_blocks(archive, realm, numbers).await?
+        {
+            let (missing, _) = archive
+                .list_missing_bodies(realm, block_start)
+                .await
+                .map_err(convert_archive_error)?;
+            let mut missing = &missing[..];
+            while !missing.is_empty() {
+                let (found, answered_count) = self
+                    .find_bodies(peer, realm, &missing[..missing.len().min(MAX_BODIES_PER_REQUEST)])
+                    .await?;
+                missing = &missing[answered_count..];
+                byte_count +=
+                    found.iter().map(|(_, body)| body.content.len() + 1024).sum::<usize>();
+                bodies.extend(found);
+                if byte_count >= SUPPLEMENT_BYTES {
+                    self.write_supplement(archive, realm, std::mem::take(&mut bodies)).await?;
+                    byte_count = 0;
+                }
+            }
+        }
+        self.write_supplement(archive, realm, bodies).await
+    }
+
+    /// Like [`Self::fetch_bodies`], and also takes those that the restored files still hold.
+    async fn find_bodies(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        missing: &[MissingBody],
+    ) -> Result<(Vec<(Cursor, Body)>, usize), Rejection> {
+        let (mut bodies, answered_count) = self.fetch_bodies(peer, realm, missing).await?;
+        for MissingBody { position, .. } in &missing[..answered_count] {
+            if bodies.iter().all(|(other, _)| other != position)
+                && let Ok(Some(entry)) = self.ledgers.governed.read_entry(&realm, *position)
+                && let BodyStatus::Present(body) = entry.body
+            {
+                bodies.push((*position, body));
+            }
+        }
+        Ok((bodies, answered_count))
+    }
+
+    async fn write_supplement(
+        &self,
+        archive: &Arc<Archive>,
+        realm: RealmId,
+        bodies: BTreeMap<Cursor, Body>,
+    ) -> Result<(), Rejection> {
+        if bodies.is_empty() {
+            return Ok(());
+        }
+        let _guard = self.maintenance.archive_lock.lock().await;
+        let update = archive.prepare_supplement(self.begin_round().await?, realm, bodies).await;
+        let command = Command::UpdateArchive(Box::new(update.map_err(convert_archive_error)?));
+        self.replicate_command(command, Priority::High).await.map(drop)
+    }
+}

@@ -1,0 +1,242 @@
+//! Recovery from a backup that is older than the archive.
+
+use realmlog_client::EventOrder;
+use realmlog_testkit::partition_nodes;
+use serde_json::json;
+
+use super::*;
+use crate::dropping::{drop_history, list_contents};
+
+/// Returns once the archive has everything that the first station has committed so far.
+async fn wait_until_archived(partners: &Partners) {
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let owner = create_new_client(partners, owner);
+    // A round that archives this realm began after the call.
+    owner.create_realm("marker", station.id()).await.unwrap();
+    let count_events = || async {
+        let heads = station.node(0).operator().list_heads().await?;
+        let report = partners.cli.run_json(&format_verification(station.node(0), "")).await;
+        let report_count = report["event_count"].as_u64().unwrap();
+        let event_count = heads.iter().map(|head| head.event_count).sum::<u64>();
+        ensure!(report_count == event_count, "{report_count} of {event_count} events are archived");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, count_events).await.unwrap();
+}
+
+/// Returns a client of `person` at the first station that has seen no token.
+fn create_new_client(partners: &Partners, person: &Client) -> Client {
+    Client::new(connect_to_node(partners.organizations[0].node(0)), person.credential())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_continues_from_the_archive_where_no_peer_has_the_commits_or_the_revocation() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(3, &config).await;
+    let Partners { organizations, persons, realm: shared, .. } = &partners;
+    let (station, owner, shared) = (&organizations[0], &persons[0], *shared);
+    let (unshared, leaver) = (
+        owner.create_realm("unshared", station.id()).await.unwrap(),
+        station.enroll_person("leaver").await.unwrap(),
+    );
+    partners.run_station_command(0, "backup backup.bin").await;
+    drop_history(&partners).await;
+    let circle = owner.create_circle(shared, shared.get_root_circle(), "private").await.unwrap();
+    owner.post_message(shared, circle, "a private post").await.unwrap();
+    let secret_post = post_text(owner, unshared, "classified post").await.event_id;
+    let (newcomer, created) = (
+        station.enroll_person("newcomer").await.unwrap(),
+        create_shared_realm(owner, &persons[1]).await,
+    );
+    let (root, identity) = (created.get_root_circle(), newcomer.credential().identity());
+    owner.add_member(created, root, identity, Role::Writer).await.unwrap();
+    post_text(&newcomer, created, "under a grant that the backup lacks").await;
+    for peer in &organizations[1..] {
+        partition_nodes(station.nodes(), peer.nodes()).await.unwrap();
+    }
+    wait_until_archived(&partners).await;
+    // No later event carries this revocation.
+    let manifest_count = count_manifests(directory.path());
+    leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+    let has_new_manifest = || async {
+        ensure!(count_manifests(directory.path()) > manifest_count, "no volume has the revocation");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_new_manifest).await.unwrap();
+    let (realms, mut expected) = ([shared, unshared, created], Vec::new());
+    for realm in realms {
+        expected.push(list_contents(owner, realm, EventOrder::Oldest).await);
+    }
+
+    restore_backup(&partners).await;
+    partners.federation.heal_partitions().await.unwrap();
+    let result = partners.run_station_command(0, "recover key.json").await;
+
+    assert_eq!(result["realms_awaiting_commits"], json!([]));
+    let marker =
+        create_new_client(&partners, owner).create_realm("marker", station.id()).await.unwrap();
+    post_text(owner, marker, "the last post").await;
+    wait_for_release(station.nodes(), "the last post").await;
+    for node in station.nodes() {
+        let reader = Client::new(connect_to_node(node), owner.credential());
+        for (realm, expected) in realms.into_iter().zip(&expected) {
+            assert!(list_contents(&reader, realm, EventOrder::Oldest).await == *expected);
+        }
+    }
+    let refusal = leaver.create_realm("revived", station.id()).await.unwrap_err();
+    assert_eq!(refusal.code(), ErrorCode::GrantRevoked, "{refusal}");
+    post_text(&persons[1], shared, "after the recovery").await;
+    partners.wait_for_equal_heads().await;
+    redact_event(owner, unshared, secret_post).await.unwrap();
+    wait_for_text(directory.path(), "classified post", false).await;
+}
+
+fn count_manifests(directory: &Path) -> usize {
+    let count_in = |path: std::path::PathBuf| match path.is_dir() {
+        true => count_manifests(&path),
+        false => usize::from(path.extension().is_some_and(|extension| extension == "manifest")),
+    };
+    fs::read_dir(directory).unwrap().flatten().map(|entry| count_in(entry.path())).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_from_before_the_archive_recovers_twice_and_revives_no_lost_token() {
+    let partners = start_partners(1, "").await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let realm = owner.create_realm("unshared", station.id()).await.unwrap();
+    partners.run_station_command(0, "backup backup.bin").await;
+    let (directory, config) = create_archive_directory();
+    let (node, path) = (station.node(0), station.node(0).directory().join("node.toml"));
+    let set_config = async |config: &str| {
+        node.stop().await.unwrap();
+        fs::write(&path, config).unwrap();
+        station.start().await.unwrap();
+    };
+    let config = fs::read_to_string(&path).unwrap() + &config;
+    set_config(&config).await;
+    let first_post = post_text(owner, realm, "the first post").await.event_id;
+    wait_until_archived(&partners).await;
+    set_config(&config.replace("\"1s\"", "\"1h\"")).await;
+    let lost_post = post_text(owner, realm, "too young for the archive").await;
+    fs::write(&path, &config).unwrap();
+
+    restore_station(&partners).await;
+    let second_post =
+        post_text(&create_new_client(&partners, owner), realm, "the second post").await;
+    wait_until_archived(&partners).await;
+    restore_station(&partners).await;
+
+    let reader = create_new_client(&partners, owner);
+    assert_eq!(second_post.receipt.get_cursor(), lost_post.receipt.get_cursor());
+    assert_eq!(read_text(&reader, realm, first_post).await.unwrap(), "the first post");
+    assert_eq!(read_text(&reader, realm, second_post.event_id).await.unwrap(), "the second post");
+    let query = EventQuery { after: Some(lost_post.get_cursor()), ..EventQuery::default() };
+    assert_eq!(
+        reader.list_events(realm, &query).await.unwrap_err().code(),
+        ErrorCode::InvalidCursor
+    );
+    wait_until_archived(&partners).await;
+    assert_eq!(find_files_with_text(directory.path(), "the first post").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_waits_for_a_damaged_volume_until_the_operator_skips_it() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let mut realms = Vec::new();
+    for name in ["damaged", "intact"] {
+        realms.push(owner.create_realm(name, station.id()).await.unwrap());
+    }
+    wait_until_archived(&partners).await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    let mut posts = Vec::new();
+    for (realm, text) in
+        [(0, "in the damaged volume"), (0, "after the gap"), (1, "in another realm")]
+    {
+        posts.push(post_text(owner, realms[realm], text).await);
+        wait_until_archived(&partners).await;
+    }
+    let path = find_files_with_text(directory.path(), "in the damaged volume")
+        .remove(0)
+        .with_extension("commits");
+    fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| byte ^ 1))).unwrap();
+
+    restore_backup(&partners).await;
+    let command =
+        partners.format_station_command(0, "recover key.json --wait 0 --skip-unreachable");
+    partners.cli.assert_failure(&command, "commits differs from its manifest").await;
+    partners
+        .run_station_command(0, "recover key.json --wait 0 --skip-archive --skip-unreachable")
+        .await;
+
+    let client = create_new_client(&partners, owner);
+    assert_eq!(read_text(&client, realms[1], posts[2].event_id).await.unwrap(), "in another realm");
+    // The new history uses the same commit numbers.
+    for text in ["another post", "yet another post"] {
+        post_text(&client, realms[0], text).await;
+    }
+    let report =
+        partners.cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
+    let number = posts[1].commit_number;
+    assert_eq!(report["lost_commits"][realms[0].to_string()], json!([number, number]));
+    wait_for_text(directory.path(), "after the gap", true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn realm_that_left_and_returned_keeps_its_private_bodies_although_it_exceeds_the_budget() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &(config + "disk_budget = \"32 MiB\"\n")).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
+    let post = owner.post_message(realm, circle, "a private post").await.unwrap().event_id;
+    wait_for_release(partners.organizations[0].nodes(), "a private post").await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    post_filler(owner, realm).await;
+    transfer_realm(&partners, 1).await;
+    post_text(owner, realm, "at the other station").await;
+    wait_for_text(directory.path(), "a private post", false).await;
+    transfer_realm(&partners, 0).await;
+    let last_post = post_after_import(&partners, "at the first station").await;
+    partners.persons[1].wait_for_commit(realm, last_post.commit_number).await.unwrap();
+
+    restore_station(&partners).await;
+
+    post_after_import(&partners, "after the restore").await;
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "a private post");
+    let counts = partners.organizations[0].node(0).operator().count_bodies(realm).await.unwrap();
+    assert_eq!(counts.unavailable, 0);
+    let message = MessageReference { author: owner.credential().identity(), post };
+    owner.redact_message(realm, circle, message).await.unwrap();
+    wait_for_text(directory.path(), "a private post", false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_supply_the_bodies_of_a_returned_realm_that_was_not_archived_again() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let post = post_text(owner, realm, "an old post").await.event_id;
+    wait_for_release(partners.organizations[0].nodes(), "an old post").await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    transfer_realm(&partners, 1).await;
+    post_text(owner, realm, "at the other station").await;
+    wait_for_text(directory.path(), "an old post", false).await;
+    let moved_directory = partners.cli.directory().join("moved");
+    fs::rename(directory.path(), &moved_directory).unwrap();
+    transfer_realm(&partners, 0).await;
+    post_text(owner, realm, "at the first station").await;
+    partners.wait_for_equal_heads().await;
+
+    restore_backup(&partners).await;
+    let command = partners.format_station_command(0, "recover key.json --wait 0");
+    partners.cli.assert_failure(&command, "the archive cannot be reached").await;
+    fs::rename(&moved_directory, directory.path()).unwrap();
+    partners.run_station_command(0, "recover key.json").await;
+
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "an old post");
+    wait_for_text(directory.path(), "an old post", true).await;
+    redact_event(owner, realm, post).await.unwrap();
+    wait_for_text(directory.path(), "an old post", false).await;
+    assert_eq!(read_text(owner, realm, post).await, Err(BodyStatus::Redacted));
+}
