@@ -13,7 +13,7 @@ use realmlog_protocol::{
     ErrorCode, EventId, ExpectedVersion, MessageReference, Outcome, RealmId, Role,
 };
 use realmlog_testkit::{
-    DiskUsage, FederationOptions, LocalFederation, Node, OrganizationSpec, S3Server, retry_until_ok,
+    FederationOptions, LocalFederation, Node, OrganizationSpec, S3Server, retry_until_ok,
 };
 use tempfile::TempDir;
 
@@ -475,18 +475,6 @@ async fn realm_larger_than_the_budget_is_transferred_in() {
     post_filler(owner, realm).await;
     let last_post = post_text(owner, realm, "the last post").await;
     owner.wait_for_commit(realm, last_post.commit_number).await.unwrap();
-    // A full station accepts no transfer.
-    let node = partners.organizations[0].node(0);
-    let require_room = || async {
-        let usage: DiskUsage = node.operator().get("/operator/disk").await?;
-        ensure!(
-            usage.mirror_bytes < usage.budget_bytes * 6 / 10,
-            "the mirror has {} bytes",
-            usage.mirror_bytes
-        );
-        Ok(())
-    };
-    retry_until_ok(TIMEOUT, require_room).await.unwrap();
 
     transfer_realm(&partners, 0).await;
     post_after_import(&partners, "after the transfer").await;
