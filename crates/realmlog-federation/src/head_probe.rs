@@ -25,15 +25,16 @@ pub async fn probe_commit_count(transport: &Transport, head: RealmHead) -> Optio
     numbers.iter().max().filter(|_| numbers.len() > nodes.len() / 2)?.checked_add(1)
 }
 
-struct Probe<'a> {
-    transport: &'a Transport,
-    link: Link,
-    realm: RealmId,
+/// Asks one node.
+pub(crate) struct Probe<'a> {
+    pub transport: &'a Transport,
+    pub link: Link,
+    pub realm: RealmId,
 }
 
 impl Probe<'_> {
     /// Searches upwards from `first_number` in doubling steps, and then by bisection.
-    async fn find_last_number(self, first_number: u64) -> Option<u64> {
+    pub async fn find_last_number(self, first_number: u64) -> Option<u64> {
         if !self.has_commit(first_number).await? {
             return None;
         }

@@ -8,13 +8,17 @@ use realmlog_core::{CommitSummary, SignaturePolicy, Verifier};
 use realmlog_ledger::{BodyStatus, DroppedBlock, RemoteCommit};
 use realmlog_protocol::{Action, CertifiedRun, CircleId, CommitCertificate, Entry, Hash, RealmId};
 use realmlog_transport::Link;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::bodies::is_entitled_to_circle;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
+use crate::head_probe::Probe;
 use crate::wire::{PageRequest, Request, Response, RunWithBodies, decode_page};
 
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+const REDACTION_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_MEMBER_SOURCES: usize = 4;
 
 impl Context {
@@ -37,7 +41,9 @@ impl Context {
             let is_authority = station_links.contains(link);
             if let Ok(copy) = self.fetch_second_copy(*link, realm, &block, is_authority).await {
                 merge_bodies(&mut commits, copy);
-                if is_authority {
+                if is_authority && list_open_bodies(&mut commits, &circles).next().is_some() {
+                    self.wait_for_redactions(*link, realm).await?;
+                    self.apply_own_erasures(&realm, &mut commits, &circles)?;
                     list_open_bodies(&mut commits, &circles)
                         .for_each(|(_, body)| *body = BodyStatus::Gone);
                 }
@@ -57,6 +63,35 @@ impl Context {
         }
         self.counters.dropped_blocks_fetched.add(1);
         Ok(commits)
+    }
+
+    /// Waits until the mirror has every redaction that the station's node at `link` has by now, so
+    /// that a redacted body does not count as gone. A stopped realm gets no more of them.
+    async fn wait_for_redactions(self: &Arc<Self>, link: Link, realm: RealmId) -> Result<()> {
+        let mirror = &self.ledgers.mirror;
+        if self.get_stop_condition(&realm).is_some() {
+            return Ok(());
+        }
+        let probe = Probe { transport: &self.transport, link, realm };
+        let last_number = probe.find_last_number(self.get_next_number(&realm).saturating_sub(1));
+        let last_number = last_number.await.ok_or(FederationError::Unavailable)?;
+        let deadline = Instant::now() + REDACTION_TIMEOUT;
+        while self.get_next_number(&realm) <= last_number {
+            if Instant::now() > deadline {
+                return Err(FederationError::Unavailable);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
+        let fetch_closed_redactions = async {
+            let mut index = mirror.get_closed_redactions(&realm).count;
+            while let Ok(count) = self.fetch_redaction_page(&session, realm, index).await {
+                index += count;
+            }
+        };
+        // A station of version 0.1 has none, and does not answer.
+        let _ = timeout(REDACTION_TIMEOUT, fetch_closed_redactions).await;
+        Ok(())
     }
 
     /// Like [`Self::fetch_dropped_block`], but needs and keeps no body.

@@ -83,7 +83,7 @@ impl Context {
     }
 
     /// Stores the valid redactions of one page, and returns its length, which is not zero.
-    async fn fetch_redaction_page(
+    pub async fn fetch_redaction_page(
         self: &Arc<Self>,
         session: &Session,
         realm: RealmId,

@@ -263,6 +263,36 @@ async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
     assert!(consortium.get_gateway(1).get_counters().dropped_blocks_fetched > 0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_post_is_not_gone_while_its_redaction_is_in_transit() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    let (id, root) = (realm.id, realm.get_root_circle());
+    let post = EventId(consortium.append_action(&mut realm, 0, root, Action::MessagePost));
+    let position = Cursor { commit_number: realm.get_head().header.number, entry_index: 0 };
+    consortium.commit_posts(&mut realm, 0, 5);
+    consortium.wait_for_head(&realm, &[1]).await;
+    enable_dropping(&mut consortium, 1, true).await;
+    consortium
+        .wait_for_nodes(&[1], "has dropped the post", |node| {
+            is_dropped(node, &realm, position.commit_number)
+        })
+        .await;
+    let mirror = &consortium.get_gateway(1).ledgers.mirror;
+    let read_body = || {
+        mirror.forget_remote_commits(&id);
+        read_remotely(|| mirror.read_entry(&id, position)).map(|entry| entry.unwrap().body).ok()
+    };
+    let author = consortium.organizations[0].person.get_identity();
+
+    let redaction = Action::MessageRedact(MessageReference { author, post });
+    consortium.append_action(&mut realm, 0, root, redaction);
+    consortium
+        .commit_and_inspect(&mut realm, 0, || assert_ne!(read_body(), Some(BodyStatus::Gone)));
+
+    wait_until("the post is redacted", || read_body() == Some(BodyStatus::Redacted)).await;
+}
+
 #[tokio::test]
 async fn mirror_stops_at_the_budget_and_catches_up_when_there_is_space() {
     let mut consortium = Consortium::start(&[1, 2]);

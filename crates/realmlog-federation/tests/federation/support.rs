@@ -346,6 +346,16 @@ impl Consortium {
 
     /// Builds the appended commits in the governed ledger of every node of `station`.
     pub fn commit_at_station(&self, realm: &mut TestRealm, station: usize) -> CertifiedRun {
+        self.commit_and_inspect(realm, station, || ())
+    }
+
+    /// Like [`Self::commit_at_station`], and calls `inspect` before each node publishes the commits.
+    pub fn commit_and_inspect(
+        &self,
+        realm: &mut TestRealm,
+        station: usize,
+        inspect: impl Fn(),
+    ) -> CertifiedRun {
         let Organization { keys, nodes, .. } = &self.organizations[station];
         let certified = realm.take_run(keys);
         for node in nodes {
@@ -367,6 +377,7 @@ impl Consortium {
                     )
                     .unwrap();
             }
+            inspect();
             batch.finish().unwrap();
             assert_eq!(node.get_head_hash(realm), Some(realm.get_head().hash));
         }
