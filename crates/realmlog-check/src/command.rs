@@ -27,6 +27,9 @@ pub struct RunArguments {
     /// Keep history.jsonl and the nodes' logs and data in this empty directory
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
+    /// Give each node this disk budget and each station an archive, and check that no node exceeds it
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..=1 << 20))]
+    disk_budget: Option<u64>,
     /// Make the nodes log at the debug level
     #[arg(long)]
     debug_log: bool,
@@ -35,11 +38,17 @@ pub struct RunArguments {
 impl RunArguments {
     /// Returns the history, and the directory of the nodes' files.
     async fn record_history(&self, size: RunSize) -> Result<(Vec<Record>, PathBuf)> {
-        let Self { load, schedule, output_directory, debug_log } = self;
+        let Self { load, schedule, output_directory, disk_budget, debug_log } = self;
         output_directory.as_deref().map(create_empty_directory).transpose()?;
-        let federation =
-            start_local_federation(load.seed, size, *debug_log, output_directory.clone()).await?;
-        let settings = StorageSettings::from_seed(load.seed);
+        let settings = StorageSettings::new(load.seed, disk_budget.map(|size_mib| size_mib << 20));
+        let federation = start_local_federation(
+            load.seed,
+            size,
+            &settings,
+            *debug_log,
+            output_directory.clone(),
+        )
+        .await?;
         let records = record_history(&federation, &settings, size, load, Some(schedule)).await?;
         Ok((records, federation.directory().to_owned()))
     }

@@ -51,6 +51,7 @@ pub struct StorageSettings {
     pub retentions: [Option<Time>; CORE_ORGANIZATION_COUNT],
     /// The organizations with a lower index have an archive.
     pub archive_count: usize,
+    pub disk_budget_bytes: Option<u64>,
 }
 
 impl StorageSettings {
@@ -58,12 +59,14 @@ impl StorageSettings {
         has_frequent_checkpoints: true,
         retentions: [None; CORE_ORGANIZATION_COUNT],
         archive_count: 0,
+        disk_budget_bytes: None,
     };
 
     /// One pair of seeds in four keeps the default checkpoint settings. Of the others, each
     /// multiple of 5 sets a retention at one organization or at all. Of each seven seeds, two have
-    /// no archive, and the others have one at the first two or four organizations.
-    pub fn from_seed(seed: u64) -> Self {
+    /// no archive, and the others have one at the first two or four organizations. With a disk
+    /// budget, every organization has one.
+    pub fn new(seed: u64, disk_budget_bytes: Option<u64>) -> Self {
         let has_frequent_checkpoints = seed / 2 % 4 != 3;
         let selection = (seed / 5 % 7) as usize;
         let retentions = std::array::from_fn(|index| {
@@ -71,7 +74,8 @@ impl StorageSettings {
             (has_frequent_checkpoints && seed.is_multiple_of(5) && is_selected).then_some(RETENTION)
         });
         let archive_count = [2, 4, 2, 0, 4, 2, 0][(seed % 7) as usize];
-        Self { has_frequent_checkpoints, retentions, archive_count }
+        let archive_count = if disk_budget_bytes.is_some() { usize::MAX } else { archive_count };
+        Self { has_frequent_checkpoints, retentions, archive_count, disk_budget_bytes }
     }
 
     pub fn get_retention(&self, organization: usize) -> Option<Time> {
@@ -83,9 +87,12 @@ impl StorageSettings {
         let retention = self
             .get_retention(organization)
             .map(|duration| format!("message_retention = \"{}s\"\n", duration / SECOND));
+        let budget =
+            self.disk_budget_bytes.map(|bytes| format!("disk_budget = \"{} MiB\"\n", bytes >> 20));
         format!(
-            "[storage]\nmin_local_history = \"1s\"\n{checkpoints}{}",
-            retention.unwrap_or_default()
+            "[storage]\nmin_local_history = \"1s\"\n{checkpoints}{}{}",
+            retention.unwrap_or_default(),
+            budget.unwrap_or_default()
         )
     }
 }
@@ -133,13 +140,13 @@ fn create_options(directory: Option<PathBuf>, key_seed: Option<u64>) -> Result<F
 pub async fn start_local_federation(
     seed: u64,
     size: RunSize,
+    settings: &StorageSettings,
     has_debug_log: bool,
     directory: Option<PathBuf>,
 ) -> Result<LocalFederation> {
     let five_node_organization =
         (seed % 2 == 1).then_some((seed % CORE_ORGANIZATION_COUNT as u64) as usize);
-    let settings = StorageSettings::from_seed(seed);
-    let mut specs = list_specs(size.organization_count, five_node_organization, &settings);
+    let mut specs = list_specs(size.organization_count, five_node_organization, settings);
     for node in specs.iter_mut().flat_map(|spec| &mut spec.nodes).filter(|_| has_debug_log) {
         node.extra_config += "[log]\nlevel = \"debug\"\n";
     }

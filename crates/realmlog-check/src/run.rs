@@ -6,13 +6,15 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use futures::future::join_all;
-use realmlog_testkit::LocalFederation;
+use realmlog_testkit::{DiskWatcher, LocalFederation};
 
 use crate::archives::verify_archive;
 use crate::clients::{RecordedApi, Workload};
 use crate::deployment::{RunSize, StorageSettings};
 use crate::faults::{Schedule, ScheduleArguments};
 use crate::history::Record;
+
+const DISK_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct LoadArguments {
@@ -43,6 +45,8 @@ pub async fn record_history(
                 .add_record(Record::Retention { organization: organization.id(), duration });
         }
     }
+    let disk_watcher =
+        settings.disk_budget_bytes.map(|_| DiskWatcher::start(&api.nodes, DISK_SAMPLE_INTERVAL));
     let workload = Arc::new(Workload::create(api.clone(), federation, size).await?);
     workload.wait_for_members().await?;
     api.recorder.print_progress(&format!("the load starts on {} nodes", api.nodes.len()));
@@ -58,6 +62,16 @@ pub async fn record_history(
     };
     for error in [result].into_iter().chain(final_results).filter_map(Result::err) {
         api.recorder.add_failure(format!("{error:#}"));
+    }
+    if let Some((watcher, budget_bytes)) = disk_watcher.zip(settings.disk_budget_bytes) {
+        let peaks = watcher.list_peaks();
+        let percent = peaks.iter().max().unwrap_or(&0) * 100 / budget_bytes;
+        api.recorder
+            .print_progress(&format!("the fullest node used {percent}% of its disk budget"));
+        for (node, peak) in api.nodes.iter().zip(peaks).filter(|(_, peak)| *peak > budget_bytes) {
+            api.recorder
+                .add_failure(format!("{node} used {peak} bytes of its budget of {budget_bytes}"));
+        }
     }
     schedule.injector.lock().await.check_node_logs();
     Ok(api.recorder.take_records())
