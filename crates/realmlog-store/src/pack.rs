@@ -3,9 +3,13 @@
 //! The file holds the ranges' bytes in order, then their table in checksummed blocks, and then the
 //! first location of each block with a checksum. Only that last part is kept in memory.
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 
 use crate::disk::DiskFile;
 use crate::error::{Result, StoreError};
@@ -18,6 +22,10 @@ pub(crate) const RANGE_BYTES: u64 = 21;
 /// The length of a Borsh list and the checksum after it.
 const LIST_OVERHEAD_BYTES: u64 = 8;
 const FULL_BLOCK_BYTES: u64 = RANGES_PER_BLOCK * RANGE_BYTES + LIST_OVERHEAD_BYTES;
+const MAX_RECENT_BLOCKS: usize = 4;
+/// A block's bytes are read at once after this many reads of its ranges, up to this length.
+const MIN_CACHED_READS: u32 = 2;
+const MAX_CACHED_BYTES: u64 = 32 << 10;
 
 /// What the bytes of a [`PackedRange`] are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,38 +84,102 @@ pub(crate) struct Pack {
     pub file: DiskFile,
     descriptor: PackDescriptor,
     block_starts: Vec<u64>,
+    /// The last blocks that were read, newest first. A scan would otherwise read one for each item.
+    recent_blocks: Mutex<VecDeque<Arc<TableBlock>>>,
+    /// Whether the ranges' bytes never change. Erasure overwrites those of bodies.
+    is_immutable: bool,
+}
+
+struct TableBlock {
+    index: u64,
+    ranges: Vec<PackedRange>,
+    read_count: AtomicU32,
+    /// The bytes of all `ranges`, once several have been read.
+    bytes: OnceLock<Vec<u8>>,
+}
+
+impl TableBlock {
+    /// Returns the index of the first range that ends after `location`.
+    fn find_range(&self, location: u64) -> usize {
+        self.ranges.partition_point(|range| range.get_locations().end <= location)
+    }
+
+    fn get_offsets(&self) -> Range<u64> {
+        let (first, last) = (self.ranges[0], self.ranges[self.ranges.len() - 1]);
+        first.offset..last.offset + u64::from(last.length)
+    }
 }
 
 impl Pack {
-    pub fn open(file: DiskFile, descriptor: PackDescriptor) -> Result<Self> {
+    pub fn open(file: DiskFile, descriptor: PackDescriptor, is_immutable: bool) -> Result<Self> {
         let block_starts =
             read_list(&file, descriptor.get_table_end()..descriptor.get_file_length())?;
-        Ok(Self { file, descriptor, block_starts })
+        Ok(Self { file, descriptor, block_starts, recent_blocks: Mutex::default(), is_immutable })
+    }
+
+    fn read_block(&self, index: u64) -> Result<Arc<TableBlock>> {
+        let mut blocks = self.recent_blocks.lock();
+        if let Some(position) = blocks.iter().position(|block| block.index == index) {
+            blocks.swap(0, position);
+            return Ok(blocks[0].clone());
+        }
+        drop(blocks);
+        let start = self.descriptor.data_bytes + index * FULL_BLOCK_BYTES;
+        let end = self.descriptor.get_table_end().min(start + FULL_BLOCK_BYTES);
+        let (ranges, (read_count, bytes)) =
+            (read_list(&self.file, start..end)?, Default::default());
+        let block = Arc::new(TableBlock { index, ranges, read_count, bytes });
+        let mut blocks = self.recent_blocks.lock();
+        blocks.truncate(MAX_RECENT_BLOCKS - 1);
+        blocks.push_front(block.clone());
+        Ok(block)
+    }
+
+    fn find_block_index(&self, location: u64) -> u64 {
+        self.block_starts.partition_point(|start| *start <= location).max(1) as u64 - 1
     }
 
     /// Yields the ranges that end after `location`, in order.
     pub fn list_ranges_from(&self, location: u64) -> impl Iterator<Item = Result<PackedRange>> {
-        let first_block = self.block_starts.partition_point(|start| *start <= location).max(1) - 1;
-        (first_block as u64..self.descriptor.count_blocks()).flat_map(move |block| {
-            let start = self.descriptor.data_bytes + block * FULL_BLOCK_BYTES;
-            let end = self.descriptor.get_table_end().min(start + FULL_BLOCK_BYTES);
-            let (ranges, error) = match read_list::<PackedRange>(&self.file, start..end) {
-                Ok(ranges) => (ranges, None),
-                Err(error) => (Vec::new(), Some(error)),
+        (self.find_block_index(location)..self.descriptor.count_blocks()).flat_map(move |index| {
+            let (block, error) = match self.read_block(index) {
+                Ok(block) => (Some(block), None),
+                Err(error) => (None, Some(error)),
             };
-            let ranges =
-                ranges.into_iter().filter(move |range| range.get_locations().end > location);
+            let ranges = block.into_iter().flat_map(move |block| {
+                (block.find_range(location)..block.ranges.len())
+                    .map(move |index| block.ranges[index])
+            });
             ranges.map(Ok).chain(error.map(Err))
         })
     }
 
     /// Reads up to `max_length` bytes at `location`, to the end of their range at most.
     pub fn read_bytes(&self, location: u64, max_length: usize) -> Result<(Vec<u8>, RangeKind)> {
-        let range = self.list_ranges_from(location).next().transpose()?;
+        if self.block_starts.is_empty() {
+            return Err(StoreError::NotLocal);
+        }
+        let block = self.read_block(self.find_block_index(location))?;
+        let range = block.ranges.get(block.find_range(location));
         let range = range.filter(|range| range.location <= location).ok_or(StoreError::NotLocal)?;
         let skipped_bytes = location - range.location;
         let length = max_length.min((u64::from(range.length) - skipped_bytes) as usize);
-        Ok((read_required(&self.file, range.offset + skipped_bytes, length)?, range.kind))
+        let (offset, offsets) = (range.offset + skipped_bytes, block.get_offsets());
+        if !self.is_immutable
+            || offsets.end - offsets.start > MAX_CACHED_BYTES
+            || block.read_count.fetch_add(1, Ordering::Relaxed) < MIN_CACHED_READS
+        {
+            return Ok((read_required(&self.file, offset, length)?, range.kind));
+        }
+        let bytes = match block.bytes.get() {
+            Some(bytes) => bytes,
+            None => {
+                let length = (offsets.end - offsets.start) as usize;
+                let bytes = read_required(&self.file, offsets.start, length)?;
+                block.bytes.get_or_init(|| bytes)
+            }
+        };
+        Ok((bytes[(offset - offsets.start) as usize..][..length].to_vec(), range.kind))
     }
 
     /// Returns the file offsets of those of `locations` that the pack of a body log holds.

@@ -13,6 +13,7 @@ use crate::disk::DiskFile;
 use crate::error::{Result, StoreError};
 use crate::files::{StoreDirectory, format_file_name, read_required};
 use crate::pack::{Pack, PackDescriptor, RangeKind};
+use crate::store::{LOG_EXTENSIONS, RECORD_LOG};
 use crate::write_thread::{PendingWrite, WriteThread};
 
 /// Open descriptors of checkpointed segments, per log. The least recently used one is closed first.
@@ -371,8 +372,10 @@ impl SegmentLog {
             None => {
                 self.close_excess_segments();
                 let file = self.directory.open_file(&self.get_name(start))?;
-                let open_pack =
-                    |pack: &PackDescriptor| Pack::open(file.clone(), *pack).map(Arc::new);
+                let is_immutable = self.extension == LOG_EXTENSIONS[RECORD_LOG];
+                let open_pack = |pack: &PackDescriptor| {
+                    Pack::open(file.clone(), *pack, is_immutable).map(Arc::new)
+                };
                 OpenSegment {
                     pack: self.written.packs.get(&start).map(open_pack).transpose()?,
                     file,

@@ -18,6 +18,7 @@ use crate::store::{LOG_COUNT, LOG_EXTENSIONS, LogEnds, RECORD_LOG, Store};
 use crate::writer::complete_record_header;
 
 const COPY_BUFFER_BYTES: u64 = 256 * 1024;
+const MIN_READ_BYTES: u64 = 8 * 1024;
 
 /// The end of a span, as a manifest records it. Each log starts a new segment there.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -255,6 +256,8 @@ impl Store {
         }
         ranges.sort_unstable_by_key(|range| range.location);
         let mut writer = PackWriter::create(&self.directory, file_number, LOG_EXTENSIONS[log])?;
+        // The last bytes that were read from a segment, with their location.
+        let (mut window_start, mut window) = (0, Vec::new());
         for KeptRange { location, length, kind, content } in ranges.drain(..) {
             assert!(locations.contains(&location), "kept location {location} is outside {span:?}");
             if let Some(content) = content {
@@ -265,14 +268,21 @@ impl Store {
             let (mut next, end) =
                 (location.max(writer.get_end()).max(extent.start), location + u64::from(length));
             while next < end {
-                let max_length = match kind {
-                    RangeKind::Substitute => end - next,
-                    _ => COPY_BUFFER_BYTES.min(end - next),
-                };
-                let slice = self.state.lock().logs[log].locate(next, max_length as usize)?;
-                let bytes = slice.read()?;
-                assert!(!bytes.is_empty(), "kept location {next} is outside the log");
-                writer.append_piece(next, kind, &bytes)?;
+                if !(window_start..window_start + window.len() as u64).contains(&next)
+                    || span.is_compacted()
+                {
+                    let max_length = match kind {
+                        RangeKind::Substitute => end - next,
+                        _ if span.is_compacted() => COPY_BUFFER_BYTES.min(end - next),
+                        _ => (end - next).clamp(MIN_READ_BYTES, COPY_BUFFER_BYTES),
+                    };
+                    let slice = self.state.lock().logs[log].locate(next, max_length as usize)?;
+                    (window_start, window) = (next, slice.read()?);
+                    assert!(!window.is_empty(), "kept location {next} is outside the log");
+                }
+                let bytes = &window[(next - window_start) as usize..];
+                let bytes = &bytes[..bytes.len().min((end - next) as usize)];
+                writer.append_piece(next, kind, bytes)?;
                 next += bytes.len() as u64;
             }
         }

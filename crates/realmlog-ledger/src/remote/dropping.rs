@@ -31,6 +31,9 @@ const MIN_ABANDONED_DIVISOR: u64 = 16;
 /// The share of the disk budget beyond which packs may have to do without the basis window.
 const MAX_PACK_DIVISOR: u64 = 8;
 
+/// Each release earns a sweep of this fraction of a span in packs.
+const SWEEP_DIVISOR: u64 = 4;
+const MIN_SWEEP_COST_BYTES: u64 = 256 << 10;
 /// The pause after a pass over all spans, in multiples of the time that it has wasted.
 const PASS_PAUSE_FACTOR: u32 = 4;
 
@@ -40,8 +43,9 @@ pub(super) struct SweepProgress {
     abandoned_location: Option<u64>,
     pack_location: u64,
     last_abandoned_check: Option<Instant>,
-    /// `None` after each release, which earns the packs another sweep.
     last_pack_sweep: Option<Instant>,
+    /// What releases have earned for sweeping packs, less what has been swept.
+    pack_credit_bytes: i64,
     pass_location: u64,
     /// What the current pass has spent on spans that it could not compact.
     wasted_time: Duration,
@@ -110,13 +114,15 @@ impl Shared {
         now: u64,
     ) -> Result<bool> {
         let sweeps = &mut progress.sweeps;
-        if self.claim_turn(&mut sweeps.last_pack_sweep) {
+        if self.claim_turn(&mut sweeps.last_pack_sweep) || sweeps.pack_credit_bytes > 0 {
             let spans = content.store.list_spans();
             let mut packs = spans.iter().filter(|span| span.is_compacted());
             let next =
                 packs.clone().find(|span| span.get_record_locations().end > sweeps.pack_location);
             if let Some(span) = next.or(packs.next()) {
                 sweeps.pack_location = span.get_record_locations().end;
+                let cost_bytes = span.stored_bytes.max(MIN_SWEEP_COST_BYTES) as i64;
+                sweeps.pack_credit_bytes = sweeps.pack_credit_bytes.max(0) - cost_bytes;
                 self.sweep_span(content, span, true, now)?;
                 return Ok(true);
             }
@@ -125,7 +131,10 @@ impl Shared {
             Err(error) if error.is_disk_full() => false,
             result => result?,
         };
-        progress.sweeps.last_pack_sweep.take_if(|_| has_released);
+        if has_released {
+            progress.sweeps.pack_credit_bytes +=
+                self.options.span_bytes.div_ceil(SWEEP_DIVISOR) as i64;
+        }
         let is_awaited = self.disk.get_budget().is_room_awaited();
         Ok(has_released
             || (is_awaited && self.sweep_next_span(content, &mut progress.sweeps, now)?))
