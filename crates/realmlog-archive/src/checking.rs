@@ -175,7 +175,7 @@ impl Session {
         self.verify_run(volume).await.map(|()| event_count)
     }
 
-    /// Returns the number of events. `own_copy` takes the place of that object in the store.
+    /// Returns the number of events. `own_copy` is verified instead of that object in the store.
     pub async fn verify_blocks(
         &self,
         volume: &Volume,

@@ -80,6 +80,13 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("collections have fewer than 2^32 items")
 }
 
+/// Like [`encode`], into a buffer that starts with `capacity` bytes, so that it seldom grows.
+pub fn encode_with_capacity(value: &impl BorshSerialize, capacity: usize) -> Vec<u8> {
+    let mut buffer = Vec::with_capacity(capacity);
+    value.serialize(&mut buffer).expect("collections have fewer than 2^32 items");
+    buffer
+}
+
 /// Decodes exactly one `T` from `bytes`. Trailing bytes are an error.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejection> {
     borsh::from_slice(bytes).map_err(|error| {

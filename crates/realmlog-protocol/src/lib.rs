@@ -32,7 +32,7 @@ pub use commit::{
     Entry, EntrySummary, hash_entry,
 };
 pub use control::{ControlAction, ControlEvent, SignedControlEvent};
-pub use encoding::{Domain, FORMAT_VERSION, decode, encode};
+pub use encoding::{Domain, FORMAT_VERSION, decode, encode, encode_with_capacity};
 pub use error::{ErrorCode, Rejection};
 pub use event::{Basis, Event, SignedEvent, Submission};
 pub use evidence::{EvidenceBundle, EvidenceObject, GrantEvidence, RevocationEntry};

@@ -10,7 +10,7 @@ use realmlog_protocol::{
     ErrorCode, Hash, KeyEpoch, RealmId, Rejection, SignedControlEvent, decode, encode, reject,
     require,
 };
-use realmlog_transport::{Channel, Frame, Link, NodeIndex, Priority, Session, TransportError};
+use realmlog_transport::{Channel, Link, NodeIndex, Priority, TransportError, create_call_handler};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ClientId;
@@ -38,19 +38,13 @@ pub(crate) enum LeaderRequest {
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
-    let weak_node = Arc::downgrade(node);
-    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
-        for Frame { payload, responder } in frames {
-            if let (Some(node), Ok(request), Some(responder)) =
-                (weak_node.upgrade(), decode(&payload), responder)
-            {
-                tokio::spawn(async move {
-                    responder.respond(&encode(&node.execute_request(request).await))
-                });
-            }
-        }
-    };
-    node.transport.register_internal(LEADER_CHANNEL, Arc::new(handle_frames));
+    let handler = create_call_handler(node, |node, _, request, responder| {
+        let node = node.clone();
+        tokio::spawn(
+            async move { responder.respond(&encode(&node.execute_request(request).await)) },
+        );
+    });
+    node.transport.register_internal(LEADER_CHANNEL, handler);
 }
 
 impl Node {

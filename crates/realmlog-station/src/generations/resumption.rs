@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::RealmState;
 use realmlog_protocol::{OrganizationId, RealmId, Rejection, decode, encode};
-use realmlog_transport::{Channel, Frame, Link, Session};
+use realmlog_transport::{Channel, Link, create_call_handler};
 use tokio::time::{Instant, sleep};
 
 use super::GenerationEntry;
@@ -27,16 +27,11 @@ const HEAD_LOG_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_PEERS: usize = 32;
 
-pub(super) fn register_head_log_handler(node: &Node) {
-    let head_log = node.generations.head_log.clone();
-    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
-        for Frame { payload, responder } in frames {
-            if let (Ok(realms), Some(responder)) = (decode::<Vec<RealmId>>(&payload), responder) {
-                responder.respond(&encode(&head_log.list_counts(&realms)));
-            }
-        }
-    };
-    node.transport.register_internal(HEAD_LOG_CHANNEL, Arc::new(handle_frames));
+pub(super) fn register_head_log_handler(node: &Arc<Node>) {
+    let handler = create_call_handler(node, |node, _, realms: Vec<RealmId>, responder| {
+        responder.respond(&encode(&node.generations.head_log.list_counts(&realms)));
+    });
+    node.transport.register_internal(HEAD_LOG_CHANNEL, handler);
 }
 
 /// Marks the head log as complete whenever this node has applied all commits of a whole station.

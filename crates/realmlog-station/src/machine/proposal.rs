@@ -12,13 +12,13 @@ use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
     Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId, KeyEpoch,
     PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp, encode,
+    encode_with_capacity,
 };
 use tokio::sync::oneshot;
 
 use super::entry_list::{ProposalFormat, encode_entries};
 use super::state::RecoveryProgress;
 use super::{GroupedEntries, RecordKey, SignedCheckpoint};
-use crate::pipeline::wire::encode_with_capacity;
 
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;

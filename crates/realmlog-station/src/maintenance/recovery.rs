@@ -10,7 +10,7 @@ use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
     RealmId, Rejection, decode, encode, reject, require,
 };
-use realmlog_transport::{Channel, Frame, Link, Session};
+use realmlog_transport::{Channel, Link, create_call_handler};
 
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
@@ -27,15 +27,13 @@ pub(super) const MAX_CONCURRENT_PEERS: usize = 32;
 const MAX_REVOCATIONS_PER_PROPOSAL: usize = 4096;
 
 pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
-    let weak_node = Arc::downgrade(node);
-    let handle_frames = move |session: &Session, frames: Vec<Frame>| {
-        let Some(node) = weak_node.upgrade().filter(|node| node.is_leader()) else { return };
-        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+    let handler = create_call_handler(node, |node, session, (), responder| {
+        if node.is_leader() {
             responder
                 .respond(&encode(&node.list_foreign_checkpoints(&session.peer().organization)));
         }
-    };
-    node.transport.register(CHECKPOINT_CHANNEL, Arc::new(handle_frames));
+    });
+    node.transport.register(CHECKPOINT_CHANNEL, handler);
 }
 
 /// Asks every organization in the directory, because the lost data may have added partners.

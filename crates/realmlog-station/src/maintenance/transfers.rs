@@ -161,8 +161,7 @@ impl Node {
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
-            let first_number =
-                self.ledgers.governed.get_head(&realm).map_or(0, |head| head.number + 1);
+            let first_number = self.ledgers.governed.get_commit_count(&realm);
             if first_number > last_number {
                 return Ok(());
             }

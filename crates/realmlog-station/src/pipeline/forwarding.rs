@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{OrganizationId, Rejection, reject};
+use realmlog_protocol::{OrganizationId, Rejection, encode_with_capacity, reject};
 use realmlog_transport::{Link, Priority, TransportError};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use super::admission::find_station;
 use super::batch_order::list_batch_lengths;
 use super::foreign_receipts::ExpectedReceipt;
 use super::responses::handle_response;
-use super::wire::{EVENT_CHANNEL, WireItem, encode_with_capacity};
+use super::wire::{EVENT_CHANNEL, WireItem};
 use crate::node::Node;
 use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
 

@@ -8,6 +8,8 @@ mod carry_over;
 mod foreign_receipts;
 mod forwarding;
 mod intake;
+mod local_rules;
+mod missing_evidence;
 mod receipts;
 mod responses;
 mod retired_acceptances;
@@ -193,7 +195,7 @@ async fn prepare_cycle(
     };
     let job_node = node.clone();
     let verification = workers.run_job(is_long, move || {
-        let mut cycle = verify_batch(&job_node, batch);
+        let mut cycle = build_verified_cycle(&job_node, batch);
         ready.append(cycle.take_ready_jobs());
         if let Ok(time) = receiver.try_recv() {
             ready.append(route_cycle(&job_node, cycle, time));
@@ -232,20 +234,20 @@ fn build_sequence(node: &Node, jobs: ReadyJobs) -> Option<Sequence> {
     sequencing::build_sequence(node, jobs.entries, jobs.lookups)
 }
 
-fn verify_batch(node: &Arc<Node>, mut batch: Batch) -> Cycle {
+fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     archived_targets::defer_redactions(node, &mut batch.requests);
-    let ids = intake::list_evidence_ids(&batch.requests);
+    let ids = missing_evidence::list_evidence_ids(&batch.requests);
     let _pin = node.evidence.pin_evidence(ids.clone());
-    intake::defer_requests_without_evidence(node, &mut batch.requests, &ids);
+    missing_evidence::defer_requests(node, &mut batch.requests, &ids);
     retired_acceptances::defer_transfers(node, &mut batch.requests);
     let mut cycle = Cycle::new(batch);
     verification::verify_peer_entries(node, &mut cycle);
-    intake::refuse_noncurrent_keys(node, &mut cycle);
+    local_rules::refuse_noncurrent_keys(node, &mut cycle);
     // Evidence that is absent now may have been applied by the end of the barrier.
     if verification::load_event_evidence(node, &cycle) == Ok(true) {
         verification::verify_bare_events(node, &mut cycle);
     }
-    intake::enforce_realm_quota(node, &mut cycle);
+    local_rules::enforce_realm_quota(node, &mut cycle);
     cycle
 }
 

@@ -36,10 +36,3 @@ impl WireItem<'_> {
         }
     }
 }
-
-/// Encodes `value` into a buffer that starts with `capacity` bytes, so that it seldom grows.
-pub(crate) fn encode_with_capacity(value: &impl BorshSerialize, capacity: usize) -> Vec<u8> {
-    let mut buffer = Vec::with_capacity(capacity);
-    value.serialize(&mut buffer).expect("a Vec accepts every write");
-    buffer
-}

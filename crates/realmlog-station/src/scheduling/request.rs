@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use realmlog_core::{BoxedEntry, VerifiedEvent};
 use realmlog_crypto::prefetch_value;
-use realmlog_protocol::{Body, Outcome, Rejection, SignedEvent, reject};
+use realmlog_protocol::{Body, Outcome, Rejection, SignedEvent, encode_with_capacity, reject};
 use realmlog_transport::Responder;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -17,7 +17,6 @@ use super::budget::Reservation;
 use super::send_window::WindowShare;
 use crate::errors::{convert_to_outcome, weaken_refusal};
 use crate::pipeline::Lookup;
-use crate::pipeline::wire::encode_with_capacity;
 
 /// What one event counts for, beside its body, in memory bounds and in fair shares.
 const EVENT_OVERHEAD_BYTES: usize = 1024;

@@ -1,0 +1,62 @@
+//! The refusals that depend on the leader's directory or settings, which replicas do not share.
+
+use foldhash::HashMap;
+use realmlog_core::VerifiedEntry;
+use realmlog_protocol::{Action, ErrorCode, EvidenceId, KeyStanding, Rejection, reject};
+
+use super::{Cycle, Lookup};
+use crate::node::Node;
+use crate::scheduling::Job;
+
+/// Refuses the entries that a retired key or a conflicting lineage has admitted.
+pub(super) fn refuse_noncurrent_keys(node: &Node, cycle: &mut Cycle) {
+    let mut last_judgment = (EvidenceId::ZERO, KeyStanding::Current);
+    let is_refused = |job: &mut Job<VerifiedEntry>| {
+        let checkpoint = job.item.get_checkpoint();
+        let certificate_id = checkpoint.get_checkpoint().station_certificate;
+        if certificate_id != last_judgment.0 {
+            last_judgment = (certificate_id, node.judge_key(checkpoint.get_station()));
+        }
+        last_judgment.1 != KeyStanding::Current
+    };
+    let refuse_entry = |entry: VerifiedEntry| {
+        let station = entry.get_checkpoint().get_station();
+        let (key_epoch, standing) = (station.key_epoch, node.judge_key(station));
+        let code = match standing {
+            KeyStanding::Conflicting => ErrorCode::CheckpointConflict,
+            _ => ErrorCode::RetiredKeyEpoch,
+        };
+        let message = format!("the admission's key {key_epoch} is {standing}");
+        Lookup::new(entry.get_event(), entry.get_event_id(), Rejection::new(code, message))
+    };
+    let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
+    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+}
+
+/// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap
+/// can exceed it by their own events.
+pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
+    let mut counts = HashMap::default();
+    let exceeds_quota = |job: &mut Job<VerifiedEntry>| {
+        if !matches!(job.item.get_event().action, Action::RealmCreate(_)) {
+            return false;
+        }
+        let creator = job.item.get_bundle().get_organization();
+        let read_count =
+            || node.read_state().created_realm_counts.get(&creator).copied().unwrap_or(0);
+        let count = counts.entry(creator).or_insert_with(read_count);
+        *count += 1;
+        *count > node.config.get_hosted_realm_limit(&creator)
+    };
+    let refuse_entry = |entry: VerifiedEntry| {
+        let creator = entry.get_bundle().get_organization();
+        let max_count = node.config.get_hosted_realm_limit(&creator);
+        let rejection = reject!(
+            Forbidden,
+            "this station hosts at most {max_count} realms created by organization {creator}"
+        );
+        Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
+    };
+    let refused_jobs = cycle.verified_entries.extract_if(.., exceeds_quota);
+    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+}

@@ -1,0 +1,89 @@
+//! Defers the requests whose evidence this station lacks, and fetches it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use realmlog_protocol::{Action, EvidenceId, OrganizationId, Transfer, reject};
+use tokio::time::Instant;
+
+use crate::machine::list_entry_evidence;
+use crate::node::Node;
+use crate::scheduling::{Request, Sender, Work, reject_jobs};
+
+/// Keeps the requests that can be verified now. The others are queued again once their evidence
+/// has arrived, so that only they wait and no signature is checked twice. `ids` is their evidence.
+pub(super) fn defer_requests(node: &Arc<Node>, requests: &mut Vec<Request>, ids: &[EvidenceId]) {
+    let mut unavailable_ids = node.list_unavailable_evidence(ids);
+    if let Some(peers) = node.peers.get().filter(|_| !unavailable_ids.is_empty()) {
+        let ids = Vec::from_iter(unavailable_ids);
+        peers.store_pushed_evidence(&ids);
+        unavailable_ids = node.list_unavailable_evidence(&ids);
+    }
+    if unavailable_ids.is_empty() {
+        return;
+    }
+    for request in std::mem::take(requests) {
+        let mut missing_ids = list_evidence_ids(std::slice::from_ref(&request));
+        missing_ids.retain(|id| unavailable_ids.contains(id));
+        missing_ids.sort_unstable();
+        missing_ids.dedup();
+        match find_evidence_source(node, &request).filter(|_| !missing_ids.is_empty()) {
+            Some(peer) => {
+                tokio::spawn(fetch_and_requeue(node.clone(), peer, missing_ids, request));
+            }
+            None => requests.push(request),
+        }
+    }
+}
+
+/// A client's own evidence is always here, but not the certificate of a transfer's new station.
+fn find_evidence_source(node: &Node, request: &Request) -> Option<OrganizationId> {
+    match request.sender {
+        Sender::Peer(peer) => Some(peer),
+        Sender::Client(..) => {
+            let station = request.jobs.iter().find_map(|job| get_bare_transfer(&job.item))?.station;
+            node.transport.directory().get_organization(&station).map(|record| record.id)
+        }
+    }
+}
+
+fn get_bare_transfer(work: &Work) -> Option<&Transfer> {
+    let Work::Bare(event) = work else { return None };
+    match &event.action {
+        Action::RealmTransfer(transfer) => Some(transfer),
+        _ => None,
+    }
+}
+
+pub(super) fn list_evidence_ids(requests: &[Request]) -> Vec<EvidenceId> {
+    let items = requests.iter().flat_map(|request| &request.jobs).map(|job| &job.item);
+    let mut ids = list_entry_evidence(items.clone().filter_map(|item| match item {
+        Work::Admitted(entry) => Some(&entry[0]),
+        _ => None,
+    }));
+    let transfers = items.filter_map(get_bare_transfer);
+    let certificate_ids = transfers.map(|transfer| transfer.acceptance.station_certificate);
+    ids.extend(certificate_ids.filter(|id| *id != EvidenceId::ZERO));
+    ids
+}
+
+async fn fetch_and_requeue(
+    node: Arc<Node>,
+    peer: OrganizationId,
+    ids: Vec<EvidenceId>,
+    request: Request,
+) {
+    let age = request.jobs.first().map_or(Duration::ZERO, |job| job.slot.get_age(Instant::now()));
+    let fetch = node.fetch_evidence(peer, ids.clone());
+    let _ = tokio::time::timeout(node.config.request_timeout.saturating_sub(age), fetch).await;
+    match ids.iter().find(|id| !node.is_evidence_available(id)) {
+        None => node.queue.push_request(request),
+        Some(id) => reject_jobs(
+            request.jobs,
+            &reject!(
+                StationUnavailable,
+                "the station could not fetch evidence {id} from organization {peer}"
+            ),
+        ),
+    }
+}
