@@ -21,22 +21,27 @@ async def test_full_backlog_refuses_content_but_not_membership_changes(alice, ci
     assert len(await read_log(circle, "message.post")) == 2
 
 
-def test_backlog_under_sustained_overload_drains_within_seconds(monkeypatch):
+@pytest.mark.parametrize(
+    ("commit_count", "expected"), [(50, range(5001, 15_000)), (5, range(1000, 1100))]
+)
+def test_backlog_under_sustained_overload_drains_within_seconds(
+    monkeypatch, commit_count, expected
+):
     writes, limiter = [], backlog.Backlog()
-    # Each step of 10 ms offers 250 writes and commits 50.
-    for step in range(1000):
+    # Each step of 10 ms offers five times the writes that it commits.
+    for step in range(3000):
         now = 1e9 + step / 100
         monkeypatch.setattr(backlog.time, "monotonic", lambda now=now: now)
         try:
-            for _ in range(250):
+            for _ in range(5 * commit_count):
                 writes.append((limiter.admit_write(0, is_content=True), now))
         except realmlog.RealmlogError:
             pass
-        for position, queue_time in writes[:50]:
+        for position, queue_time in writes[:commit_count]:
             limiter.record_commit(position, queue_time)
             limiter.release_write(0)
-        del writes[:50]
-    assert 5000 < len(writes) < 15_000
+        del writes[:commit_count]
+    assert len(writes) in expected
 
 
 async def test_failed_writes_probe_one_at_a_time(proxy, circle):

@@ -1,7 +1,7 @@
 /** Lost, refused and falsified responses, injected by a proxy. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "realmlog";
 import { Backlog } from "../dist/backlog.js";
@@ -120,27 +120,36 @@ test("a watch has no gap or repeat if records change between pages", async (cont
   assert.deepEqual(new Set(histories.values()), new Set(["old;new;", "new;"]));
 });
 
-test("a backlog under sustained overload drains within seconds", (context) => {
+/** Returns the writes that wait after `stepCount` steps of 10 ms that offer 5 × `commitCount`. */
+function countWaitingWrites(context: TestContext, commitCount: number, stepCount: number): number {
   let now = performance.now();
   const clock = context.mock.method(performance, "now", () => now);
   const backlog = new Backlog();
   const writes: [number, number][] = [];
-  // Each step of 10 ms offers 250 writes and commits 50.
-  for (let step = 0; step < 600; step++, now += 10) {
+  for (let step = 0; step < stepCount; step++, now += 10) {
     try {
-      for (let count = 0; count < 250; count++) writes.push([backlog.admitWrite(0, true), now]);
+      for (let count = 0; count < 5 * commitCount; count++) {
+        writes.push([backlog.admitWrite(0, true), now]);
+      }
     } catch (error) {
       assert.equal(error.code, "overloaded");
       backlog.admitWrite(0, false);
       backlog.releaseWrite(0);
     }
-    for (const [position, queueTime] of writes.splice(0, 50)) {
+    for (const [position, queueTime] of writes.splice(0, commitCount)) {
       backlog.recordCommit(position, queueTime);
       backlog.releaseWrite(0);
     }
   }
   clock.mock.restore();
-  assert(writes.length > 5000 && writes.length < 15_000, `${writes.length} writes wait`);
+  return writes.length;
+}
+
+test("a backlog under sustained overload drains within seconds", (context) => {
+  const fastCount = countWaitingWrites(context, 50, 600);
+  assert(fastCount > 5000 && fastCount < 15_000, `${fastCount} writes wait`);
+  const slowCount = countWaitingWrites(context, 5, 3000);
+  assert(slowCount >= 1000 && slowCount < 1100, `${slowCount} writes wait`);
 });
 
 test("failed writes probe one at a time", async (context) => {

@@ -7,10 +7,12 @@ use realmlog_protocol::{Rejection, require};
 use tokio::time::Instant;
 
 const MIN_WRITE_LIMIT: f64 = 4_096.0;
+/// The lower bound from a refusal until the backlog is empty, so that a slow station recovers soon.
+const MIN_OVERLOADED_WRITE_LIMIT: f64 = 1_024.0;
 const MAX_WRITE_LIMIT: f64 = 100_000.0;
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 /// The limit approaches the number of writes that end in this time.
-const TARGET_DRAIN_SECONDS: f64 = 2.0;
+const TARGET_DRAIN_SECONDS: f64 = 1.5;
 /// The limit halves at most once in this time, so that one stall does not lower it.
 const HALF_LIFE: Duration = Duration::from_millis(250);
 /// A faster write says little about the rate: its time is mostly the round trip.
@@ -22,6 +24,7 @@ struct BacklogState {
     write_count: usize,
     byte_count: usize,
     write_limit: f64,
+    min_write_limit: f64,
     last_sample_time: Instant,
 }
 
@@ -42,6 +45,7 @@ impl Default for Backlog {
             write_count: 0,
             byte_count: 0,
             write_limit,
+            min_write_limit: MIN_WRITE_LIMIT,
             last_sample_time,
         }))
     }
@@ -58,6 +62,9 @@ impl Backlog {
         let state = &mut *self.0.lock();
         let is_full =
             state.write_count as f64 >= state.write_limit || state.byte_count >= MAX_BACKLOG_BYTES;
+        if is_full && is_content {
+            state.min_write_limit = MIN_OVERLOADED_WRITE_LIMIT;
+        }
         require!(
             !(is_full && is_content),
             Overloaded,
@@ -83,7 +90,7 @@ impl Admission<'_> {
         };
         let interval = (now - std::mem::replace(&mut state.last_sample_time, now)).min(HALF_LIFE);
         let decayed_limit = state.write_limit * 0.5_f64.powf(interval.div_duration_f64(HALF_LIFE));
-        state.write_limit = target.max(decayed_limit).clamp(MIN_WRITE_LIMIT, MAX_WRITE_LIMIT);
+        state.write_limit = target.max(decayed_limit).clamp(state.min_write_limit, MAX_WRITE_LIMIT);
     }
 }
 
@@ -93,7 +100,7 @@ impl Drop for Admission<'_> {
         state.write_count -= self.write_count;
         state.byte_count -= self.byte_count;
         if state.write_count == 0 {
-            state.write_limit = MAX_WRITE_LIMIT;
+            (state.write_limit, state.min_write_limit) = (MAX_WRITE_LIMIT, MIN_WRITE_LIMIT);
         }
     }
 }
@@ -103,6 +110,22 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_station_gets_a_small_backlog_only_from_a_caller_that_exceeds_the_limit() {
+        let (backlog, mut waiting) = (Backlog::default(), VecDeque::new());
+        for (max_count, expected) in [(usize::MAX, 1_000..1_100), (4_096, 4_096..4_097)] {
+            // Each step of 10 ms offers 20 writes and commits 5.
+            for _ in 0..3_000 {
+                tokio::time::advance(Duration::from_millis(10)).await;
+                waiting.drain(..waiting.len().min(5)).for_each(Admission::record_commit);
+                let offered_count = (max_count - waiting.len()).min(20);
+                waiting.extend((0..offered_count).filter_map(|_| backlog.admit_writes(1, 0, true).ok()));
+            }
+            assert!(expected.contains(&waiting.len()), "{}", waiting.len());
+            waiting.clear();
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn backlog_under_sustained_overload_drains_within_seconds() {
