@@ -1,81 +1,49 @@
 //! Bounds what client connections hold together, and closes those that only hold.
 //!
-//! Large request and response bodies share one memory budget. When that or the file descriptors
-//! run out, the connections that have been stalled or idle for longest make room.
+//! When the file descriptors run out, the connection that has been idle for longest is closed.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
+use hyper::rt::Executor;
 use parking_lot::Mutex;
-use realmlog_protocol::{Rejection, require};
+use realmlog_protocol::Rejection;
 use slab::Slab;
 use tokio::sync::Notify;
 
-/// The bytes of all partly received requests and unsent responses.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
-/// Smaller bodies are never refused, so revocations and operators' requests always pass.
-const MIN_CHARGED_BYTES: usize = 16 << 10;
-/// Under pressure, a connection is closed once it has held a body for this long.
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
+use crate::body_memory::{BodyMemory, Charge, MIN_CHARGED_BYTES};
+use crate::placement::Placement;
 
 #[derive(Default)]
 struct Activity {
-    closed: Notify,
+    closed: Arc<Notify>,
     /// The value of [`Connections::request_count`] at the last request.
     last_request: AtomicU64,
     open_request_count: AtomicUsize,
-}
-
-struct HeldBody {
-    activity: Arc<Activity>,
-    byte_count: usize,
-    held_since: Instant,
-}
-
-#[derive(Default)]
-struct Memory {
-    /// In order of age.
-    bodies: BTreeMap<u64, HeldBody>,
-    next_key: u64,
-    byte_count: usize,
-}
-
-impl Memory {
-    fn remove_body(&mut self, key: u64) -> Option<HeldBody> {
-        self.bodies.remove(&key).inspect(|body| self.byte_count -= body.byte_count)
-    }
-
-    fn make_room(&mut self, byte_count: usize, now: Instant) -> Result<(), Rejection> {
-        while self.byte_count + byte_count > MAX_BUFFERED_BYTES {
-            let oldest = self.bodies.first_key_value();
-            let stalled = oldest.filter(|(_, body)| now - body.held_since >= MAX_HOLD_DURATION);
-            let stalled = stalled.map(|(key, _)| *key).and_then(|key| self.remove_body(key));
-            require!(
-                stalled.map(|body| body.activity.closed.notify_one()).is_some(),
-                Overloaded,
-                "this node buffers {MAX_BUFFERED_BYTES} bytes of requests and responses"
-            );
-        }
-        Ok(())
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct Connections {
     open: Mutex<Slab<Arc<Activity>>>,
     request_count: AtomicU64,
-    memory: Mutex<Memory>,
+    /// Separate budgets, so that unread responses delay no write.
+    uploads: Arc<BodyMemory>,
+    responses: Arc<BodyMemory>,
 }
 
 impl Connections {
-    pub fn register(self: &Arc<Self>) -> Arc<ClientConnection> {
+    pub fn register(self: &Arc<Self>, placement: Placement) -> Arc<ClientConnection> {
         let activity = Arc::<Activity>::default();
         let key = self.open.lock().insert(activity.clone());
-        let connection =
-            ClientConnection { all: self.clone(), key, activity, is_deferrable: Arc::default() };
+        let connection = ClientConnection {
+            all: self.clone(),
+            key,
+            activity,
+            placement,
+            is_deferrable: Arc::default(),
+        };
         connection.record_request();
         Arc::new(connection)
     }
@@ -98,6 +66,7 @@ pub struct ClientConnection {
     all: Arc<Connections>,
     key: usize,
     activity: Arc<Activity>,
+    pub(crate) placement: Placement,
     /// Set while the connection carries only submissions, which wait for the tick anyway.
     pub is_deferrable: Arc<AtomicBool>,
 }
@@ -109,6 +78,11 @@ impl Drop for ClientConnection {
 }
 
 impl ClientConnection {
+    /// Spawns the task that serves this connection, on threads that suit its traffic.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.placement.execute(task);
+    }
+
     /// Resolves when the node needs this connection's resources. The caller must then drop its socket.
     pub async fn wait_until_evicted(&self) {
         self.activity.closed.notified().await;
@@ -126,8 +100,9 @@ impl ClientConnection {
         OpenRequest(self.activity.clone())
     }
 
-    pub(crate) fn create_charge(&self) -> Charge {
-        Charge { all: self.all.clone(), activity: self.activity.clone(), key: None }
+    /// Returns the share of a request body. Its eviction fails only that request.
+    pub(crate) fn start_upload(&self) -> Charge {
+        Charge::for_upload(self.all.uploads.clone())
     }
 
     /// Returns `bytes`, which count against the budget until their last copy is dropped.
@@ -143,7 +118,9 @@ impl ClientConnection {
         if bytes.len() < MIN_CHARGED_BYTES {
             return Ok(bytes);
         }
-        let mut charged = ChargedBytes(bytes, self.create_charge());
+        self.placement.record_body(bytes.len());
+        let charge = Charge::for_response(self.all.responses.clone(), self.activity.closed.clone());
+        let mut charged = ChargedBytes(bytes, charge);
         charged.1.grow_to(charged.0.len(), Instant::now())?;
         Ok(Bytes::from_owner(charged))
     }
@@ -157,78 +134,25 @@ impl Drop for OpenRequest {
     }
 }
 
-/// One body's share of the budget.
-pub(crate) struct Charge {
-    all: Arc<Connections>,
-    activity: Arc<Activity>,
-    key: Option<u64>,
-}
-
-impl Charge {
-    /// Raises the share to `byte_count`, or fails with `overloaded`. The body's age stays.
-    pub fn grow_to(&mut self, byte_count: usize, now: Instant) -> Result<(), Rejection> {
-        if byte_count < MIN_CHARGED_BYTES {
-            return Ok(());
-        }
-        let memory = &mut *self.all.memory.lock();
-        let key = *self.key.get_or_insert(memory.next_key);
-        memory.next_key += 1;
-        let held_since = memory.remove_body(key).map_or(now, |body| body.held_since);
-        memory.make_room(byte_count, now)?;
-        memory.byte_count += byte_count;
-        memory
-            .bodies
-            .insert(key, HeldBody { activity: self.activity.clone(), byte_count, held_since });
-        Ok(())
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        if let Some(key) = self.key {
-            self.all.memory.lock().remove_body(key);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use realmlog_transport::IoThreads;
 
     use super::*;
+    use crate::side_runtime::SideRuntime;
 
     fn is_evicted(connection: &ClientConnection) -> bool {
         connection.wait_until_evicted().now_or_never().is_some()
     }
 
     #[test]
-    fn a_full_budget_refuses_large_bodies_until_the_oldest_one_has_stalled() {
-        let (connections, now) = (Arc::<Connections>::default(), Instant::now());
-        let [first, second, third] = [(); 3].map(|()| connections.register());
-        let [mut oldest, mut newer, mut waiting] =
-            [&first, &second, &third].map(|connection| connection.create_charge());
-        oldest.grow_to(MAX_BUFFERED_BYTES / 2, now).unwrap();
-        newer.grow_to(MAX_BUFFERED_BYTES / 2, now).unwrap();
-
-        waiting.grow_to(MIN_CHARGED_BYTES - 1, now).unwrap();
-        assert!(waiting.grow_to(MIN_CHARGED_BYTES, now).is_err());
-        assert!(!is_evicted(&first));
-
-        waiting.grow_to(MIN_CHARGED_BYTES, now + MAX_HOLD_DURATION).unwrap();
-        assert_eq!(
-            [&first, &second, &third].map(|connection| is_evicted(connection)),
-            [true, false, false]
-        );
-        drop((oldest, newer, waiting));
-        assert_eq!(connections.memory.lock().byte_count, 0);
-    }
-
-    #[test]
     fn an_idle_connection_is_closed_before_an_older_busy_one() {
         let connections = Arc::<Connections>::default();
-        let busy = connections.register();
+        let placement = Placement::new(IoThreads::new(0), Arc::new(SideRuntime::new("heavy")));
+        let busy = connections.register(placement.clone());
         let _request = busy.open_request();
-        let [used, idle] = [(); 2].map(|()| connections.register());
+        let [used, idle] = [(); 2].map(|()| connections.register(placement.clone()));
         used.record_request();
         connections.close_idlest_connection();
         assert_eq!(

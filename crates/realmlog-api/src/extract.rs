@@ -15,6 +15,7 @@ use realmlog_protocol::{reject, require};
 use serde::de::DeserializeOwned;
 
 use crate::ApiState;
+use crate::body_memory::Charge;
 use crate::connections::ClientConnection;
 use crate::error::{ApiError, Result};
 
@@ -64,15 +65,23 @@ impl ClientConnection {
         &self,
         body: impl Body<Data = Bytes, Error: Display> + Unpin,
     ) -> Result<Bytes> {
-        let result = tokio::time::timeout(BODY_TIMEOUT, self.collect_chunks(body)).await;
-        result.map_err(|_| reject!(Timeout, "the request body took over {BODY_TIMEOUT:?}"))?
+        let mut upload = self.start_upload();
+        let eviction = upload.get_eviction_signal();
+        tokio::select! {
+            biased;
+            result = self.collect_chunks(body, &mut upload) => result,
+            () = eviction.notified() => Err(reject!(Overloaded, "the request body stalled while this node's buffers were full").into()),
+            () = tokio::time::sleep(BODY_TIMEOUT) => Err(reject!(Timeout, "the request body took over {BODY_TIMEOUT:?}").into()),
+        }
     }
 
     async fn collect_chunks(
         &self,
         mut body: impl Body<Data = Bytes, Error: Display> + Unpin,
+        charge: &mut Charge,
     ) -> Result<Bytes> {
-        let (mut buffer, mut charge) = (Vec::new(), self.create_charge());
+        self.placement.record_body(body.size_hint().lower() as usize);
+        let mut buffer = Vec::new();
         while let Some(frame) = body.frame().await {
             let frame =
                 frame.map_err(|error| reject!(InvalidRequest, "incomplete body: {error}"))?;
@@ -86,6 +95,7 @@ impl ClientConnection {
             if buffer.is_empty() && body.is_end_stream() {
                 return Ok(chunk);
             }
+            self.placement.record_body(length);
             charge.grow_to(length, Instant::now())?;
             buffer.extend_from_slice(&chunk);
         }

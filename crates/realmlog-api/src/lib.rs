@@ -7,6 +7,7 @@
 mod acceptance;
 mod access;
 mod annotations;
+mod body_memory;
 mod body_wait;
 mod connections;
 mod denials;
@@ -16,11 +17,13 @@ mod event_pages;
 mod extract;
 mod outbox;
 mod pipeline;
+mod placement;
 mod read_pool;
 mod reader;
 mod routes;
 mod scan;
 mod server;
+mod side_runtime;
 mod subscriptions;
 mod views;
 
@@ -38,6 +41,7 @@ use crate::connections::Connections;
 use crate::denials::DenialLog;
 pub use crate::display_names::DisplayNameSender;
 use crate::read_pool::ReadPool;
+use crate::side_runtime::SideRuntime;
 use crate::subscriptions::Hub;
 use crate::views::ViewCache;
 
@@ -98,6 +102,8 @@ struct ApiState {
     views: ViewCache,
     search_index: SearchIndex,
     read_pool: ReadPool,
+    /// Runs the connections that `placement` takes off the node's event loop.
+    heavy_runtime: Arc<SideRuntime>,
 }
 
 impl Api {
@@ -114,6 +120,7 @@ impl Api {
             views: ViewCache::default(),
             search_index: SearchIndex::default(),
             read_pool: ReadPool::new(),
+            heavy_runtime: Arc::new(SideRuntime::new("connections")),
         });
         tokio::spawn(acceptance::record_earlier_realms_at_start(Arc::downgrade(&state)));
         tokio::spawn(display_names::deliver_display_names(Arc::downgrade(&state)));

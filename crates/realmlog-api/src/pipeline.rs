@@ -95,8 +95,9 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     client_connection: &ClientConnection,
 ) -> io::Result<Option<(S, Vec<u8>)>> {
     let outbox = Arc::<Outbox>::default();
-    let station_outbox = outbox.clone();
+    let (station_outbox, placement) = (outbox.clone(), client_connection.placement.clone());
     let submitter = state.station.create_submitter(client, move |token, outcomes| {
+        placement.record_outcomes(outcomes);
         station_outbox.push_outcomes(token, outcomes)
     });
     let mut connection = Connection {

@@ -1,25 +1,21 @@
 //! Runs clients' reads on threads of a lower priority, which serve neither connections nor Raft.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use realmlog_client::EventQuery;
-use realmlog_ledger::{
-    ThreadPriority, allow_remote_wait, detect_pending_fetch, lower_thread_priority,
-};
+use realmlog_ledger::{allow_remote_wait, detect_pending_fetch};
 use realmlog_protocol::{RealmId, reject};
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 
 use crate::ApiState;
 use crate::body_wait::BodyWait;
 use crate::error::Result;
 use crate::reader::{Reader, RealmSource};
+use crate::side_runtime::SideRuntime;
 use crate::views::RealmResponse;
 
-const REQUEST_THREADS: usize = 2;
 const MAX_READER_THREADS: usize = 4;
 /// Bounds the pages that have been read and wait for a barrier.
 const MAX_UNANSWERED_READS: usize = 32;
@@ -46,8 +42,7 @@ pub(crate) async fn repeat_while_fetching<T>(mut read: impl FnMut() -> Result<T>
 }
 
 pub(crate) struct ReadPool {
-    /// Started by the first read.
-    runtime: OnceLock<Runtime>,
+    pub runtime: SideRuntime,
     thread_permits: Arc<Semaphore>,
     unanswered_permits: Semaphore,
 }
@@ -55,34 +50,9 @@ pub(crate) struct ReadPool {
 impl ReadPool {
     pub fn new() -> Self {
         Self {
-            runtime: OnceLock::new(),
+            runtime: SideRuntime::new("reads"),
             thread_permits: Arc::new(Semaphore::new(MAX_READER_THREADS)),
             unanswered_permits: Semaphore::new(MAX_UNANSWERED_READS),
-        }
-    }
-
-    /// Runs the handler of a request. Dropping the result cancels it.
-    pub async fn run_read<T: Send + 'static>(
-        &self,
-        read: impl Future<Output = T> + Send + 'static,
-    ) -> T {
-        let runtime = self.runtime.get_or_init(|| {
-            let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(REQUEST_THREADS).thread_name("reads").enable_all();
-            builder.on_thread_start(|| lower_thread_priority(ThreadPriority::Delivery));
-            builder.build().expect("cannot start the threads for reads")
-        });
-        let mut task = JoinSet::new();
-        task.spawn_on(read, runtime.handle());
-        task.join_all().await.swap_remove(0)
-    }
-}
-
-impl Drop for ReadPool {
-    fn drop(&mut self) {
-        // A plain drop blocks, which panics in an async context.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
         }
     }
 }

@@ -11,15 +11,17 @@ use futures::TryStreamExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use realmlog_client::{BATCH_PATH, LEADER_HEADER, coalescing};
 use realmlog_station::ClientId;
+use realmlog_transport::IoThreads;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_service::Service;
 
 use crate::connections::{ClientConnection, OpenRequest};
 use crate::error::ApiError;
+use crate::placement::Placement;
 use crate::{Api, ApiState, pipeline, routes};
 
 const MAX_CONCURRENT_STREAMS: u32 = 65_536;
@@ -32,8 +34,10 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Api {
     /// Counts an accepted connection among those that share the node's resources.
-    pub fn register_connection(&self) -> Arc<ClientConnection> {
-        self.state.connections.register()
+    pub fn register_connection(&self, io_threads: IoThreads) -> Arc<ClientConnection> {
+        self.state
+            .connections
+            .register(Placement::new(io_threads, self.state.heavy_runtime.clone()))
     }
 
     /// Evicts the connection that has been idle for longest, to free its file descriptor.
@@ -58,8 +62,9 @@ impl Api {
                 self.clone().handle_request(client, connection.clone(), request)
             });
             let (socket, flusher) = coalescing::wrap_socket(socket, input.into());
-            let connection =
-                create_builder().serve_connection(TokioIo::new(socket), service).into_owned();
+            let connection = create_builder(connection.placement.clone())
+                .serve_connection(TokioIo::new(socket), service)
+                .into_owned();
             flusher.drive_connection(connection).await
         };
         if let Err(error) = result.await {
@@ -89,7 +94,7 @@ impl Api {
                         let Ok(response) = response.await;
                         charge_response(response, connection, open_request).await
                     };
-                    self.state.read_pool.run_read(read).await
+                    self.state.read_pool.runtime.run_task(read).await
                 }
                 false => Box::pin(self.router.call(request)).await?,
             }
@@ -101,11 +106,13 @@ impl Api {
     }
 }
 
-/// A writer needs its realm's head, which is short and must not wait behind long reads.
+/// A writer needs its realm's head, and a health check the node's description. Both are short and
+/// must not wait behind long reads.
 fn is_client_read(request: &Request<Incoming>) -> bool {
     let path = request.uri().path();
+    let is_short = path == "/v1/node" || path.ends_with("/head");
     path == "/v1/audit/proofs"
-        || (request.method() == Method::GET && path.starts_with("/v1/") && !path.ends_with("/head"))
+        || (request.method() == Method::GET && path.starts_with("/v1/") && !is_short)
 }
 
 /// Counts the body against the memory budget until it is sent. Without room, a whole body becomes a
@@ -137,8 +144,8 @@ impl ApiState {
     }
 }
 
-fn create_builder() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn create_builder(executor: Placement) -> Builder<Placement> {
+    let mut builder = Builder::new(executor);
     builder
         .http1()
         .timer(TokioTimer::new())

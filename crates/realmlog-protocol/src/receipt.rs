@@ -5,7 +5,7 @@ use realmlog_crypto::{Hash, MerklePath, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitCertificate, CommitHeader, Cursor, Domain, EntriesSummary, EventId, Rejection,
+    CommitCertificate, CommitHeader, Cursor, Domain, EntriesSummary, ErrorCode, EventId, Rejection,
     StationAuthority,
     commit::{EntrySummary, hash_handoff},
     hash_entry, require,
@@ -21,6 +21,13 @@ pub enum Outcome {
     Expired(Rejection),
     /// The event may or may not commit. Submit the same bytes again.
     Unknown(Rejection),
+}
+
+impl Outcome {
+    /// Returns whether a node had no capacity for the event.
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self, Self::Unknown(reason) if reason.code == ErrorCode::Overloaded)
+    }
 }
 
 /// A station's proof that an event is in a commit.

@@ -70,12 +70,14 @@ impl ClientListener {
                     if permits.available_permits() == 0 {
                         api.close_idlest_connection();
                     }
-                    let (permit, connection) =
-                        (permits.clone().acquire_owned().await, api.register_connection());
+                    let (permit, connection) = (
+                        permits.clone().acquire_owned().await,
+                        api.register_connection(self.io_threads.clone()),
+                    );
                     let (api, acceptor) =
                         (api.clone(), self.tls.as_mut().map(ClientTls::get_acceptor));
                     let ticker = self.ticker.clone();
-                    self.io_threads.spawn_task(async move {
+                    connection.clone().spawn_task(async move {
                         tokio::select! {
                             result = serve_client(api, socket, &connection, ticker, acceptor) => if let Err(error) = result {
                                 tracing::debug!(%error, "client handshake failed");

@@ -52,7 +52,8 @@ impl LoadWindow {
 }
 
 impl IoThreads {
-    pub(crate) fn new(thread_count: usize) -> Self {
+    /// With a `thread_count` of 0, tasks leave the event loop only when they are pinned.
+    pub fn new(thread_count: usize) -> Self {
         let window = LoadWindow { start_time: Instant::now(), busy_duration: Duration::ZERO };
         Self(Arc::new(Shared {
             thread_count,

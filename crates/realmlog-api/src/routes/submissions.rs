@@ -37,6 +37,7 @@ pub(crate) async fn submit_batch(
 ) -> Result<Response> {
     let submissions = decode_batch(&connection.read_body(body).await?)?;
     let outcomes = submit_all(state, client, submissions).await;
+    connection.placement.record_outcomes(&outcomes);
     Ok(Response::new(Body::from(encode_outcomes(&outcomes))))
 }
 

@@ -218,9 +218,10 @@ impl AllRealmsStream {
         }
     }
 
-    async fn read_subscriber(&mut self, mut subscriber: Box<Subscriber>) -> Result<()> {
+    async fn read_subscriber(&mut self, subscriber: Box<Subscriber>) -> Result<()> {
         let realm = subscriber.realm;
-        match subscriber.read_messages().await {
+        let (subscriber, result) = subscriber.read_messages().await;
+        match result {
             Ok(messages) => {
                 messages
                     .iter()

@@ -82,8 +82,8 @@ pub(crate) async fn open_subscription(
 type StreamState = Option<Box<Subscriber>>;
 
 async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>, StreamState)> {
-    let mut subscriber = state?;
-    Some(match subscriber.wait_for_messages().await {
+    let (subscriber, result) = state?.wait_for_messages().await;
+    Some(match result {
         Ok(bytes) => (Ok(bytes), Some(subscriber)),
         Err(error) => {
             let problem = Problem::from(subscriber.confirm_failure(error).await.0);
@@ -152,7 +152,7 @@ impl Subscriber {
         Ok(self.api.station.record_served(&[self.realm]).await?)
     }
 
-    async fn wait_for_messages(&mut self) -> Result<Bytes> {
+    async fn wait_for_messages(mut self: Box<Self>) -> (Box<Self>, Result<Bytes>) {
         let mut messages = Vec::new();
         loop {
             if let Some(progress) = self.take_progress() {
@@ -161,10 +161,15 @@ impl Subscriber {
             match messages.len() {
                 0 => {
                     self.wait_for_work().await;
-                    messages = self.read_messages().await?;
+                    let result;
+                    (self, result) = self.read_messages().await;
+                    match result {
+                        Ok(new_messages) => messages = new_messages,
+                        Err(error) => return (self, Err(error)),
+                    }
                 }
-                1 => return Ok(messages.swap_remove(0)),
-                _ => return Ok(messages.concat().into()),
+                1 => return (self, Ok(messages.swap_remove(0))),
+                _ => return (self, Ok(messages.concat().into())),
             }
         }
     }
@@ -183,27 +188,31 @@ impl Subscriber {
         }
     }
 
-    /// Returns the next events, after other streams have had their turn if this one is behind.
-    pub async fn read_messages(&mut self) -> Result<Vec<Bytes>> {
-        let (result, is_fetch_pending) = if self.is_woken {
-            detect_pending_fetch(|| self.advance_position())
+    /// Returns the next events. A stream that is behind reads them in its turn, on the read pool.
+    pub async fn read_messages(mut self: Box<Self>) -> (Box<Self>, Result<Vec<Bytes>>) {
+        let advance = |mut subscriber: Box<Self>| {
+            let output = detect_pending_fetch(|| subscriber.advance_position());
+            (subscriber, output)
+        };
+        let (mut result, is_fetch_pending);
+        (self, (result, is_fetch_pending)) = if self.is_woken {
+            advance(self)
         } else if self.last_current_time.is_some_and(|time| time.elapsed() < MAX_LIVE_LAG) {
             tokio::task::yield_now().await;
-            detect_pending_fetch(|| self.advance_position())
+            advance(self)
         } else {
-            let hub = self.api.hub.clone();
-            let _permit = hub.wait_for_catch_up_turn().await;
-            detect_pending_fetch(|| self.advance_position())
+            let api = self.api.clone();
+            let _permit = api.hub.wait_for_catch_up_turn().await;
+            api.read_pool.runtime.run_task(async move { advance(self) }).await
         };
         if result.is_err() && is_fetch_pending {
             tokio::time::sleep(FETCH_POLL_INTERVAL).await;
-            return Ok(Vec::new());
+            return (self, Ok(Vec::new()));
         }
-        let messages = result?;
-        if std::mem::take(&mut self.has_read_redacted_body) {
-            self.record_served().await?;
+        if result.is_ok() && std::mem::take(&mut self.has_read_redacted_body) {
+            result = self.record_served().await.and(result);
         }
-        Ok(messages)
+        (self, result)
     }
 
     /// Checks access under the newest release, and returns the next messages that it covers.

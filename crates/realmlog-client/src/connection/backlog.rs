@@ -120,7 +120,9 @@ mod tests {
                 tokio::time::advance(Duration::from_millis(10)).await;
                 waiting.drain(..waiting.len().min(5)).for_each(Admission::record_commit);
                 let offered_count = (max_count - waiting.len()).min(20);
-                waiting.extend((0..offered_count).filter_map(|_| backlog.admit_writes(1, 0, true).ok()));
+                waiting.extend(
+                    (0..offered_count).filter_map(|_| backlog.admit_writes(1, 0, true).ok()),
+                );
             }
             assert!(expected.contains(&waiting.len()), "{}", waiting.len());
             waiting.clear();
