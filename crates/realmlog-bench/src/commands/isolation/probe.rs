@@ -12,7 +12,7 @@ use realmlog_protocol::{RealmId, Scope};
 use realmlog_testkit::{LocalFederation, Node};
 use serde::Serialize;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::report::LatencyHistogram;
 
@@ -40,6 +40,8 @@ pub struct Measurement {
     max_large_post_ms: f64,
     max_revocation_ms: f64,
     max_operator_ms: f64,
+    /// The longest that a timer of the probes' own thread was late. The other figures include such delays.
+    max_probe_delay_ms: f64,
     election_count: u64,
     /// The highest of any node since its start.
     peak_memory_mib: u64,
@@ -94,13 +96,19 @@ impl Probe {
             time_request(issuer.revoke_grant(agent.grant_id())).await
         };
         let read_status = async || time_request(self.sum_terms()).await;
-        let (writes, member_writes, large_posts, revocations, operator_reads) = tokio::try_join!(
+        let measure_delay = async || {
+            let deadline = Instant::now() + WRITE_INTERVAL;
+            sleep_until(deadline).await;
+            Ok(deadline.elapsed())
+        };
+        let (writes, member_writes, large_posts, revocations, operator_reads, delays) = tokio::try_join!(
             repeat_request(is_finished, WRITE_INTERVAL, async || post(0, 256).await),
             repeat_request(is_finished, WRITE_INTERVAL, async || post(1, 256).await),
             repeat_request(is_finished, LARGE_POST_INTERVAL, async || post(2, LARGE_POST_BYTES)
                 .await),
             repeat_request(is_finished, CONTROL_INTERVAL, revoke),
             repeat_request(is_finished, CONTROL_INTERVAL, read_status),
+            repeat_request(is_finished, Duration::ZERO, measure_delay),
         )?;
         let mut peak_bytes = 0;
         for node in &self.nodes {
@@ -114,6 +122,7 @@ impl Probe {
             max_large_post_ms: large_posts.get_quantile_ms(1.0),
             max_revocation_ms: revocations.get_quantile_ms(1.0),
             max_operator_ms: operator_reads.get_quantile_ms(1.0),
+            max_probe_delay_ms: delays.get_quantile_ms(1.0),
             election_count: self.sum_terms().await? - first_term,
             peak_memory_mib: peak_bytes >> 20,
         })
@@ -154,7 +163,7 @@ impl fmt::Display for Measurement {
         write!(
             formatter,
             "{:.1} s; write p99 {:.0} ms; slowest write {:.0} ms, at the member {:.0} ms, of 1 MB {:.0} ms, \
-             revocation {:.0} ms, operator request {:.0} ms; {} elections; {} MiB",
+             revocation {:.0} ms, operator request {:.0} ms; own delay {:.0} ms; {} elections; {} MiB",
             self.duration_seconds,
             self.write_p99_ms,
             self.max_write_ms,
@@ -162,6 +171,7 @@ impl fmt::Display for Measurement {
             self.max_large_post_ms,
             self.max_revocation_ms,
             self.max_operator_ms,
+            self.max_probe_delay_ms,
             self.election_count,
             self.peak_memory_mib
         )
