@@ -5,7 +5,7 @@ use realmlog_protocol::{
     Action, Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES,
     reject, require,
 };
-use realmlog_transport::{Channel, Frame, Priority, Session, TransportError};
+use realmlog_transport::{Channel, Priority, TransportError, create_call_handler};
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -21,16 +21,12 @@ use crate::scheduling::{
 const SUBMISSION_CHANNEL: Channel = Channel::new(17, Priority::Normal);
 
 pub(crate) fn register_submission_handler(node: &Arc<Node>) {
-    let weak_node = Arc::downgrade(node);
-    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
-        let Some(node) = weak_node.upgrade().filter(|node| node.is_leader()) else { return };
-        for Frame { payload, responder } in frames {
-            if let (Ok((client, submissions)), Some(responder)) = (decode(&payload), responder) {
-                node.queue_submissions(client, submissions, Reply::Remote(responder));
-            }
+    let handler = create_call_handler(node, |node, _, (client, submissions), responder| {
+        if node.is_leader() {
+            node.queue_submissions(client, submissions, Reply::Remote(responder));
         }
-    };
-    node.transport.register_internal(SUBMISSION_CHANNEL, Arc::new(handle_frames));
+    });
+    node.transport.register_internal(SUBMISSION_CHANNEL, handler);
 }
 
 /// Submits the requests of one client connection. See [`crate::Station::create_submitter`].

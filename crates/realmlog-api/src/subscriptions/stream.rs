@@ -266,9 +266,7 @@ impl Subscriber {
             return Err(ApiError::from_lost_realm(&self.realm));
         }
         let (source, realm) = (RealmSource::open(api, self.realm)?, self.realm);
-        if source.ledger.get_head(&realm).map_or(0, |head| head.number + 1)
-            < self.release.end_commit
-        {
+        if source.ledger.get_commit_count(&realm) < self.release.end_commit {
             return Err(ApiError::from_lost_realm(&realm));
         }
         let result = source.ledger.read_membership(&realm, |state| -> Result<()> {
