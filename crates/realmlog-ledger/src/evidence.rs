@@ -13,6 +13,7 @@ use crate::error::{LedgerError, Result};
 use crate::evidence_closure::{EvidenceReader, load_closure};
 use crate::keys::Key;
 use crate::ledger::Ledger;
+use crate::remote::EvidenceMarks;
 use crate::revocation_log::RevocationSegment;
 use crate::side_record::SideRecord;
 
@@ -24,14 +25,31 @@ const MAX_IDS_PER_GENERATION: usize = 114_000;
 pub(crate) struct RecentIdSet {
     current: HashSet<EvidenceId>,
     previous: HashSet<EvidenceId>,
+    /// While a mirror collects unused evidence. Every id in the set is then marked.
+    marks: Option<EvidenceMarks>,
+    /// Counts the changes of `marks` that [`Content::change_evidence_marks`] makes.
+    change_count: u64,
 }
 
 impl RecentIdSet {
     pub fn insert(&mut self, id: EvidenceId) {
+        self.mark_ids(&[id]);
         if self.current.len() == MAX_IDS_PER_GENERATION {
             self.previous = std::mem::take(&mut self.current);
         }
         self.current.insert(id);
+    }
+
+    pub fn mark_ids(&mut self, ids: &[EvidenceId]) {
+        if let Some(marks) = &mut self.marks {
+            ids.iter().for_each(|id| marks.mark_id(id));
+        }
+    }
+
+    /// Returns whether the stored `object` is being released, and so counts as absent.
+    pub fn is_unused(&self, id: &EvidenceId, object: &EvidenceObject) -> bool {
+        matches!(object, EvidenceObject::Grant(_))
+            && self.marks.as_ref().is_some_and(|marks| marks.is_unused(id))
     }
 
     /// Returns whether the set has `id`, and counts that as a use.
@@ -52,14 +70,33 @@ impl Content {
     }
 
     fn has_evidence(&self, id: &EvidenceId) -> Result<bool, StoreError> {
-        if self.stored_evidence.lock().refresh(id) {
-            return Ok(true);
+        let mut recent_ids = self.stored_evidence.lock();
+        while !recent_ids.refresh(id) {
+            let change_count = recent_ids.change_count;
+            drop(recent_ids);
+            let Some(object) = self.read_evidence(id)? else { return Ok(false) };
+            recent_ids = self.stored_evidence.lock();
+            if recent_ids.is_unused(id, &object) {
+                return Ok(false);
+            } else if recent_ids.change_count == change_count {
+                recent_ids.insert(*id);
+            }
         }
-        let is_stored = self.read_evidence(id)?.is_some();
-        if is_stored {
-            self.stored_evidence.lock().insert(*id);
-        }
-        Ok(is_stored)
+        Ok(true)
+    }
+
+    pub fn get_evidence_epoch(&self) -> u64 {
+        self.epoch.wrapping_add(self.stored_evidence.lock().change_count)
+    }
+
+    /// Also forgets the ids and the fetched commits that were known to have their evidence.
+    pub fn change_evidence_marks(&self, change: impl FnOnce(&mut Option<EvidenceMarks>)) {
+        let mut recent_ids = self.stored_evidence.lock();
+        change(&mut recent_ids.marks);
+        (recent_ids.current, recent_ids.previous) = Default::default();
+        recent_ids.change_count += 1;
+        drop(recent_ids);
+        self.remote.forget_answers(|_| true);
     }
 }
 
@@ -113,6 +150,12 @@ impl LedgerBatch<'_> {
 }
 
 impl Ledger {
+    /// Returns a number that changes whenever evidence that [`Self::has_evidence`] has found may
+    /// become absent. A caller that remembers such an answer must then ask again.
+    pub fn get_evidence_epoch(&self) -> u64 {
+        self.shared.lock_content().get_evidence_epoch()
+    }
+
     /// Returns whether this ledger stores the object `id`. A recently used id reads no file.
     pub fn has_evidence(&self, id: &EvidenceId) -> Result<bool> {
         self.shared.read(|content| content.has_evidence(id))

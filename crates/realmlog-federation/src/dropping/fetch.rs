@@ -14,7 +14,9 @@ use crate::bodies::is_entitled_to_circle;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::head_probe::Probe;
-use crate::wire::{PageRequest, Request, Response, RunWithBodies, decode_page};
+use crate::wire::{
+    CommitReference, EvidenceRequest, PageRequest, Request, Response, RunWithBodies, decode_page,
+};
 
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const REDACTION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -119,11 +121,37 @@ impl Context {
         let mut result = Err(FederationError::NotFound);
         for link in sources {
             result = self.fetch_verified_commits(link, realm, block).await;
-            if result.is_ok() {
+            if let Ok(commits) = &result {
+                let sources = [&[link], &station_links[..], &other_links].concat();
+                self.restore_evidence(realm, commits, &sources).await?;
                 break;
             }
         }
         result
+    }
+
+    /// Fetches the bundles of `commits` that the mirror has released with them.
+    async fn restore_evidence(
+        self: &Arc<Self>,
+        realm: RealmId,
+        commits: &[RemoteCommit],
+        sources: &[Link],
+    ) -> Result<()> {
+        let (evidence_epoch, mut ids) =
+            (self.ledgers.mirror.get_evidence_epoch(), HashSet::default());
+        let mut requests = Vec::new();
+        for RemoteCommit { number, entries, .. } in commits {
+            let named_by = Some(CommitReference { realm, number: *number });
+            let named_ids = entries.iter().map(|(entry, _)| entry.event.evidence_id);
+            let missing_ids =
+                named_ids.filter(|id| ids.insert(*id) && !self.is_in_mirror(id, evidence_epoch));
+            requests.extend(missing_ids.map(|id| EvidenceRequest::new(id, named_by)));
+        }
+        if !requests.is_empty() {
+            self.resolve_evidence(requests, &[], sources, self.get_mirrored_station(&realm))
+                .await?;
+        }
+        Ok(())
     }
 
     fn list_entitled_circles(&self, realm: &RealmId) -> HashSet<CircleId> {

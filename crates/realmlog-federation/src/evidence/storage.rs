@@ -36,11 +36,11 @@ impl Context {
         let is_part = |object: &SharedObject| matches!(**object, EvidenceObject::Grant(_));
         let (parts, others): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_part);
         self.store_pushed_evidence(&others, SignaturePolicy::Trusted);
-        let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
+        let evidence_epoch = self.ledgers.mirror.get_evidence_epoch();
         let (mut parts, mut new_ids) = (HashedEvidence::hash_objects(&parts), HashSet::default());
         // A run that names a part which is left out here is pulled with its evidence.
         parts.retain(|part| {
-            let is_stored = |id| new_ids.contains(&id) || self.is_in_mirror(&id, mirror_epoch);
+            let is_stored = |id| new_ids.contains(&id) || self.is_in_mirror(&id, evidence_epoch);
             part.list_dependencies().all(is_stored) && new_ids.insert(part.get_id())
         });
         match self.write_evidence(parts.iter().map(|part| (part.get_id(), &**part))) {
@@ -147,16 +147,16 @@ impl Context {
     }
 
     /// Returns whether the mirror holds `id`, after copying it from the governed ledger if needed.
-    pub fn ensure_mirror_evidence(&self, id: &EvidenceId, mirror_epoch: u64) -> bool {
+    pub fn ensure_mirror_evidence(&self, id: &EvidenceId, evidence_epoch: u64) -> bool {
         self.evidence_fetcher
             .stored_ids
-            .check_once((id, mirror_epoch), || self.load_local_evidence(id).unwrap_or(false))
+            .check_once((id, evidence_epoch), || self.load_local_evidence(id).unwrap_or(false))
     }
 
     /// Like [`Self::ensure_mirror_evidence`], but loads nothing into the cache.
-    pub fn is_in_mirror(&self, id: &EvidenceId, mirror_epoch: u64) -> bool {
+    pub fn is_in_mirror(&self, id: &EvidenceId, evidence_epoch: u64) -> bool {
         let copy = || self.copy_into_mirror(id).unwrap_or(false);
-        self.evidence_fetcher.stored_ids.check_once((id, mirror_epoch), copy)
+        self.evidence_fetcher.stored_ids.check_once((id, evidence_epoch), copy)
     }
 
     /// Brings `id` from either ledger into the cache and the mirror. Returns false if neither has it.

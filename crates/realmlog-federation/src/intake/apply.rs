@@ -75,6 +75,7 @@ impl Context {
     ) -> Vec<VerifiedDelivery> {
         let has_foreign_run = deliveries.iter().any(|delivery| self.is_foreign(delivery));
         let mut batch = self.ledgers.mirror.begin_batch();
+        let evidence_epoch = self.ledgers.mirror.get_evidence_epoch();
         let (mut early, mut group) = (Vec::new(), DeliveryGroup::with_capacity(deliveries.len()));
         let mut tenures = Vec::with_capacity(deliveries.len());
         deliveries.into_iter().for_each(|delivery| delivery.split_by_tenure(&mut tenures));
@@ -90,6 +91,13 @@ impl Context {
                 continue;
             }
             let claim = (realm, delivery.origin.link, delivery.get_last_number());
+            if delivery.evidence_epoch != evidence_epoch
+                && delivery.invalid_evidence.is_empty()
+                && !self.has_stored_evidence(&delivery.run, evidence_epoch)
+            {
+                self.conclude_delivery(claim, Ok(false));
+                continue;
+            }
             match self.remove_repeated_commits(&mut batch, &mut delivery, next_number) {
                 Ok(true) if !delivery.run.commits.is_empty() => {
                     group.byte_count += delivery.estimate_bytes();

@@ -84,7 +84,7 @@ impl Context {
         };
         let mirror = &self.ledgers.mirror;
         let has_evidence = |id: &_| {
-            let is_stored = self.is_in_mirror(id, mirror.get_change_cursor().epoch);
+            let is_stored = self.is_in_mirror(id, mirror.get_evidence_epoch());
             if let Some(station) = self.evidence_cache.find_station(id) {
                 self.observe_key_epoch(&station);
             }

@@ -96,6 +96,8 @@ pub(crate) struct VerifiedDelivery {
     pub run: VerifiedRun,
     pub bodies: Vec<Option<Body>>,
     pub invalid_evidence: Vec<SharedObject>,
+    /// The mirror's evidence epoch in which it had the evidence.
+    evidence_epoch: u64,
 }
 
 impl VerifiedDelivery {
@@ -124,7 +126,7 @@ impl VerifiedDelivery {
                 run.commits.iter().map(|commit| commit.get_entries().len()).sum();
             let bodies = self.bodies.split_off(self.bodies.len() - entry_count);
             let invalid_evidence = self.invalid_evidence.clone();
-            output.push(Self { origin: self.origin, run, bodies, invalid_evidence });
+            output.push(Self { run, bodies, invalid_evidence, ..self });
         }
         output.push(self);
         output[first_index..].reverse();

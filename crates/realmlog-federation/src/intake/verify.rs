@@ -62,15 +62,21 @@ impl Context {
             let count: usize = run.commits.iter().map(|commit| commit.get_entries().len()).sum();
             self.counters.events_verified.add(count.saturating_sub(run.known_entry_count));
         }
-        let mirror_epoch = self.ledgers.mirror.get_change_cursor().epoch;
+        let evidence_epoch = self.ledgers.mirror.get_evidence_epoch();
         let mut outcomes = Vec::with_capacity(results.len());
         for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
             let (certified, is_certified, missing_ids) = match result {
                 Ok(run)
                     if !invalid_evidence.is_empty()
-                        || self.has_stored_evidence(&run, mirror_epoch) =>
+                        || self.has_stored_evidence(&run, evidence_epoch) =>
                 {
-                    outcomes.push(Ok(VerifiedDelivery { origin, run, bodies, invalid_evidence }));
+                    outcomes.push(Ok(VerifiedDelivery {
+                        origin,
+                        run,
+                        bodies,
+                        invalid_evidence,
+                        evidence_epoch,
+                    }));
                     continue;
                 }
                 Ok(run) => (run.to_certified_run().into(), true, Vec::new()),
@@ -87,7 +93,7 @@ impl Context {
             };
             let is_available = |id: &EvidenceId| {
                 missing_ids.binary_search(id).is_err()
-                    && self.ensure_mirror_evidence(id, mirror_epoch)
+                    && self.ensure_mirror_evidence(id, evidence_epoch)
             };
             let requests = list_evidence_requests(&certified, is_certified, is_available);
             if is_certified && is_large_request(&requests) && self.names_current_station(&certified)
@@ -217,8 +223,8 @@ impl Context {
     }
 
     /// The mirror must be able to serve and reload the evidence of every commit that it holds.
-    fn has_stored_evidence(&self, run: &VerifiedRun, mirror_epoch: u64) -> bool {
-        let is_stored = |id: EvidenceId| self.ensure_mirror_evidence(&id, mirror_epoch);
+    pub(super) fn has_stored_evidence(&self, run: &VerifiedRun, evidence_epoch: u64) -> bool {
+        let is_stored = |id: EvidenceId| self.ensure_mirror_evidence(&id, evidence_epoch);
         if !is_stored(run.certificate.station_certificate) {
             return false;
         }

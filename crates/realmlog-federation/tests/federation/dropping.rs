@@ -293,6 +293,61 @@ async fn dropped_post_is_not_gone_while_its_redaction_is_in_transit() {
     wait_until("the post is redacted", || read_body() == Some(BodyStatus::Redacted)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn bundle_is_released_with_its_commits_and_returns_with_them() {
+    let mut consortium = Consortium::start(&[1, 2]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    let root = realm.get_root_circle();
+    let Organization { keys, person, .. } = &mut consortium.organizations[0];
+    let [reader, writer, founder] = [(); 3].map(|()| keys.add_agent(person));
+    for (agent, action) in [
+        (&reader, Action::MessagePost),
+        (&writer, Action::MessagePost),
+        (&founder, Action::CircleCreate),
+    ] {
+        realm.submit_action(agent, keys, root, action).unwrap();
+    }
+    // A pack is rewritten only if that frees enough of it.
+    for _ in 0..50 {
+        let agent = keys.add_agent(person);
+        realm.submit_action(&agent, keys, root, Action::MessagePost).unwrap();
+    }
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1]).await;
+    enable_dropping(&mut consortium, 1, true).await;
+    let mirrors = Vec::from_iter(
+        consortium.organizations[1].nodes.iter().map(|node| node.ledgers.mirror.clone()),
+    );
+    let count_copies =
+        |id| mirrors.iter().filter(|mirror| mirror.get_evidence(&id).unwrap().is_some()).count();
+    for round in 0.. {
+        assert!(round < 300, "the bundles have not been released");
+        if count_copies(reader.evidence_id) + count_copies(writer.evidence_id) == 0 {
+            break;
+        }
+        consortium.commit_posts(&mut realm, 0, 10);
+        consortium.wait_for_head(&realm, &[1]).await;
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    // The commit that creates a circle stays.
+    assert_eq!(count_copies(founder.evidence_id), 2);
+    for node in &consortium.organizations[1].nodes {
+        node.disk.get_budget().set_usage(0, 10 << 40);
+    }
+
+    realm
+        .submit_action(&writer, &consortium.organizations[0].keys, root, Action::MessagePost)
+        .unwrap();
+    consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[1]).await;
+    assert_eq!(count_copies(writer.evidence_id), 2);
+    wait_until("a read has restored the bundle", || {
+        read_entries(&mirrors[1], &realm).is_ok()
+            && mirrors[1].has_evidence(&reader.evidence_id).unwrap()
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn mirror_stops_at_the_budget_and_catches_up_when_there_is_space() {
     let mut consortium = Consortium::start(&[1, 2]);

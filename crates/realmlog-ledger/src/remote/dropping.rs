@@ -86,15 +86,18 @@ impl Shared {
             span.map(|span| self.sweep_span(content, span, is_short, now)).transpose()?;
             return Ok(true);
         }
+        let is_collecting =
+            self.collect_evidence(content, &mut progress.collection, is_short, now)?;
         if !is_short {
-            return Ok(false);
+            return Ok(is_collecting);
         }
+        let spans = content.store.list_spans();
         if (spans.iter().all(Span::is_compacted) || self.disk.get_budget().is_room_awaited())
             && content.count_unsaved_bytes() >= self.get_span_bytes()
         {
             content.write_checkpoint(content.plan_checkpoint(None))?;
         }
-        self.free_space(content, progress, now)
+        Ok(self.free_space(content, progress, now)? || is_collecting)
     }
 
     fn claim_turn(&self, last_time: &mut Option<Instant>) -> bool {
@@ -177,7 +180,13 @@ impl Shared {
 
     /// Compacts `span` if enough of it can go, and returns whether it did. Unless the disk
     /// `is_short`, only abandoned realms can.
-    fn sweep_span(&self, content: &Content, span: &Span, is_short: bool, now: u64) -> Result<bool> {
+    pub(super) fn sweep_span(
+        &self,
+        content: &Content,
+        span: &Span,
+        is_short: bool,
+        now: u64,
+    ) -> Result<bool> {
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
         for realm in plan
             .realms

@@ -155,9 +155,13 @@ impl RemoteReads {
     }
 
     pub fn forget_realm(&self, realm: &RealmId) {
+        self.forget_answers(|other| other == realm);
+    }
+
+    pub fn forget_answers(&self, is_selected: impl Fn(&RealmId) -> bool) {
         let mut state = self.state.lock();
-        state.redaction_targets.retain(|key, _| key.0 != *realm);
-        state.answers.retain(|cached| cached.realm != *realm);
+        state.redaction_targets.retain(|key, _| !is_selected(&key.0));
+        state.answers.retain(|cached| !is_selected(&cached.realm));
         state.byte_count = state.answers.iter().map(|cached| cached.byte_count).sum();
     }
 

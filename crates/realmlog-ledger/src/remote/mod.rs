@@ -3,6 +3,7 @@
 //! Each realm has a remote prefix. Reads of its commits use the local copy while there is one.
 
 mod archiving;
+mod collection;
 mod dropping;
 mod fetching;
 mod prefix;
@@ -13,6 +14,7 @@ mod stubs;
 use std::sync::Arc;
 
 pub use archiving::PrefixMark;
+pub(crate) use collection::EvidenceMarks;
 pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
 pub use fetching::{allow_remote_wait, detect_pending_fetch};
 use realmlog_core::CommitSummary;
@@ -81,7 +83,7 @@ pub enum ReleasePolicy {
 /// The source of a ledger's released commits. Its methods block, with their own timeouts, and an
 /// error is the description that a client sees.
 pub trait RemoteHistory: Send + Sync {
-    /// Returns consecutive commits of `realm` that include `number`.
+    /// Returns consecutive commits of `realm` that include `number`. A mirror must then hold their evidence.
     fn read_commits(&self, realm: &RealmId, number: u64) -> Result<Vec<RemoteCommit>, String>;
 
     /// Like [`Self::read_commits`], for a caller that ignores the bodies.

@@ -9,6 +9,7 @@ use realmlog_protocol::{Action, Cursor, Entry, RealmId};
 use realmlog_store::disk::BudgetLevel;
 use realmlog_store::{BodyLocation, KeptItems, Record, Result, Span, StoreReader, filter_local};
 
+use super::collection::Collection;
 use super::dropping::{ABANDONED_METADATA_NAME, SweepProgress};
 use super::{ChunkStub, ReleasePolicy};
 use crate::commit_record::{Chunk, ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
@@ -24,6 +25,7 @@ pub(crate) struct ReleaseProgress {
     /// The commit that stopped the last release. It saves scanning the span again in vain.
     blocking_commit: Option<ChunkHeader>,
     pub(super) sweeps: SweepProgress,
+    pub(super) collection: Collection,
 }
 
 pub(super) struct RealmPlan {
@@ -375,6 +377,9 @@ impl SpanPlan<'_> {
                 | SideRecord::DropRealm { .. }
                 | SideRecord::GoneBodies { .. },
             ) => false,
+            Some(SideRecord::Evidence { id, object }) => {
+                !self.content.stored_evidence.lock().is_unused(&id, &object)
+            }
             Some(SideRecord::CommitHashes { realm, .. }) => find_realm(&realm).is_some(),
             Some(SideRecord::Stub(stub)) => match self.realms.get(&stub.realm_start) {
                 Some(realm) if self.content.kind == LedgerKind::Governed => {

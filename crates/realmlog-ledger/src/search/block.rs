@@ -8,7 +8,8 @@ use foldhash::HashMap;
 use realmlog_protocol::{CircleId, Cursor, EvidenceId, Identity, Permission};
 use realmlog_store::StoreError;
 
-use super::{LogId, SearchIndex};
+use super::SearchIndex;
+use super::entries::SearchedLog;
 use crate::realm_reader::RealmReader;
 
 /// A block ends at a multiple of this ordinal. It starts at the previous one, or where the local
@@ -57,11 +58,12 @@ impl SearchIndex {
     /// Returns the block if it is in memory with at least `row_count` rows.
     pub(super) fn get_block(
         &self,
-        log_id: LogId,
+        log: &SearchedLog,
         first_ordinal: u64,
         row_count: usize,
     ) -> Option<Arc<Block>> {
-        self.blocks.get(&(log_id, first_ordinal)).filter(|block| block.rows.len() >= row_count)
+        let key = (log.id, first_ordinal, log.ledger.get_evidence_epoch());
+        self.blocks.get(&key).filter(|block| block.rows.len() >= row_count)
     }
 
     /// Returns the block of the reader's log from `first_ordinal` with at least `row_count` rows, which must exist.
@@ -71,7 +73,7 @@ impl SearchIndex {
         first_ordinal: u64,
         row_count: usize,
     ) -> Result<Arc<Block>, StoreError> {
-        let key = (reader.get_log_id(), first_ordinal);
+        let key = (reader.get_log_id(), first_ordinal, reader.content.get_evidence_epoch());
         let max_rows = (BLOCK_ENTRIES - first_ordinal % BLOCK_ENTRIES) as usize;
         let block = match self.blocks.get(&key) {
             Some(block) if block.rows.len() >= row_count => return Ok(block),

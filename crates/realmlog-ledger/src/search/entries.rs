@@ -168,7 +168,7 @@ impl SearchIndex {
             let [first_row, end_row] = [ordinals.start, ordinals.end].map(|ordinal| {
                 (ordinal.clamp(first_ordinal, end_ordinal) - first_ordinal) as usize
             });
-            let block = match self.get_block(log_id, first_ordinal, end_row) {
+            let block = match self.get_block(&log, first_ordinal, end_row) {
                 Some(block) => block,
                 None => {
                     miss_count += 1;
@@ -202,7 +202,7 @@ impl SearchIndex {
     fn prefetch_blocks(&self, log: &SearchedLog, numbers: impl Iterator<Item = u64>) {
         let starts = numbers.take(PREFETCHED_BLOCKS).map(|number| number * BLOCK_ENTRIES);
         let starts =
-            Vec::from_iter(starts.filter(|start| self.get_block(log.id, *start, 1).is_none()));
+            Vec::from_iter(starts.filter(|start| self.get_block(log, *start, 1).is_none()));
         // The search reports an error when it reaches that block.
         map_in_parallel(&starts, |start| {
             log.read(|reader| self.load_block(reader, *start, 1)).is_ok()
@@ -211,11 +211,11 @@ impl SearchIndex {
 }
 
 /// The copy of a realm in which a search began. A search takes no lock between its reads.
-struct SearchedLog<'a> {
-    ledger: &'a Ledger,
+pub(super) struct SearchedLog<'a> {
+    pub ledger: &'a Ledger,
     realm: &'a RealmId,
     end: Cursor,
-    id: LogId,
+    pub id: LogId,
 }
 
 impl SearchedLog<'_> {

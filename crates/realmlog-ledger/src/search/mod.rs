@@ -46,7 +46,8 @@ impl RealmReader<'_> {
 
 /// The indexes of the recently searched realms of any number of ledgers.
 pub struct SearchIndex {
-    blocks: SizedCache<(LogId, u64), Block>,
+    /// By the log, the first ordinal and the evidence epoch, within which the signers stay stored.
+    blocks: SizedCache<(LogId, u64, u64), Block>,
     /// The ordinal that each search had reached when its time ran out without a result.
     stopped_searches: SizedCache<SearchKey, u64>,
 }

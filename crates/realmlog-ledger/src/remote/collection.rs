@@ -1,0 +1,171 @@
+//! Releases the bundle parts that only dropped commits name. They are most of what a mirror's packs
+//! hold, and a fetched block brings them back.
+//!
+//! A cycle marks what the local records name and what is used meanwhile. Unmarked parts then count
+//! as absent, and a sweep removes them. A part's issuer is always marked, so a crash at any point
+//! leaves every stored object with its dependencies.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use foldhash::HashSet;
+use realmlog_protocol::{EvidenceId, EvidenceObject, RealmId};
+use realmlog_store::{Record, Result, StoreReader};
+
+use crate::commit_record::{ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
+use crate::content::Content;
+use crate::ledger::Shared;
+use crate::side_record::SideRecord;
+
+/// The record bytes that one step scans, between which spans are released.
+const STEP_BYTES: u64 = 4 << 20;
+
+/// The bundle parts that a cycle keeps. A collision of two prefixes only keeps one more.
+#[derive(Default)]
+pub(crate) struct EvidenceMarks {
+    id_prefixes: HashSet<[u8; 8]>,
+    /// From then on, a stored part cannot be marked any more.
+    pub is_complete: bool,
+}
+
+impl EvidenceMarks {
+    pub fn mark_id(&mut self, id: &EvidenceId) {
+        self.id_prefixes.insert(get_prefix(id));
+    }
+
+    pub fn is_unused(&self, id: &EvidenceId) -> bool {
+        self.is_complete && !self.id_prefixes.contains(&get_prefix(id))
+    }
+}
+
+fn get_prefix(id: &EvidenceId) -> [u8; 8] {
+    *id.as_bytes().first_chunk().expect("an id has 32 bytes")
+}
+
+pub(super) enum Collection {
+    /// With the ledger's appended bytes at the end of the last cycle, and its fewest pack bytes since.
+    Idle {
+        appended_bytes: u64,
+        pack_bytes: u64,
+    },
+    /// Commits whose evidence was checked before this time are still being written.
+    Waiting(Instant),
+    Marking {
+        locations: Range<u64>,
+        packed_end: u64,
+    },
+    /// With the location from which the packs have not been swept.
+    Sweeping(u64),
+}
+
+impl Default for Collection {
+    fn default() -> Self {
+        Self::Idle { appended_bytes: 0, pack_bytes: 0 }
+    }
+}
+
+impl Shared {
+    /// Does one step of a mirror's cycle, and returns whether another one is due at once. A cycle
+    /// scans the whole ledger, so it starts only once that has been written anew and its packs grew.
+    pub(super) fn collect_evidence(
+        &self,
+        content: &Content,
+        collection: &mut Collection,
+        is_short: bool,
+        now: u64,
+    ) -> Result<bool> {
+        let (store, spans) = (&content.store, content.store.list_spans());
+        let mut packs = spans.iter().filter(|span| span.is_compacted());
+        let packed_bytes = packs.clone().map(|span| span.stored_bytes).sum();
+        let total_bytes = store.get_ends().get_total_bytes();
+        match collection {
+            Collection::Idle { appended_bytes, pack_bytes } => {
+                *pack_bytes = (*pack_bytes).min(packed_bytes);
+                let stored_bytes = spans.iter().map(|span| span.stored_bytes).sum();
+                if is_short
+                    && packed_bytes - *pack_bytes > self.get_span_bytes() / 2
+                    && total_bytes.saturating_sub(*appended_bytes) >= stored_bytes
+                {
+                    content.change_evidence_marks(|marks| *marks = Some(EvidenceMarks::default()));
+                    *collection = Collection::Waiting(Instant::now());
+                }
+                return Ok(false);
+            }
+            Collection::Waiting(start_time) => {
+                let delay = self.options.maintenance_interval.min(self.options.min_local_history);
+                if start_time.elapsed() < delay {
+                    return Ok(false);
+                }
+                let locations = 0..store.get_ends().get_record_end();
+                *collection =
+                    Collection::Marking { locations, packed_end: store.get_compacted_end() };
+            }
+            Collection::Marking { locations, .. } if locations.is_empty() => {
+                content.change_evidence_marks(|marks| {
+                    marks.get_or_insert_default().is_complete = true
+                });
+                *collection = Collection::Sweeping(0);
+            }
+            Collection::Marking { locations, packed_end } => {
+                let (mut reader, mut remaining) = (store.create_reader(), locations.clone());
+                let (mut ids, mut byte_count) = (Vec::new(), 0);
+                while byte_count < STEP_BYTES
+                    && let Some(record) = reader.read_next_record(&mut remaining)?
+                {
+                    byte_count += record.payload.len() as u64;
+                    list_used_parts(&mut reader, &record, *packed_end, &mut ids)?;
+                }
+                ids.chunks(1_024).for_each(|ids| content.stored_evidence.lock().mark_ids(ids));
+                *locations = remaining;
+            }
+            Collection::Sweeping(location) => {
+                match packs.find(|span| span.get_record_locations().end > *location) {
+                    Some(span) => {
+                        *location = span.get_record_locations().end;
+                        self.sweep_span(content, span, is_short, now)?;
+                    }
+                    None => {
+                        content.change_evidence_marks(|marks| *marks = None);
+                        let (appended_bytes, pack_bytes) = (total_bytes, packed_bytes);
+                        *collection = Collection::Idle { appended_bytes, pack_bytes };
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// A part from `packed_end` on may have arrived ahead of its first use.
+fn list_used_parts(
+    reader: &mut StoreReader,
+    record: &Record,
+    packed_end: u64,
+    ids: &mut Vec<EvidenceId>,
+) -> Result<()> {
+    if ChunkHeader::parse(&record.payload).is_some() {
+        let (realm, parts) = (RealmId::ZERO, ChunkParts::Events(u16::MAX));
+        let chunk = reader.decode_unverified(record, |input, dictionary| {
+            decode_chunk_parts(realm, record.location, parts, input, dictionary)
+        });
+        let chunk = match chunk {
+            Some(chunk) => chunk,
+            None => reader.decode_record(record, |input, dictionary| {
+                decode_chunk(realm, record.location, input, dictionary)
+            })?,
+        };
+        ids.extend(chunk.entries.iter().map(|stored| stored.entry.event.evidence_id));
+        return Ok(());
+    }
+    match SideRecord::decode(reader, record)? {
+        Some(SideRecord::Evidence { id, object }) => {
+            if let EvidenceObject::Grant(part) = &*object {
+                ids.push(part.issuer);
+                ids.extend((record.location >= packed_end).then_some(id));
+            }
+        }
+        Some(SideRecord::ClosedRedaction { entry, .. }) => ids.push(entry.event.evidence_id),
+        _ => {}
+    }
+    Ok(())
+}
