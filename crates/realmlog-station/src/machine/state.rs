@@ -86,7 +86,9 @@ impl StationState {
     pub const GENERATION_VERSION: u32 = 3;
     /// The version that has `Command::UpdateArchive` and the commands after it.
     pub const ARCHIVE_VERSION: u32 = 4;
-    pub const LATEST_VERSION: u32 = Self::ARCHIVE_VERSION;
+    /// The version that has the commands after `Command::CompleteImport`, and the checks that 0.2.0 lacks.
+    pub const INTEGRITY_VERSION: u32 = 5;
+    pub const LATEST_VERSION: u32 = Self::INTEGRITY_VERSION;
 
     pub fn new(organization: OrganizationId) -> Self {
         Self {
