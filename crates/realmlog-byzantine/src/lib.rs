@@ -8,7 +8,7 @@ mod cases;
 mod command;
 mod elections;
 mod exchange;
-mod fixture;
+pub mod fixture;
 mod harness;
 mod honest_traffic;
 mod lying_member;
@@ -18,7 +18,7 @@ mod peer;
 mod routes;
 mod runs;
 mod scenarios;
-mod station_wire;
+pub mod station_wire;
 pub mod workload;
 
 use std::time::Duration;

@@ -1,0 +1,922 @@
+//! Runs one scenario: honest nodes of the given binary, and a mock organization in this process.
+//!
+//! Usage: `mock_peer BINARY SCENARIO [--control]`. Exits with 1 on a fault and 2 on a harness error.
+
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use realmlog_byzantine::MockPeer;
+use realmlog_byzantine::fixture::Fixture;
+use realmlog_byzantine::station_wire::CHECKPOINT_CHANNEL;
+use realmlog_client::files::save_key;
+use realmlog_client::{Client, Connection, ConnectionOptions, Draft, EventQuery};
+use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_federation::wire::*;
+use realmlog_protocol::*;
+use realmlog_testkit::*;
+use realmlog_transport::{Channel, Frame, Link, Priority, Session};
+use tokio::time::{sleep, timeout};
+
+const GENERATION_CHANNEL: Channel = Channel::new(27, Priority::Normal);
+const NAME_CHANNEL: Channel = Channel::new(59, Priority::Low);
+const MOCK_SEED: u64 = 77;
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Honest organizations, one person of each, and one mock organization of the same consortium.
+struct Cluster {
+    binary: PathBuf,
+    federation: LocalFederation,
+    organizations: Vec<Arc<Organization>>,
+    persons: Vec<Client>,
+    mock: Arc<MockPeer>,
+    is_control: bool,
+}
+
+struct Arguments {
+    binary: PathBuf,
+    is_control: bool,
+    options: Vec<String>,
+}
+
+impl Arguments {
+    fn has_option(&self, name: &str) -> bool {
+        self.options.iter().any(|option| option == name)
+    }
+}
+
+fn get_mock_id() -> OrganizationId {
+    TestOrganization::new(MOCK_SEED, &Arc::default()).id
+}
+
+impl Cluster {
+    /// `configs` has the node count and the extra `node.toml` text of each honest organization.
+    async fn start(arguments: &Arguments, configs: &[(usize, &str)]) -> Result<Self> {
+        let mut specs = OrganizationSpec::list_uniform(configs.len(), 1);
+        for (spec, (node_count, config)) in specs.iter_mut().zip(configs) {
+            let node = NodeSpec { extra_config: config.to_string(), ..NodeSpec::default() };
+            spec.nodes = vec![node; *node_count];
+        }
+        let options = FederationOptions {
+            fault_injection: false,
+            ..FederationOptions::new(&arguments.binary)
+        };
+        let federation = LocalFederation::provision(options, specs)?;
+        federation.start_organizations(0..configs.len()).await?;
+        let key = federation.derive_consortium_key();
+        let mock =
+            MockPeer::start(&federation, &key, Ipv4Addr::LOCALHOST.into(), MOCK_SEED).await?;
+        let report_no_checkpoint = |_: &Session, frames: Vec<Frame>| {
+            let responders = frames.into_iter().filter_map(|frame| frame.responder);
+            responders.for_each(|responder| responder.respond(&encode(&Vec::<u8>::new())));
+        };
+        mock.transport.register(CHECKPOINT_CHANNEL, Arc::new(report_no_checkpoint));
+        let (organizations, mut persons) = (federation.list_organizations(), Vec::new());
+        for organization in &organizations {
+            persons.push(organization.enroll_person("person").await?);
+            mock.connect(organization.id()).await?;
+        }
+        let (binary, is_control) = (arguments.binary.clone(), arguments.is_control);
+        Ok(Self { binary, federation, organizations, persons, mock, is_control })
+    }
+
+    fn get_mock_member(&self) -> Identity {
+        Identity { organization: self.mock.id, person: PersonId(self.mock.id.0) }
+    }
+
+    /// Returns a client of organization `index` that makes one attempt for each request.
+    fn create_reader(&self, index: usize) -> Result<Client> {
+        let mut options = ConnectionOptions::new([self.organizations[index].node(0).client_url()]);
+        (options.retry_timeout, options.request_timeout) =
+            (Duration::ZERO, Duration::from_secs(40));
+        Ok(Client::new(Connection::new(options)?, self.persons[index].credential()))
+    }
+
+    /// Returns the exit status and the output of the command line program.
+    async fn run_command(&self, arguments: &str) -> Result<(i32, String)> {
+        let directory = self.federation.directory();
+        let mut command = tokio::process::Command::new(&self.binary);
+        command.args(arguments.split_whitespace()).current_dir(directory).kill_on_drop(true);
+        command.env("REALMLOG_HOME", directory).env("REALMLOG_PASSPHRASE", "a test passphrase");
+        let output = command.output().await?;
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        Ok((output.status.code().unwrap_or(-1), text))
+    }
+
+    async fn require_command(&self, arguments: &str) -> Result<String> {
+        let (status, text) = self.run_command(arguments).await?;
+        ensure!(status == 0, "`realmlog {arguments}` exited with {status}: {text}");
+        Ok(text)
+    }
+
+    fn format_config(&self, index: usize) -> String {
+        format!("--config {}", self.organizations[index].node(0).directory().display())
+    }
+
+    /// Returns the findings of `doctor` that are not `ok`.
+    async fn read_doctor(&self, index: usize) -> Result<String> {
+        let (status, text) =
+            self.run_command(&format!("doctor {}", self.format_config(index))).await?;
+        let lines = text.lines().filter(|line| !line.to_lowercase().starts_with("ok"));
+        Ok(format!("status {status}: {}", Vec::from_iter(lines).join(" | ")))
+    }
+
+    async fn add_person(&self, realm: RealmId, index: usize) -> Result<u64> {
+        let member = self.persons[index].credential().identity();
+        let root = realm.get_root_circle();
+        Ok(self.persons[0].add_member(realm, root, member, Role::Writer).await?.commit_number)
+    }
+
+    async fn post_messages(&self, realm: RealmId, circle: CircleId, count: usize) -> Result<()> {
+        let drafts = (0..count)
+            .map(|index| Draft::new(circle, Action::MessagePost, format!("post {index}")));
+        for result in self.persons[0].send_all(realm, drafts.collect()).await? {
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Transfers `realm` from organization 0 to organization `index`.
+    async fn transfer_realm(&self, realm: RealmId, index: usize) -> Result<()> {
+        let directory = self.federation.directory();
+        let name = format!("acceptance-{realm}.json");
+        let _ = self.persons[0].credential().save(directory.join("owner.json"));
+        let config = self.format_config(index);
+        self.require_command(&format!("station accept-transfer {realm} --output {name} {config}"))
+            .await?;
+        let endpoint = self.organizations[0].node(0).client_url();
+        self.require_command(&format!(
+            "realm transfer {name} --credential owner.json --endpoint {endpoint}"
+        ))
+        .await?;
+        Ok(())
+    }
+
+    /// Posts until one post commits. Returns how long that took, or the last error after `limit`.
+    async fn measure_post(&self, realm: RealmId, limit: Duration) -> Result<Duration, String> {
+        let (start, mut last_error) = (Instant::now(), "no answer".to_owned());
+        while start.elapsed() < limit {
+            let post = self.persons[0].post_message(realm, realm.get_root_circle(), "later");
+            match timeout(limit.saturating_sub(start.elapsed()), post).await {
+                Ok(Ok(_)) => return Ok(start.elapsed()),
+                Ok(Err(error)) => last_error = error.to_string(),
+                Err(_) => break,
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        Err(last_error)
+    }
+
+    /// Lists events at organization `index` until that succeeds, like [`Self::measure_post`].
+    async fn measure_read(
+        &self,
+        index: usize,
+        realm: RealmId,
+        limit: Duration,
+    ) -> Result<Duration, String> {
+        let reader = self.create_reader(index).map_err(|error| error.to_string())?;
+        let (start, mut last_error) = (Instant::now(), String::new());
+        while start.elapsed() < limit {
+            match reader.collect_events(realm, &EventQuery::default(), usize::MAX).await {
+                Ok(_) => return Ok(start.elapsed()),
+                Err(error) => last_error = format!("{:?}: {error}", error.code()),
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        Err(last_error)
+    }
+
+    /// Makes the mock answer each request of `caller` for bodies with one `None` after `delay`.
+    fn answer_bodies_slowly(&self, caller: OrganizationId, delay: Duration) -> Arc<AtomicU64> {
+        let request_count = Arc::new(AtomicU64::new(0));
+        let counter = request_count.clone();
+        self.answer_requests(caller, move |request| match request {
+            Request::Bodies { .. } => {
+                counter.fetch_add(1, Ordering::Relaxed);
+                (delay, Response::Bodies(vec![None]))
+            }
+            _ => (Duration::ZERO, Response::NotFound),
+        });
+        request_count
+    }
+
+    /// Answers each request of `caller` with the result of `build_response`, after its delay.
+    fn answer_requests(
+        &self,
+        caller: OrganizationId,
+        mut build_response: impl FnMut(Request) -> (Duration, Response) + Send + 'static,
+    ) {
+        let mock = self.mock.clone();
+        let take_calls = move || {
+            let mut exchange = mock.lock_exchange(caller);
+            let responders = exchange.unanswered_calls.replace(Vec::new()).unwrap_or_default();
+            Vec::from_iter(std::mem::take(&mut exchange.requests).into_iter().zip(responders))
+        };
+        take_calls();
+        tokio::spawn(async move {
+            loop {
+                for (request, responder) in take_calls() {
+                    let (delay, response) = build_response(request);
+                    tokio::spawn(async move {
+                        sleep(delay).await;
+                        responder.respond(&encode(&response));
+                    });
+                }
+                sleep(Duration::from_millis(5)).await;
+            }
+        });
+    }
+}
+
+fn format_result(result: &Result<Duration, String>, limit: Duration) -> String {
+    match result {
+        Ok(duration) => format!("success after {duration:.1?}"),
+        Err(error) => format!("no success in {limit:?}; last error: {error}"),
+    }
+}
+
+fn measure_directory(path: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    let measure_entry = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    entries.map(measure_entry).sum()
+}
+
+fn convert_to_mib(byte_count: u64) -> f64 {
+    byte_count as f64 / f64::from(1 << 20)
+}
+
+/// A reader answers each request for bodies with one `None`, just within the request timeout.
+async fn run_slow_bodies(arguments: &Arguments) -> Result<bool> {
+    let cluster = Cluster::start(arguments, &[(1, ""), (1, "")]).await?;
+    let owner = &cluster.persons[0];
+    // The sources are shuffled, so one of several realms asks the mock before the former station.
+    let mut realms = Vec::new();
+    for index in 0..8 {
+        let realm =
+            owner.create_realm(&format!("realm-{index}"), cluster.organizations[0].id()).await?;
+        let root = realm.get_root_circle();
+        let circle = owner.create_circle(realm, root, "private").await?;
+        cluster.post_messages(realm, circle, 1_000).await?;
+        owner.add_member(realm, root, cluster.get_mock_member(), Role::Reader).await?;
+        let number = cluster.add_person(realm, 1).await?;
+        cluster.persons[1].wait_for_commit(realm, number).await?;
+        realms.push(realm);
+    }
+    let unshared_realm = owner.create_realm("without-mock", cluster.organizations[0].id()).await?;
+    let number = cluster.add_person(unshared_realm, 1).await?;
+    cluster.persons[1].wait_for_commit(unshared_realm, number).await?;
+    // In the control the mock never answers, and the request times out.
+    let delay = Duration::from_secs(if cluster.is_control { 600 } else { 3 });
+    let request_count = cluster.answer_bodies_slowly(cluster.organizations[1].id(), delay);
+    let limit = Duration::from_secs(60);
+    println!(
+        "expected: each transferred realm takes commits within {limit:?}; both stations are up and have every body"
+    );
+    for (index, realm) in realms.into_iter().enumerate() {
+        cluster.transfer_realm(realm, 1).await?;
+        let result = cluster.measure_post(realm, limit).await;
+        println!("got: realm {index}: {}", format_result(&result, limit));
+        if result.is_err() {
+            println!(
+                "the mock has received {} requests for 1,001 bodies",
+                request_count.load(Ordering::Relaxed)
+            );
+            println!("doctor at the new station: {}", cluster.read_doctor(1).await?);
+            cluster.transfer_realm(unshared_realm, 1).await?;
+            let limit = Duration::from_secs(35);
+            let result = cluster.measure_post(unshared_realm, limit).await;
+            println!(
+                "got: a realm without the mock, transferred next: {}",
+                format_result(&result, limit)
+            );
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// A non-member keeps announcing a head that does not exist, and never answers the pull.
+async fn run_false_claim(arguments: &Arguments) -> Result<bool> {
+    let retention = "[storage]\nmessage_retention = \"2s\"\ncheckpoint_interval_seconds = 1\n";
+    let cluster = Cluster::start(arguments, &[(1, retention), (1, "")]).await?;
+    let (owner, beta) = (&cluster.persons[0], cluster.organizations[1].id());
+    let realm = owner.create_realm("shared", cluster.organizations[0].id()).await?;
+    let root = realm.get_root_circle();
+    let is_transfer = arguments.has_option("--transfer");
+    let circle =
+        if is_transfer { owner.create_circle(realm, root, "private").await? } else { root };
+    let post = owner.post_message(realm, circle, "expires").await?;
+    retry_until_ok(Duration::from_secs(120), || async {
+        owner.post_message(realm, circle, "filler").await?;
+        sleep(Duration::from_millis(500)).await;
+        let status = owner.get_event(realm, post.event_id).await?.event.body_status;
+        ensure!(format!("{status:?}") == "Gone", "the body is {status:?}");
+        Ok(())
+    })
+    .await?;
+    if is_transfer {
+        let number = cluster.add_person(realm, 1).await?;
+        cluster.persons[1].wait_for_commit(realm, number).await?;
+    }
+    cluster.mock.lock_exchange(beta).unanswered_calls = Some(Vec::new());
+    // The control announces the same head for a realm that does not exist.
+    let claimed_realm = if cluster.is_control { RealmId(Hash([9; 32])) } else { realm };
+    let head =
+        AnnouncedHead { realm: claimed_realm, number: 1_000, state_digest: None, event_count: 0 };
+    let payload = encode(&Message::Heads { kind: HeadsKind::Changed, heads: vec![head] });
+    let (mock, is_stopped) = (cluster.mock.clone(), Arc::new(AtomicBool::new(false)));
+    let stop_flag = is_stopped.clone();
+    tokio::spawn(async move {
+        while !stop_flag.load(Ordering::Relaxed) {
+            let _ = mock.transport.send(Link::Organization(beta), STREAM_CHANNEL, &payload);
+            sleep(Duration::from_millis(5)).await;
+        }
+    });
+    sleep(Duration::from_millis(500)).await;
+    let limit = Duration::from_secs(60);
+    let measure = async |limit| match is_transfer {
+        true => cluster.measure_post(realm, limit).await,
+        false => cluster.measure_read(1, realm, limit).await,
+    };
+    if is_transfer {
+        println!("expected: the realm takes commits within {limit:?} of its transfer to beta");
+        cluster.transfer_realm(realm, 1).await?;
+    } else {
+        println!(
+            "expected: the new member beta lists the events within {limit:?}, with `gone` for the expired bodies"
+        );
+        cluster.add_person(realm, 1).await?;
+    }
+    let result = measure(limit).await;
+    println!("got: {}", format_result(&result, limit));
+    if result.is_err() {
+        println!("doctor at beta: {}", cluster.read_doctor(1).await?);
+        is_stopped.store(true, Ordering::Relaxed);
+        println!(
+            "after the announcements have ended: {}",
+            format_result(&measure(limit).await, limit)
+        );
+    }
+    Ok(result.is_err())
+}
+
+/// During a recovery, a former member claims that an earlier generation began at commit 0.
+async fn run_false_generation(arguments: &Arguments) -> Result<bool> {
+    let cluster = Cluster::start(arguments, &[(1, ""), (1, "")]).await?;
+    let (owner, alpha) = (&cluster.persons[0], &cluster.organizations[0]);
+    let realm = owner.create_realm("shared", alpha.id()).await?;
+    let root = realm.get_root_circle();
+    owner.add_member(realm, root, cluster.get_mock_member(), Role::Reader).await?;
+    owner.remove_member(realm, root, cluster.get_mock_member()).await?;
+    cluster.add_person(realm, 1).await?;
+    let kept = owner.put_record(realm, root, "key", "value", ExpectedVersion::Any).await?;
+    let last = owner.post_message(realm, root, "last").await?;
+    cluster.persons[1].wait_for_commit(realm, last.commit_number).await?;
+    let is_control = cluster.is_control;
+    let answer_exchange = move |_: &Session, frames: Vec<Frame>| {
+        let entries = match is_control {
+            true => Vec::new(),
+            false => vec![(realm, Generation { first_commit: 0, offset: 0 }, false)],
+        };
+        let responders = frames.into_iter().filter_map(|frame| frame.responder);
+        responders.for_each(|responder| responder.respond(&encode(&Some(&entries))));
+    };
+    cluster.mock.transport.register(GENERATION_CHANNEL, Arc::new(answer_exchange));
+    restore_station(&cluster).await?;
+    cluster
+        .require_command(&format!("station recover key.json {}", cluster.format_config(0)))
+        .await?;
+    println!(
+        "expected: no commit was lost, so the generation starts at commit {}, and cursor {} and its record version stay valid",
+        last.commit_number + 1,
+        kept.get_cursor()
+    );
+    let mut has_fault = false;
+    for index in 0..2 {
+        let client = Client::new(
+            cluster.organizations[index].connect()?,
+            cluster.persons[index].credential(),
+        );
+        let generation = client.get_head(realm).await?.generation;
+        let query = EventQuery { after: Some(kept.get_cursor()), ..EventQuery::default() };
+        let page = client.list_events(realm, &query).await.map(|page| page.events.len());
+        println!(
+            "got: at {}: {generation:?}; page: {:?}",
+            cluster.organizations[index].name(),
+            page.as_ref().map_err(|error| error.to_string())
+        );
+        has_fault |= page.is_err();
+        if index == 1 {
+            let expected = ExpectedVersion::Exact(kept.get_record_version());
+            let put = client.put_record(realm, root, "key", "next", expected).await;
+            println!(
+                "got: put that expects the current version: {:?}",
+                put.as_ref().map(|_| "committed").map_err(|error| error.to_string())
+            );
+            has_fault |= put.is_err();
+        }
+    }
+    Ok(has_fault)
+}
+
+/// The mock closes a realm of its own that names a person of alpha, and then lists redactions without end.
+async fn run_closed_redactions(arguments: &Arguments) -> Result<bool> {
+    const BUDGET_BYTES: u64 = 32 << 20;
+    let config = "[storage]\ndisk_budget = \"32 MiB\"\n[federation.mirror_policy]\nmax_bytes_per_station = 1000000\n";
+    let node_count = if arguments.has_option("--three-nodes") { 3 } else { 1 };
+    let cluster = Cluster::start(arguments, &[(node_count, config)]).await?;
+    let (alpha, mock) = (&cluster.organizations[0], &cluster.mock);
+    let own_realm = cluster.persons[0].create_realm("own", alpha.id()).await?;
+    cluster.post_messages(own_realm, own_realm.get_root_circle(), 1).await?;
+    let (administrator, revoked) =
+        (alpha.connect_administrator().await?, alpha.enroll_person("second").await?);
+    let mut fixture = Fixture::create(mock, mock.id, &[alpha.id()], 1).await?;
+    let (realm, root) = (fixture.realm.id, fixture.get_root_circle());
+    if !cluster.is_control {
+        fixture.commit_owner_action(root, Action::RealmClose).await?;
+    }
+    mock.push_evidence(alpha.id(), fixture.list_evidence()).await?;
+    mock.push_log(alpha.id(), &fixture.certify_log(0)).await?;
+    let node = alpha.node(0);
+    retry_until_ok(SETUP_TIMEOUT, || async {
+        node.operator().get_head(realm).await?.context("no head")
+    })
+    .await?;
+    if arguments.has_option("--denied") {
+        for node in alpha.nodes() {
+            node.stop().await?;
+            node.append_config(&format!("denied_stations = [\"{}\"]\n", mock.id))?;
+        }
+        alpha.start().await?;
+    }
+    let fixture = Arc::new(parking_lot::Mutex::new(fixture));
+    let build_redactions = |fixture: &mut Fixture| {
+        let build_event = |_| {
+            let post = EventId(Hash(rand::random()));
+            let message = MessageReference { author: fixture.writer.get_identity(), post };
+            let event = Event { body: None, ..fixture.build_event(Action::MessageRedact(message)) };
+            event.sign(&fixture.writer.key)
+        };
+        let events = Vec::from_iter((0..512).map(build_event));
+        Vec::from_iter(
+            events
+                .chunks(16)
+                .flat_map(|events| fixture.writer_organization.admit_events(events.to_vec())),
+        )
+    };
+    let (entry_count, is_stopped) = (Arc::new(AtomicU64::new(0)), Arc::new(AtomicBool::new(false)));
+    let (served_fixture, served_count, stop_flag) =
+        (fixture.clone(), entry_count.clone(), is_stopped.clone());
+    let serve_pages = move |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            let page = (!stop_flag.load(Ordering::Relaxed)).then(|| {
+                served_count.fetch_add(512, Ordering::Relaxed);
+                RedactionPage {
+                    entries: build_redactions(&mut served_fixture.lock()),
+                    evidence: Vec::new(),
+                }
+            });
+            responder.respond(&encode(&page));
+        }
+    };
+    mock.transport.register(ERASURE_CHANNEL, Arc::new(serve_pages));
+    let summary = encode(&(0u32, vec![(realm, u64::MAX, Hash([1; 32]))], 0u32));
+    let (start, mut peak_bytes) = (Instant::now(), 0);
+    while start.elapsed() < Duration::from_secs(if cluster.is_control { 40 } else { 90 })
+        && peak_bytes < 3 * BUDGET_BYTES
+    {
+        // A new gateway needs the summary again.
+        let _ = mock.transport.send(Link::Organization(alpha.id()), ERASURE_CHANNEL, &summary);
+        if cluster.is_control {
+            // The control commits the same redactions in the open realm.
+            let run = {
+                let fixture = &mut *fixture.lock();
+                let entries = build_redactions(fixture);
+                entry_count.fetch_add(512, Ordering::Relaxed);
+                fixture.realm.commit_entries(entries);
+                let station = fixture.station.clone();
+                fixture.realm.take_run(&station)
+            };
+            mock.push_run(alpha.id(), &run).await?;
+        }
+        sleep(Duration::from_millis(if cluster.is_control { 100 } else { 250 })).await;
+        peak_bytes = peak_bytes.max(measure_directory(&node.data_directory()));
+    }
+    is_stopped.store(true, Ordering::Relaxed);
+    let duration = start.elapsed();
+    mock.transport.shutdown();
+    sleep(Duration::from_secs(15)).await;
+    for node in alpha.nodes() {
+        node.stop().await?;
+        node.start()?;
+    }
+    sleep(Duration::from_secs(15)).await;
+    let limit = Duration::from_secs(35);
+    let post = cluster.measure_post(own_realm, limit).await;
+    println!(
+        "expected: data_directory stays within disk_budget = 32 MiB, and max_bytes_per_station = 1 MB stops the mock's realm"
+    );
+    println!(
+        "got: {} redactions in {duration:.0?}; peak {:.1} MiB, {:.1} MiB after a restart",
+        entry_count.load(Ordering::Relaxed),
+        convert_to_mib(peak_bytes),
+        convert_to_mib(measure_directory(&node.data_directory()))
+    );
+    println!("got: a post in alpha's own realm: {}", format_result(&post, limit));
+    let revocation = administrator.revoke_grant(revoked.credential().grant_id()).await;
+    println!(
+        "got: a revocation at alpha: {:?}",
+        revocation.map(|_| "committed").map_err(|error| error.to_string())
+    );
+    let short_limit = Duration::from_secs(10);
+    let read = cluster.measure_read(0, own_realm, short_limit).await;
+    println!("got: a read of alpha's own realm: {}", format_result(&read, short_limit));
+    println!("doctor: {}", cluster.read_doctor(0).await?);
+    Ok(peak_bytes > BUDGET_BYTES || post.is_err())
+}
+
+/// A denied organization that shares no realm sends display names for realms that do not exist.
+async fn run_display_names(arguments: &Arguments) -> Result<bool> {
+    let budget = std::env::var("BUDGET_MIB").unwrap_or("64".to_owned());
+    let config = format!(
+        "[storage]\ndisk_budget = \"{budget} MiB\"\n[federation.mirror_policy]\ndenied_stations = [\"{}\"]\n",
+        get_mock_id()
+    );
+    let cluster = Cluster::start(arguments, &[(1, &config)]).await?;
+    let (alpha, mock) = (&cluster.organizations[0], &cluster.mock);
+    let own_realm = cluster.persons[0].create_realm("own", alpha.id()).await?;
+    cluster.post_messages(own_realm, own_realm.get_root_circle(), 1).await?;
+    let (mut stored_count, mut failure_count) = (0, 0);
+    let link = Link::Bulk(alpha.node(0).id());
+    let max_count = if cluster.is_control { 0 } else { 100_000 };
+    while stored_count < max_count && failure_count < 20 {
+        let build_change = |_| {
+            (
+                RealmId(Hash(rand::random())),
+                PersonId(Hash(rand::random())),
+                u64::MAX,
+                "\"".repeat(256),
+            )
+        };
+        let payload = encode(&Vec::from_iter((0..1_000).map(build_change)));
+        match mock.transport.call(link, NAME_CHANNEL, &payload, SETUP_TIMEOUT).await {
+            Ok(response) if response[..] == [1] => {
+                (stored_count, failure_count) = (stored_count + 1_000, 0)
+            }
+            _ => {
+                failure_count += 1;
+                sleep(Duration::from_millis(500)).await;
+            }
+        }
+    }
+    mock.transport.shutdown();
+    alpha.node(0).stop().await?;
+    alpha.node(0).start()?;
+    sleep(Duration::from_secs(20)).await;
+    let used_bytes = measure_directory(&alpha.node(0).data_directory());
+    let mut post_results: Vec<Result<(), String>> = Vec::new();
+    while post_results.len() < 20 && post_results.iter().all(Result::is_ok) {
+        let post = cluster.persons[0].post_message(
+            own_realm,
+            own_realm.get_root_circle(),
+            vec![b'x'; 100_000],
+        );
+        post_results.push(post.await.map(drop).map_err(|error| error.to_string()));
+    }
+    println!(
+        "expected: names for realms that alpha does not have are not stored, and its own realm takes 20 posts of 100 KB"
+    );
+    println!(
+        "got: {stored_count} names accepted; after a restart data_directory has {:.1} of {budget} MiB; post {}: {:?}",
+        convert_to_mib(used_bytes),
+        post_results.len(),
+        post_results.last()
+    );
+    println!("doctor: {}", cluster.read_doctor(0).await?);
+    Ok(post_results.iter().any(Result::is_err))
+}
+
+fn read_resident_bytes(node: &Node) -> Result<u64> {
+    let process_id = node.get_process_id().context("the node has exited")?;
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status"))?;
+    let line =
+        status.lines().find(|line| line.starts_with("VmRSS:")).context("VmRSS is missing")?;
+    Ok(line.split_whitespace().nth(1).context("no value")?.parse::<u64>()? << 10)
+}
+
+const DROPPING_CONFIG: &str = "[storage]\ndisk_budget = \"32 MiB\"\nmin_local_history = \"1s\"\ncheckpoint_interval_seconds = 1\n";
+
+/// Posts `post_count` messages of 512 KiB, one commit each, and waits until beta has applied each.
+async fn post_large_messages(
+    cluster: &Cluster,
+    realm: RealmId,
+    post_count: usize,
+) -> Result<Vec<Cursor>> {
+    let mut cursors = Vec::new();
+    for _ in 0..post_count {
+        let mut content = vec![0u8; 512 << 10];
+        content.chunks_mut(32).for_each(|chunk| chunk.copy_from_slice(&rand::random::<[u8; 32]>()));
+        let post = cluster.persons[0].post_message(realm, realm.get_root_circle(), content).await?;
+        let wait =
+            || async { Ok(cluster.persons[1].wait_for_commit(realm, post.commit_number).await?) };
+        retry_until_ok(SETUP_TIMEOUT, wait).await?;
+        cursors.push(post.get_cursor());
+    }
+    Ok(cursors)
+}
+
+/// A non-member asks a mirror for bodies of history that the mirror has dropped.
+async fn run_outsider_bodies(arguments: &Arguments) -> Result<bool> {
+    let cluster = Cluster::start(arguments, &[(1, ""), (1, DROPPING_CONFIG)]).await?;
+    let owner = &cluster.persons[0];
+    let mut realms = Vec::new();
+    for name in ["small", "large"] {
+        let realm = owner.create_realm(name, cluster.organizations[0].id()).await?;
+        cluster.post_messages(realm, realm.get_root_circle(), 100).await?;
+        cluster.add_person(realm, 1).await?;
+        realms.push(realm);
+    }
+    let (small_realm, large_realm) = (realms[0], realms[1]);
+    let cursors = post_large_messages(&cluster, large_realm, 200).await?;
+    let node = cluster.organizations[1].node(0);
+    let count_fetches = async || -> Result<u64> {
+        Ok(node.operator().get_counters().await?["federation_dropped_blocks_fetched"] as u64)
+    };
+    let initial_count = count_fetches().await?;
+    // The control names a realm that does not exist.
+    let named_realm = if cluster.is_control { RealmId(Hash([9; 32])) } else { large_realm };
+    let session = cluster.mock.transport.connect(Link::Bulk(node.id()), SETUP_TIMEOUT).await?;
+    let (limit, sent_bytes) = (Duration::from_secs(15), Arc::new(AtomicU64::new(0)));
+    let deadline = Instant::now() + limit + Duration::from_secs(2);
+    for _ in 0..48 {
+        let (session, cursors, sent_bytes) = (session.clone(), cursors.clone(), sent_bytes.clone());
+        tokio::spawn(async move {
+            while Instant::now() < deadline {
+                let cursors = Vec::from_iter((0..16).map(|_| cursors[rand::random_range(0..150)]));
+                let payload = encode(&Request::Bodies { realm: named_realm, cursors });
+                sent_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
+                let _ = session.call(REQUEST_CHANNEL, &payload, SETUP_TIMEOUT).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(1)).await;
+    let (reader, mut read_count, mut errors) = (cluster.create_reader(1)?, 0, Vec::new());
+    while Instant::now() + Duration::from_secs(1) < deadline {
+        let page = reader.collect_events(small_realm, &EventQuery::default(), usize::MAX).await;
+        errors.extend(page.err().map(|error| error.to_string()));
+        read_count += 1;
+        sleep(Duration::from_millis(500)).await;
+    }
+    let fetch_count = count_fetches().await? - initial_count;
+    println!(
+        "expected: a non-member's requests fetch nothing, and beta's person reads the dropped history of another realm"
+    );
+    println!(
+        "got: {:.1} MiB of requests; beta fetched {fetch_count} blocks (512 KiB each in the named realm); {} of {read_count} reads failed; last error: {:?}",
+        convert_to_mib(sent_bytes.load(Ordering::Relaxed)),
+        errors.len(),
+        errors.last()
+    );
+    Ok(!errors.is_empty() || fetch_count > 2 * read_count)
+}
+
+/// After `recover --skip-unreachable`, a former member that has reported goes offline.
+async fn run_late_report(arguments: &Arguments) -> Result<bool> {
+    let cluster = Cluster::start(arguments, &[(1, ""), (1, ""), (1, "")]).await?;
+    let [alpha, beta, gamma] = [0, 1, 2].map(|index| &cluster.organizations[index]);
+    let owner = &cluster.persons[0];
+    let realm = owner.create_realm("without-gamma", alpha.id()).await?;
+    let other_realm = owner.create_realm("left-by-gamma", alpha.id()).await?;
+    cluster.add_person(other_realm, 2).await?;
+    owner
+        .remove_member(
+            other_realm,
+            other_realm.get_root_circle(),
+            cluster.persons[2].credential().identity(),
+        )
+        .await?;
+    for realm in [realm, other_realm] {
+        let number = cluster.add_person(realm, 1).await?;
+        cluster.persons[1].wait_for_commit(realm, number).await?;
+    }
+    beta.node(0).stop().await?;
+    restore_station(&cluster).await?;
+    let config = cluster.format_config(0);
+    let (status, _) =
+        cluster.run_command(&format!("station recover key.json --wait 5 {config}")).await?;
+    ensure!(status != 0, "the recovery has not waited for beta");
+    let skip_command = format!("station recover key.json --skip-unreachable --wait 10 {config}");
+    cluster.require_command(&skip_command).await?;
+    if !cluster.is_control {
+        gamma.node(0).stop().await?;
+    }
+    beta.start().await?;
+    let limit = Duration::from_secs(60);
+    let result = cluster.measure_post(realm, limit).await;
+    println!(
+        "expected: once beta is back, the realm of alpha and beta takes commits; gamma was never in it, and is a member of no realm"
+    );
+    println!("got: {}", format_result(&result, limit));
+    if result.is_err() {
+        println!("a second skip: {:?}", cluster.run_command(&skip_command).await?);
+        let short_limit = Duration::from_secs(10);
+        println!(
+            "after it: {}",
+            format_result(&cluster.measure_post(realm, short_limit).await, short_limit)
+        );
+        println!("doctor at alpha: {}", cluster.read_doctor(0).await?);
+        gamma.start().await?;
+        println!(
+            "after gamma has returned: {}",
+            format_result(&cluster.measure_post(realm, limit).await, limit)
+        );
+    }
+    Ok(result.is_err())
+}
+
+/// Backs up organization 0, restores it as on a new machine, and writes its new key to `key.json`.
+async fn restore_station(cluster: &Cluster) -> Result<()> {
+    let (config, organization) = (cluster.format_config(0), &cluster.organizations[0]);
+    let node = organization.node(0);
+    save_key(cluster.federation.directory().join("root.key"), organization.root_key())?;
+    cluster.require_command(&format!("station backup backup.bin {config}")).await?;
+    node.wipe_disk()?;
+    std::fs::remove_file(node.directory().join("identity/heads.log"))?;
+    cluster.require_command(&format!("station restore backup.bin {config}")).await?;
+    node.start()?;
+    retry_until_ok(SETUP_TIMEOUT, || node.get_status()).await?;
+    cluster.require_command(&format!("station request-key --output request.json {config}")).await?;
+    cluster
+        .require_command("station certify request.json --root-key root.key --output key.json")
+        .await
+        .map(drop)
+}
+
+/// The mock creates realms at alpha for organizations that it invents.
+async fn run_invented_creators(arguments: &Arguments) -> Result<bool> {
+    const ATTEMPT_COUNT: u64 = 200;
+    let cluster =
+        Cluster::start(arguments, &[(1, "max_hosted_realms_per_organization = 2\n")]).await?;
+    let (alpha, mock) = (&cluster.organizations[0], &cluster.mock);
+    let mut created_count = 0;
+    for index in 0..ATTEMPT_COUNT {
+        // The control signs every genesis as the mock's own organization.
+        let seed = if cluster.is_control { MOCK_SEED } else { 1_000 + index };
+        let mut creator = TestOrganization::new(seed, &Arc::default());
+        let owner = creator.add_person();
+        let genesis =
+            Event { nonce: index.to_le_bytes(), ..TestRealm::build_genesis(alpha.id(), &owner) };
+        mock.serve_evidence(
+            alpha.id(),
+            &Vec::from_iter(creator.evidence.iter().cloned().map(Arc::new)),
+        );
+        let outcome =
+            mock.submit_entry(alpha.id(), &creator.admit_event(genesis.sign(&owner.key))).await?;
+        created_count += u64::from(matches!(outcome, Outcome::Committed(_)));
+    }
+    let hosted_count = alpha.node(0).operator().list_heads().await?.len();
+    println!("expected: one peer creates at most max_hosted_realms_per_organization = 2 realms");
+    println!(
+        "got: {created_count} of {ATTEMPT_COUNT} geneses committed; the station lists {hosted_count} realms"
+    );
+    Ok(created_count > 2)
+}
+
+/// The mock refuses events with a long message, which the node keeps in its list of denials.
+async fn run_long_refusals(arguments: &Arguments) -> Result<bool> {
+    const REFUSAL_COUNT: usize = 80;
+    let cluster = Cluster::start(arguments, &[(1, "")]).await?;
+    let (alpha, mock) = (&cluster.organizations[0], &cluster.mock);
+    let node = alpha.node(0);
+    let mut fixture = Fixture::create(mock, mock.id, &[], 1).await?;
+    mock.push_evidence(alpha.id(), fixture.list_evidence()).await?;
+    sleep(Duration::from_secs(3)).await;
+    // The control uses a code that is not a denial, with the same message.
+    let code = if cluster.is_control { ErrorCode::VersionConflict } else { ErrorCode::NotAuthor };
+    mock.lock_exchange(alpha.id()).relayed_outcome =
+        Some(Outcome::Refused(Rejection::new(code, "x".repeat(15 << 20))));
+    let (connection, initial_bytes) = (alpha.connect()?, read_resident_bytes(node)?);
+    let mut refusal_count = 0;
+    for _ in 0..REFUSAL_COUNT {
+        let event = fixture.build_owner_entry(fixture.get_root_circle(), Action::MessagePost).event;
+        let submission = Submission { event, body: Some(TestRealm::build_default_body()) };
+        match connection.submit_once(&[submission]).await.map(|mut outcomes| outcomes.remove(0)) {
+            Ok(Outcome::Refused(rejection)) if rejection.code == code => refusal_count += 1,
+            other => bail!("unexpected outcome {:.300}", format!("{other:?}")),
+        }
+    }
+    mock.transport.shutdown();
+    drop(connection);
+    sleep(Duration::from_secs(30)).await;
+    let final_bytes = read_resident_bytes(node)?;
+    println!("expected: a peer's responses leave less than 192 MiB in a node's memory");
+    println!(
+        "got: {refusal_count} refusals; resident memory {:.0} MiB before, and {:.0} MiB 30 s after the mock has left",
+        convert_to_mib(initial_bytes),
+        convert_to_mib(final_bytes)
+    );
+    Ok(final_bytes > initial_bytes + (192 << 20))
+}
+
+/// A non-member reports a realm of its own to a recovering station, and returns its bodies slowly.
+async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
+    let cluster = Cluster::start(arguments, &[(1, ""), (1, "")]).await?;
+    let (alpha, beta, mock) = (&cluster.organizations[0], &cluster.organizations[1], &cluster.mock);
+    let realm = cluster.persons[0].create_realm("shared", alpha.id()).await?;
+    let number = cluster.add_person(realm, 1).await?;
+    cluster.persons[1].wait_for_commit(realm, number).await?;
+    let mut fixture = Fixture::create(mock, mock.id, &[alpha.id()], 1).await?;
+    let entries = Vec::from_iter((0..1_000).map(|_| fixture.build_post()));
+    fixture.realm.commit_entries(entries);
+    let head = (fixture.realm.id, fixture.realm.get_head().header.number);
+    beta.node(0).stop().await?;
+    restore_station(&cluster).await?;
+    // In the control the mock never answers a request for bodies.
+    let delay = Duration::from_secs(if cluster.is_control { 600 } else { 3 });
+    cluster.answer_requests(alpha.id(), move |request| match request {
+        Request::MirroredHeads => (Duration::ZERO, Response::MirroredHeads(vec![head])),
+        Request::History(page) if page.realm == head.0 && page.first_number <= head.1 => {
+            let run = RunWithBodies {
+                certified: fixture.certify_log(page.first_number),
+                bodies: Vec::new(),
+            };
+            (Duration::ZERO, Response::History(encode_page(&run)))
+        }
+        Request::Evidence(requests) => {
+            let mut objects = fixture.list_evidence();
+            objects
+                .retain(|object| requests.iter().any(|request| request.id == object.compute_id()));
+            (Duration::ZERO, Response::Evidence(objects))
+        }
+        Request::Bodies { .. } => (delay, Response::Bodies(vec![None])),
+        _ => (Duration::ZERO, Response::NotFound),
+    });
+    let config = cluster.format_config(0);
+    let (status, _) =
+        cluster.run_command(&format!("station recover key.json --wait 15 {config}")).await?;
+    ensure!(status != 0, "the recovery has not waited for beta");
+    let skip_command = format!("station recover key.json --skip-unreachable --wait 10 {config}");
+    cluster.require_command(&skip_command).await?;
+    beta.start().await?;
+    let limit = Duration::from_secs(60);
+    let result = cluster.measure_post(realm, limit).await;
+    println!(
+        "expected: once beta is back, the realm of alpha and beta takes commits; the mock was never in it"
+    );
+    println!("got: {}", format_result(&result, limit));
+    if result.is_err() {
+        println!("a second skip: {:?}", cluster.run_command(&skip_command).await?);
+        mock.transport.shutdown();
+        println!(
+            "after the mock has left: {}",
+            format_result(&cluster.measure_post(realm, limit).await, limit)
+        );
+    }
+    Ok(result.is_err())
+}
+
+async fn run_scenario() -> Result<bool> {
+    let mut words = std::env::args().skip(1);
+    let binary = std::path::absolute(words.next().context("BINARY is missing")?)?;
+    let scenario = words.next().context("SCENARIO is missing")?;
+    let options = Vec::from_iter(words);
+    let arguments = Arguments {
+        binary,
+        is_control: options.iter().any(|option| option == "--control"),
+        options,
+    };
+    match scenario.as_str() {
+        "outsider_bodies" => run_outsider_bodies(&arguments).await,
+        "late_report" => run_late_report(&arguments).await,
+        "invented_creators" => run_invented_creators(&arguments).await,
+        "long_refusals" => run_long_refusals(&arguments).await,
+        "slow_report" => run_slow_report(&arguments).await,
+        "slow_bodies" => run_slow_bodies(&arguments).await,
+        "false_claim" => run_false_claim(&arguments).await,
+        "false_generation" => run_false_generation(&arguments).await,
+        "closed_redactions" => run_closed_redactions(&arguments).await,
+        "display_names" => run_display_names(&arguments).await,
+        _ => bail!("unknown scenario {scenario:?}"),
+    }
+}
+
+fn main() -> std::process::ExitCode {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build();
+    match runtime.expect("the runtime starts").block_on(run_scenario()) {
+        Ok(has_fault) => u8::from(has_fault).into(),
+        Err(error) => {
+            eprintln!("harness error: {error:#}");
+            2.into()
+        }
+    }
+}
