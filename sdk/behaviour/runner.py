@@ -10,9 +10,12 @@ import sys
 import threading
 import time
 import tomllib
+from collections import deque
 from functools import cache
 from pathlib import Path
 from typing import Any
+
+from faults import FaultQueues
 
 DIRECTORY = Path(__file__).parent
 TSX_LOADER = DIRECTORY.parent / "typescript/node_modules/tsx/dist/loader.mjs"
@@ -101,6 +104,7 @@ class CaseRun:
         timeouts: Fields | None = None,
     ) -> None:
         self._timeouts = timeouts or {}
+        self.faults: FaultQueues = {}
         self._adapter, self._directory, self._endpoints = adapter, directory, endpoints
         name = f"case-{secrets.token_hex(6)}"
         self.variables: Fields = {"name": name, "directory": str(directory), "null": None}
@@ -151,6 +155,9 @@ class CaseRun:
     def _make_call(self, step: Fields) -> Fields:
         if step["call"] == "kill_nodes":
             kill_nodes(step["organization"])
+            return {"result": None}
+        if step["call"] == "inject_faults":
+            self.faults[step["path"]] = deque(step["faults"])
             return {"result": None}
         if step["call"] == "sleep":
             time.sleep(step["seconds"])

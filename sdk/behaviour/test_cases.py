@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 
+from faults import FaultQueues, run_fault_proxy
 from links import run_balancer, run_hung_node, run_slow_link
 from proxies import run_proxy
 from runner import ADAPTER_COMMANDS, DIRECTORY, Adapter, CaseRun, Fields, list_endpoints
@@ -28,7 +29,10 @@ def test_case(
 ) -> None:
     with ExitStack() as stack:
         endpoints = list_endpoints("alpha")
-        if proxy == "hung-node":
+        faults: FaultQueues = {}
+        if proxy == "faults":
+            endpoints = [stack.enter_context(run_fault_proxy(endpoints[0], faults))]
+        elif proxy == "hung-node":
             endpoints = [stack.enter_context(run_hung_node()), *endpoints]
         elif proxy == "balanced-hung-node":
             upstream_urls = [stack.enter_context(run_hung_node()), endpoints[0], endpoints[0]]
@@ -38,6 +42,7 @@ def test_case(
         elif proxy != "direct":
             endpoints = [stack.enter_context(run_proxy(proxy, endpoints[0], tmp_path))]
         run = CaseRun(adapters[sdk], tmp_path, endpoints, case.get("timeouts"))
+        run.faults = faults
         for item in case.get("each", [None]):
             run.variables["each"] = run.substitute_variables(item)
             for step in case["steps"]:

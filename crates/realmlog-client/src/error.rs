@@ -24,10 +24,16 @@ pub enum ClientError {
     /// commit beside it.
     #[error("the outcome of event {} is unknown: {reason}", submission.event.compute_id())]
     Unknown {
-        /// The last failure.
+        /// The last failure. It is no verdict on the event.
         reason: Rejection,
         /// The signed event.
         submission: Box<Submission>,
+    },
+    /// A grant or revocation may have committed or may still commit.
+    #[error("the outcome of the grant or revocation is unknown: {reason}")]
+    UnknownControl {
+        /// The last failure. It is no verdict on the event.
+        reason: Rejection,
     },
     /// The server answered with a problem document.
     #[error("{}: {}", .0.code, .0.detail)]
@@ -60,12 +66,12 @@ pub enum ClientError {
 }
 
 impl ClientError {
-    /// Returns the stable error code.
+    /// Returns the stable error code. It is `unknown_outcome` for a write that may take effect,
+    /// so that no such write matches the code of a refusal.
     pub fn code(&self) -> ErrorCode {
         match self {
-            Self::Refused(reason) | Self::Expired(reason) | Self::Unknown { reason, .. } => {
-                reason.code
-            }
+            Self::Refused(reason) | Self::Expired(reason) => reason.code,
+            Self::Unknown { .. } | Self::UnknownControl { .. } => ErrorCode::UnknownOutcome,
             Self::Api(problem) => problem.code,
             Self::Transport { cause, .. } if cause.kind() == io::ErrorKind::TimedOut => {
                 ErrorCode::Timeout
@@ -77,7 +83,12 @@ impl ClientError {
         }
     }
 
-    /// Returns whether the cause is transient.
+    /// Returns whether the write may have taken effect or may still do so.
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.code() == ErrorCode::UnknownOutcome
+    }
+
+    /// Returns whether the call had no effect and its cause is transient, so that it can be repeated.
     pub fn is_retryable(&self) -> bool {
         self.code().is_retryable()
     }
@@ -98,4 +109,18 @@ impl ClientError {
     pub(crate) fn from_response(reason: impl ToString) -> Self {
         Self::InvalidResponse(reason.to_string())
     }
+}
+
+/// Collects the results of several writes. An unknown outcome takes precedence over other errors,
+/// which would hide it.
+pub fn collect_write_results<T>(results: impl IntoIterator<Item = Result<T>>) -> Result<Vec<T>> {
+    let (mut values, mut first_error) = (Vec::new(), None);
+    for result in results {
+        match result {
+            Ok(value) => values.push(value),
+            Err(error) if error.is_outcome_unknown() => return Err(error),
+            Err(error) => first_error = first_error.or(Some(error)),
+        }
+    }
+    first_error.map_or(Ok(values), Err)
 }

@@ -42,7 +42,7 @@ pub use client::{Client, Committed, DisplayName, Draft, RecordWrite};
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};
 pub use credential::{Credential, get_current_time, get_time_after};
-pub use error::{ClientError, Result};
+pub use error::{ClientError, Result, collect_write_results};
 pub use grant_request::GrantRequest;
 pub use names::{is_id_prefix, is_valid_person_name, select_by_name};
 pub use realmlog_protocol as protocol;

@@ -49,16 +49,20 @@ macro_rules! define_error_codes {
         #[repr(u8)]
         pub enum ErrorCode {
             $(#[serde(rename = $name)] $variant = $number,)*
+            /// A write may have taken effect or may still do so. Only a client reports it.
+            #[serde(rename = "unknown_outcome")]
+            UnknownOutcome = 199,
         }
 
         impl ErrorCode {
-            /// Every code, in numeric order.
+            /// Every code that a server sends, in numeric order.
             pub const ALL: &[Self] = &[$(Self::$variant,)*];
 
             /// Returns the name that JSON and the documentation use.
             pub const fn as_str(self) -> &'static str {
                 match self {
                     $(Self::$variant => $name,)*
+                    Self::UnknownOutcome => "unknown_outcome",
                 }
             }
         }

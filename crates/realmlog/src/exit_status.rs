@@ -3,7 +3,7 @@
 use std::io;
 
 use realmlog_client::{ClientError, Problem};
-use realmlog_protocol::Rejection;
+use realmlog_protocol::{ErrorCode, Rejection};
 use serde_json::{Value, json};
 
 use crate::output::{escape_json, escape_lines};
@@ -32,7 +32,6 @@ pub fn report_error(error: &anyhow::Error, json: bool) -> u8 {
         eprintln!("error: {}", escape_lines(&format!("{error:#}")));
     }
     let status = match error.downcast_ref() {
-        Some(ClientError::Unknown { .. }) => ExitStatus::OutcomeUnknown,
         Some(ClientError::InvalidResponse(_)) => ExitStatus::Failure,
         _ => find_rejection(error).map_or(ExitStatus::Failure, classify_rejection),
     };
@@ -52,6 +51,7 @@ pub fn find_rejection(error: &anyhow::Error) -> Option<Rejection> {
 
 fn classify_rejection(rejection: Rejection) -> ExitStatus {
     match Problem::from(rejection) {
+        Problem { code: ErrorCode::UnknownOutcome, .. } => ExitStatus::OutcomeUnknown,
         Problem { retryable: true, .. } => ExitStatus::Unavailable,
         Problem { status: 401 | 403, .. } => ExitStatus::Denied,
         Problem { status: 404, .. } => ExitStatus::NotFound,

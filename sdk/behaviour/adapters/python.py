@@ -171,7 +171,8 @@ async def edit_message(_: Client, circle: Circle, post: str, text: str) -> Any:
 
 @register_operation
 async def redact_message(_: Client, circle: Circle, post: str) -> Any:
-    return describe_commit(await circle.redact_message(post))
+    committed = await circle.redact_message(post)
+    return committed and describe_commit(committed)
 
 
 @register_operation

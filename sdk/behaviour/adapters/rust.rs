@@ -229,10 +229,11 @@ async fn call_circle(
             let post = arguments.parse("post")?;
             let author = client.get_event(realm, post).await?.event.author.get_identity();
             let message = realmlog_protocol::MessageReference { author, post };
-            describe_commit(match arguments.parse::<Option<String>>("text")? {
-                Some(text) => client.edit_message(realm, circle, message, text).await?,
+            let committed = match arguments.parse::<Option<String>>("text")? {
+                Some(text) => Some(client.edit_message(realm, circle, message, text).await?),
                 None => client.redact_message(realm, circle, message).await?,
-            })
+            };
+            json!(committed.map(describe_commit))
         }
         "wait_for_stale_reason" => {
             let mut subscription = client.subscribe(realm, EventQuery::default());
@@ -355,11 +356,7 @@ async fn main() -> anyhow::Result<()> {
         let response = match answer_request(&mut clients, serde_json::from_str(&line?)?).await {
             Ok(result) => json!({ "result": result }),
             Err(error) => {
-                let code = match error {
-                    ClientError::Unknown { .. } => "unknown_outcome",
-                    _ => error.code().as_str(),
-                };
-                json!({ "error": { "code": code, "message": error.to_string() } })
+                json!({ "error": { "code": error.code(), "message": error.to_string() } })
             }
         };
         println!("{response}");

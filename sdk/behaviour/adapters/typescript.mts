@@ -117,7 +117,10 @@ const OPERATIONS: Record<string, Operation> = {
   edit_message: async ({ circle, post, text }) =>
     describeCommit(await circle.editMessage(post, text)),
 
-  redact_message: async ({ circle, post }) => describeCommit(await circle.redactMessage(post)),
+  redact_message: async ({ circle, post }) => {
+    const committed = await circle.redactMessage(post);
+    return committed && describeCommit(committed);
+  },
 
   find_listed_realm: async ({ client, realm }) =>
     (await client.listRealms()).find(({ id }) => id === realm),

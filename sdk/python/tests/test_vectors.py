@@ -10,6 +10,7 @@ from realmlog import InvalidResponseError, proofs, protocol
 from realmlog.credential import sign_object
 from realmlog.error_codes import ERROR_CODES
 from realmlog.protocol import Domain
+from realmlog.signatures import is_valid_signature
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/format-1.json").read_bytes())
 OBJECTS, HISTORY = VECTORS["client_objects"], VECTORS["history"]
@@ -111,3 +112,10 @@ def test_station_identity_needs_its_own_genesis():
         genesis = {**identity["genesis"], "next_root_key_hash": protocol.ZERO_HASH}
         with pytest.raises(InvalidResponseError):
             proofs.verify_station_identity({**identity, "genesis": genesis}, certificate_id)
+
+
+def test_signatures_follow_zip_215():
+    path = Path(__file__).parents[3] / "vectors/signatures.json"
+    for case in json.loads(path.read_bytes()):
+        arguments = (bytes.fromhex(case[name]) for name in ("key", "message", "signature"))
+        assert is_valid_signature(*arguments) == case["is_valid"], case["name"]

@@ -2,7 +2,7 @@
 
 import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
-import { RealmlogError } from "./errors.js";
+import { RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { generateHex } from "./keys.js";
 import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
 import { DEFAULT_PAGE_ITEMS, fetchEvents, type ListEventsOptions } from "./pages.js";
@@ -118,9 +118,30 @@ export class Circle {
     );
   }
 
-  /** Erases a message and its edits. A circle's admin can redact anyone's. */
-  async redactMessage(post: string): Promise<Committed> {
-    return this.sendAction({ type: "message.redact", ...(await this.#referToMessage(post)) });
+  /**
+   * Erases a message and its edits. A circle's admin can redact anyone's.
+   *
+   * A closed realm makes no commit, so there it returns null once the body reads as redacted.
+   */
+  async redactMessage(post: string): Promise<Committed | null> {
+    const message = await this.#referToMessage(post);
+    try {
+      return await this.sendAction({ type: "message.redact", ...message });
+    } catch (error) {
+      const reason = error instanceof UnknownOutcomeError && error.cause;
+      const isClosed = reason instanceof RealmlogError && reason.code === "realm_closed";
+      if (isClosed && (await this.#waitUntilRedacted(post).catch(() => false))) return null;
+      throw error;
+    }
+  }
+
+  /** Returns false if `retryTimeoutMs` passes first. */
+  async #waitUntilRedacted(post: string): Promise<boolean> {
+    const backoff = this.#session.connection.startBackoff();
+    while ((await this.getEvent(post)).body_status !== "redacted") {
+      if (!(await backoff.wait())) return false;
+    }
+    return true;
   }
 
   /** Creates a child circle that the signer owns. No visible child may have that name. */

@@ -18,6 +18,7 @@ import {
   type SaltedName,
 } from "./protocol.js";
 import type { Signer } from "./signer.js";
+import { mayHaveBeenProcessed } from "./submission.js";
 import { getTimeAfter } from "./types.js";
 
 /** What an agent may do by default. None of these gives anyone access that outlives the agent. */
@@ -70,16 +71,31 @@ export async function commitControlAction(
   const event = encode(defineSigned(CONTROL_EVENT), signed).toString("base64");
   const request = { path: "/v1/control/events", body: [{ event, name }] };
   const backoff = connection.startBackoff();
+  let mayCommit = false;
   for (;;) {
     const nodeIndex = connection.preferredIndex;
-    const [outcome] = await connection.fetchJson<ControlOutcome[]>(request).catch((error) => {
-      throw isRetryable(error) ? new UnknownOutcomeError(signed.hash, error) : error;
-    });
-    if (outcome.status === "committed") return outcome;
-    const error = new RealmlogError(outcome.error.code, outcome.error.message);
-    if (outcome.status === "refused") throw error;
-    connection.preferNextNode(nodeIndex);
-    if (!(await backoff.wait())) throw new UnknownOutcomeError(signed.hash, error);
+    let error: unknown;
+    try {
+      const response = (await connection.sendOnce(request)).toString();
+      const outcome = convertParseErrors(`the response to ${request.path}`, () => {
+        const [parsed]: ControlOutcome[] = JSON.parse(response);
+        return parsed.status === "committed"
+          ? parsed
+          : new RealmlogError(parsed.error.code, parsed.error.message, parsed.status !== "refused");
+      });
+      if (!(outcome instanceof RealmlogError)) return outcome;
+      error = outcome;
+      mayCommit = outcome.retryable;
+      if (mayCommit) connection.preferNextNode(nodeIndex);
+    } catch (failure) {
+      if (!(failure instanceof RealmlogError)) throw failure;
+      error = failure;
+      // A node can answer `overloaded` after the commit, when it stores the grant's name.
+      mayCommit ||= mayHaveBeenProcessed(failure) || failure.code === "overloaded";
+    }
+    if (!(isRetryable(error) && (await backoff.wait()))) {
+      throw mayCommit ? new UnknownOutcomeError(signed.hash, error) : error;
+    }
   }
 }
 

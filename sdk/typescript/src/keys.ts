@@ -1,6 +1,7 @@
 /** Ed25519 keys and random bytes, from Node.js's OpenSSL. */
 
 import {
+  createHash,
   createPrivateKey,
   createPublicKey,
   type KeyObject,
@@ -8,6 +9,8 @@ import {
   sign,
   verify,
 } from "node:crypto";
+import { ed25519 } from "@noble/curves/ed25519";
+import { bytesToNumberLE } from "@noble/curves/utils";
 import { InvalidResponseError } from "./errors.js";
 import { computeHash, type Domain, type Signed } from "./protocol.js";
 
@@ -54,6 +57,37 @@ export class SigningKey {
   }
 }
 
+/** Applies the ZIP-215 rules of docs/merkle.md. All arguments are hexadecimal. */
+export function isValidSignature(publicKey: string, message: string, signature: string): boolean {
+  const der = Buffer.from(PUBLIC_KEY_HEADER + publicKey, "hex");
+  const key = createPublicKey({ key: der, format: "der", type: "spki" });
+  // OpenSSL accepts every honest signature, but not all valid ones.
+  return (
+    verify(null, Buffer.from(message, "hex"), key, Buffer.from(signature, "hex")) ||
+    checkCofactoredEquation(publicKey, message, signature)
+  );
+}
+
+/** `ed25519.verify` would hash the canonical encoding of R instead of the received one. */
+function checkCofactoredEquation(publicKey: string, message: string, signature: string): boolean {
+  const { Point, CURVE } = ed25519;
+  const commitment = signature.slice(0, 64);
+  const digest = createHash("sha512")
+    .update(commitment + publicKey + message, "hex")
+    .digest();
+  try {
+    const key = Point.fromHex(publicKey);
+    const scalar = bytesToNumberLE(Buffer.from(signature.slice(64), "hex"));
+    const sum = Point.fromHex(commitment, true)
+      .add(key.multiplyUnsafe(bytesToNumberLE(digest) % CURVE.n))
+      .subtract(Point.BASE.multiplyUnsafe(scalar));
+    return !key.isSmallOrder() && sum.isSmallOrder();
+  } catch {
+    // A point does not decode, or the scalar is not below the group order.
+    return false;
+  }
+}
+
 const verifiedSignatures = new Set<string>();
 
 /** Successes are cached, because one signature covers a whole batch of receipts. */
@@ -61,9 +95,7 @@ export function verifySignature<T>(publicKey: string, domain: Domain<T>, signed:
   const hash = computeHash(domain, signed.content);
   const cacheKey = publicKey + hash + signed.signature;
   if (verifiedSignatures.has(cacheKey)) return;
-  const der = Buffer.from(PUBLIC_KEY_HEADER + publicKey, "hex");
-  const key = createPublicKey({ key: der, format: "der", type: "spki" });
-  if (!verify(null, Buffer.from(hash, "hex"), key, Buffer.from(signed.signature, "hex"))) {
+  if (!isValidSignature(publicKey, hash, signed.signature)) {
     throw new InvalidResponseError(`key ${publicKey} did not sign ${hash}`);
   }
   if (verifiedSignatures.size >= MAX_CACHED_SIGNATURES) verifiedSignatures.clear();

@@ -80,12 +80,20 @@ export function signDraft(
 
 /** Returns whether any copy may be in the log or reach it, given the latest outcome. */
 export function canStillCommit({ action, wasUnknown }: Submission, latest: Failure): boolean {
+  // It can take effect without a commit.
+  if (action.type === "message.redact" && latest.error.code === "realm_closed") return true;
   if (latest.type !== "refused") return latest.type === "unknown";
   if (!wasUnknown) return false;
   if (latest.error.code === "version_conflict") {
     return !("expected" in action && typeof action.expected === "number");
   }
   return !PERMANENT_CODES.has(latest.error.code);
+}
+
+/** Returns whether a node may have acted on the request that failed with `error`. */
+export function mayHaveBeenProcessed(error: RealmlogError): boolean {
+  if (error instanceof ApiError) return error.status >= 500;
+  return !(error instanceof TransportError) || error.wasSent;
 }
 
 async function submitOnce(connection: Connection, submissions: Submission[]): Promise<Outcome[]> {
@@ -113,12 +121,8 @@ async function submitOnce(connection: Connection, submissions: Submission[]): Pr
     });
   } catch (error) {
     if (!(error instanceof RealmlogError)) throw error;
-    const wasRejected = error instanceof ApiError && error.status < 500;
-    const wasNotSent = error instanceof TransportError && !error.wasSent;
-    return submissions.map(() => ({
-      type: wasRejected || wasNotSent ? "refused" : "unknown",
-      error,
-    }));
+    const type = mayHaveBeenProcessed(error) ? "unknown" : "refused";
+    return submissions.map(() => ({ type, error }));
   }
 }
 

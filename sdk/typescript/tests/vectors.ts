@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decode, defineHex, encode } from "../dist/borsh.js";
 import { ERROR_CODES } from "../dist/error-codes.js";
-import { SigningKey } from "../dist/keys.js";
+import { isValidSignature, SigningKey } from "../dist/keys.js";
 import * as proofs from "../dist/proofs.js";
 import * as protocol from "../dist/protocol.js";
 
@@ -114,5 +114,12 @@ test("a station identity needs its own genesis", () => {
     assert.throws(() => proofs.verifyStationIdentity({ ...identity, genesis }, id), {
       code: "invalid_response",
     });
+  }
+});
+
+test("signatures follow ZIP 215", () => {
+  const cases = JSON.parse(readFileSync(new URL("signatures.json", vectorsUrl), "utf8"));
+  for (const { name, key, message, signature, is_valid } of cases) {
+    assert.equal(isValidSignature(key, message, signature), is_valid, name);
   }
 });

@@ -9,7 +9,10 @@ use realmlog_protocol::{
 };
 
 use super::RealmPosition;
-use crate::{CircleView, Client, ClientError, Committed, Draft, Result};
+use super::writes::is_closed_redaction;
+use crate::{
+    BodyStatus, CircleView, Client, ClientError, Committed, Draft, Result, collect_write_results,
+};
 
 /// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
 const INITIAL_RULES_VERSION: u32 = 1;
@@ -100,14 +103,11 @@ impl Client {
                 let members = views.iter().map(|view| view.member.get_identity());
                 let drafts =
                     members.map(|member| Draft::new(root, Action::MemberRemove { member }, ""));
-                for result in self.send_all(realm, drafts.collect()).await? {
-                    match result {
-                        Err(error) if error.code() != ErrorCode::UnknownMember => {
-                            return Err(error);
-                        }
-                        _ => {}
-                    }
-                }
+                let mut results = self.send_all(realm, drafts.collect()).await?;
+                results.retain(|result| {
+                    !result.as_ref().is_err_and(|error| error.code() == ErrorCode::UnknownMember)
+                });
+                collect_write_results(results)?;
             }
         }
     }
@@ -135,12 +135,14 @@ impl Client {
 
     /// Erases the content of a message and its edits, also if they commit later. Fails with
     /// `invalid_request` if the post is in another circle.
+    ///
+    /// A closed realm makes no commit, so there it returns `None` once the body reads as redacted.
     pub async fn redact_message(
         &self,
         realm: RealmId,
         circle: CircleId,
         message: MessageReference,
-    ) -> Result<Committed> {
+    ) -> Result<Option<Committed>> {
         // The station checks this too, unless it runs version 0.1.
         if let Ok(post) = self.get_event(realm, message.post).await
             && post.event.circle != circle
@@ -150,7 +152,28 @@ impl Client {
                 message.post, post.event.circle
             )));
         }
-        self.send(realm, circle, Action::MessageRedact(message), Bytes::new()).await
+        let result = self.send(realm, circle, Action::MessageRedact(message), Bytes::new()).await;
+        self.confirm_redaction(result).await
+    }
+
+    /// Takes the `result` of a `message.redact`. In a closed realm, waits until the body reads as
+    /// redacted and returns `None`. The outcome stays unknown if that takes over `retry_timeout`.
+    pub async fn confirm_redaction(&self, result: Result<Committed>) -> Result<Option<Committed>> {
+        if let Err(ClientError::Unknown { reason, submission }) = &result
+            && is_closed_redaction(submission, reason)
+            && let Action::MessageRedact(message) = submission.event.action
+        {
+            let mut backoff = self.connection.transport().start_backoff();
+            while let Ok(post) = self.get_event(submission.event.realm, message.post).await {
+                if post.event.body_status == BodyStatus::Redacted {
+                    return Ok(None);
+                }
+                if !backoff.wait().await {
+                    break;
+                }
+            }
+        }
+        result.map(Some)
     }
 
     async fn send_genesis(

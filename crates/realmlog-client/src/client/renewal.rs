@@ -111,7 +111,8 @@ impl Client {
                 Err(error) => error,
             };
             match error.code() {
-                code if code.is_retryable() => backoff = None,
+                // A second renewal is harmless: nobody has the key of the first.
+                code if code.is_retryable() || error.is_outcome_unknown() => backoff = None,
                 // A suspend has outdated the request, or the issuer awaits its own renewal.
                 ErrorCode::GrantExpired | ErrorCode::UnknownGrant | ErrorCode::StaleBasis => {
                     let transport = self.connection.transport();

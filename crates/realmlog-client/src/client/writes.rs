@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, OrganizationId,
-    Outcome, RealmId, Receipt, Submission,
+    Outcome, RealmId, Receipt, Rejection, Submission,
 };
 use tokio::time::Instant;
 
 use super::RealmPosition;
 use super::signer::is_grant_error;
+use crate::connection::Order;
 use crate::{Client, ClientError, Result};
 
 /// The head is read again before a write if the known one is older than this.
@@ -76,7 +77,8 @@ impl Client {
     /// nothing was sent; it is `overloaded` if too many writes already wait for the station.
     ///
     /// A draft is signed again, and then follows the others, only if its basis was too old or its
-    /// grant has been renewed, and no copy of the first event can commit.
+    /// grant has been renewed, no copy of the first event can commit, and no later draft of its
+    /// circle can have committed.
     pub async fn send_all(
         &self,
         realm: RealmId,
@@ -117,11 +119,9 @@ impl Client {
                 Some(code) => self.wait_for_renewal(&credential, code).await,
                 None => false,
             };
-            let is_outdated = |result| {
+            let outdated = list_replaceable(&drafts, &results, |result| {
                 needs_new_basis(result) || (was_renewed && find_grant_error(result).is_some())
-            };
-            let outdated: Vec<_> =
-                (0..results.len()).filter(|index| is_outdated(&results[*index])).collect();
+            });
             if outdated.is_empty() || !backoff.wait().await {
                 return Ok(results);
             }
@@ -154,14 +154,18 @@ impl Client {
         let outcomes = match submissions.as_slice() {
             [only] => vec![self.connection.submit_batched(position.station, only.clone()).await],
             all => {
-                self.connection.submit_to_station(Some(position.station), all, Instant::now()).await
+                let station = Some(position.station);
+                self.connection.submit_to_station(station, all, Order::Kept, Instant::now()).await
             }
         };
         let mut results = Vec::with_capacity(outcomes.len());
         for (submission, outcome) in submissions.into_iter().zip(outcomes) {
             results.push(self.accept_outcome(submission, outcome, position.station).await);
         }
-        let codes = results.iter().filter_map(|result| Some(result.as_ref().err()?.code()));
+        let codes = results.iter().filter_map(|result| match result.as_ref().err()? {
+            ClientError::Unknown { reason, .. } => Some(reason.code),
+            error => Some(error.code()),
+        });
         for code in BTreeSet::from_iter(codes) {
             self.observe_failure(realm, code).await;
         }
@@ -175,6 +179,7 @@ impl Client {
         station: OrganizationId,
     ) -> Result<Committed> {
         let reason = match outcome {
+            Outcome::Refused(reason) if is_closed_redaction(&submission, &reason) => reason,
             Outcome::Refused(reason) => return Err(ClientError::Refused(reason)),
             Outcome::Expired(reason) => return Err(ClientError::Expired(reason)),
             Outcome::Unknown(reason) => reason,
@@ -237,6 +242,31 @@ impl Client {
         );
         Err(ClientError::InvalidResponse(message))
     }
+}
+
+/// Returns whether `submission` is a redaction that may take effect without a commit.
+pub(super) fn is_closed_redaction(submission: &Submission, reason: &Rejection) -> bool {
+    reason.code == ErrorCode::RealmClosed
+        && matches!(submission.event.action, Action::MessageRedact(_))
+}
+
+/// Lists the indexes of the drafts to sign again. It leaves out those whose replacement could
+/// commit behind a later draft of the same circle.
+fn list_replaceable(
+    drafts: &[Draft],
+    results: &[Result<Committed>],
+    is_outdated: impl Fn(&Result<Committed>) -> bool,
+) -> Vec<usize> {
+    let (mut indexes, mut written_circles) = (Vec::new(), BTreeSet::new());
+    for (index, (draft, result)) in drafts.iter().zip(results).enumerate().rev() {
+        if result.as_ref().err().is_none_or(ClientError::is_outcome_unknown) {
+            written_circles.insert(draft.circle);
+        } else if is_outdated(result) && !written_circles.contains(&draft.circle) {
+            indexes.push(index);
+        }
+    }
+    indexes.reverse();
+    indexes
 }
 
 fn find_grant_error(result: &Result<Committed>) -> Option<ErrorCode> {

@@ -119,7 +119,7 @@ fn mark_unsent(outcome: Outcome) -> Outcome {
     }
 }
 
-fn convert_error(error: &ClientError) -> Outcome {
+pub(super) fn convert_error(error: &ClientError) -> Outcome {
     let was_not_processed = match error {
         ClientError::Api(problem) => problem.status < 500,
         ClientError::Transport { cause, .. } => cause.kind() == ErrorKind::ConnectionRefused,

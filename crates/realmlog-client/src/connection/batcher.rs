@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::flow::measure_cost;
-use super::submit::measure_chunk;
+use super::submit::{Order, measure_chunk};
 use crate::Connection;
 
 /// Further submissions of a realm wait, and so form larger batches.
@@ -82,7 +82,8 @@ impl Connection {
         let queue_time = items.last().map_or_else(Instant::now, |(.., time)| *time);
         let (submissions, senders): (Vec<_>, Vec<_>) =
             items.into_iter().map(|(submission, sender, _)| (submission, sender)).unzip();
-        let outcomes = self.submit_to_station(Some(station), &submissions, queue_time).await;
+        let outcomes =
+            self.submit_to_station(Some(station), &submissions, Order::Any, queue_time).await;
         for (outcome, sender) in outcomes.into_iter().zip(senders) {
             let _ = sender.send(outcome);
         }

@@ -1,14 +1,16 @@
 //! Signs and submits the events of the control realm.
 
 use realmlog_protocol::{
-    Basis, ControlAction, ControlEvent, EvidenceBundle, Grant, GrantId, OrganizationId, Signable,
-    SignedControlEvent, SigningKey,
+    Basis, ControlAction, ControlEvent, ErrorCode, EvidenceBundle, Grant, GrantId, OrganizationId,
+    Outcome, Signable, SignedControlEvent, SigningKey,
 };
 
+use super::attempts::convert_error;
 use super::submit::measure_chunk;
 use crate::transport::{MAX_BATCH_BYTES, Request};
 use crate::{
-    ClientError, Connection, ControlCommit, ControlOutcome, ControlSubmission, GrantRequest, Result,
+    ClientError, Connection, ControlCommit, ControlOutcome, ControlSubmission, GrantRequest,
+    Result, collect_write_results,
 };
 
 /// Control events in one request.
@@ -36,12 +38,12 @@ impl Issuer {
 }
 
 impl ControlOutcome {
-    /// Converts a refusal or an unknown outcome to an error.
+    /// Converts a refusal or an unknown outcome to an error, whose code is then `unknown_outcome`.
     pub fn into_result(self) -> Result<ControlCommit> {
         match self {
             Self::Committed(commit) => Ok(commit),
             Self::Refused { error } => Err(ClientError::Refused(error)),
-            Self::Unknown { error } => Err(ClientError::Api(Box::new(error.into()))),
+            Self::Unknown { error } => Err(ClientError::UnknownControl { reason: error }),
         }
     }
 }
@@ -64,7 +66,7 @@ impl Connection {
             let remaining = &submissions[outcomes.len()..];
             let sizes = remaining.iter().take(MAX_CHUNK_EVENTS).map(measure);
             let chunk = &remaining[..measure_chunk(sizes, MAX_BATCH_BYTES).0];
-            outcomes.extend(self.submit_control_chunk(chunk).await?);
+            outcomes.extend(self.submit_control_chunk(chunk).await);
         }
         Ok(outcomes)
     }
@@ -110,7 +112,7 @@ impl Connection {
                 .bundle
                 .ok_or_else(|| ClientError::from_response("a committed grant has no bundle"))
         };
-        self.submit_control(&submissions).await?.into_iter().map(take_bundle).collect()
+        collect_write_results(self.submit_control(&submissions).await?.into_iter().map(take_bundle))
     }
 
     pub(crate) async fn commit_action(
@@ -119,7 +121,7 @@ impl Connection {
         action: ControlAction,
     ) -> Result<ControlCommit> {
         let submission = issuer.sign_action(action).into();
-        self.submit_control_chunk(&[submission]).await?.swap_remove(0).into_result()
+        self.submit_control_chunk(&[submission]).await.swap_remove(0).into_result()
     }
 
     async fn create_root_issuer(&self, root_key: &SigningKey) -> Result<Issuer> {
@@ -127,26 +129,66 @@ impl Connection {
         Ok(Issuer { organization, key: root_key.clone(), grant: None, basis: Basis::ZERO })
     }
 
-    async fn submit_control_chunk(
-        &self,
-        chunk: &[ControlSubmission],
-    ) -> Result<Vec<ControlOutcome>> {
+    async fn submit_control_chunk(&self, chunk: &[ControlSubmission]) -> Vec<ControlOutcome> {
         let request = Request::post_json("/v1/control/events", &chunk);
         let mut backoff = self.transport().start_backoff();
+        let mut outcomes = vec![None; chunk.len()];
         loop {
             let node_index = self.transport().get_preferred_index();
-            let outcomes: Vec<ControlOutcome> = self.fetch_json(&request).await?;
-            if outcomes.len() != chunk.len() {
-                let message =
-                    format!("{} outcomes for {} control events", outcomes.len(), chunk.len());
-                return Err(ClientError::InvalidResponse(message));
+            let may_retry = match self.send_control_request(&request, chunk.len()).await {
+                Ok(latest) => {
+                    for (outcome, latest) in outcomes.iter_mut().zip(latest) {
+                        if !matches!(outcome, Some(ControlOutcome::Committed(_))) {
+                            *outcome = Some(latest);
+                        }
+                    }
+                    let is_undecided = outcomes.iter().any(is_unknown);
+                    if is_undecided {
+                        self.transport().prefer_next_node(node_index);
+                    }
+                    is_undecided
+                }
+                Err(error) => {
+                    outcomes.iter_mut().for_each(|outcome| record_request_error(outcome, &error));
+                    error.is_retryable()
+                }
+            };
+            if !may_retry || !backoff.wait().await {
+                return outcomes.into_iter().flatten().collect();
             }
-            let is_unknown =
-                |outcome: &ControlOutcome| matches!(outcome, ControlOutcome::Unknown { .. });
-            if !outcomes.iter().any(is_unknown) || !backoff.wait().await {
-                return Ok(outcomes);
-            }
-            self.transport().prefer_next_node(node_index);
         }
     }
+
+    async fn send_control_request(
+        &self,
+        request: &Request,
+        event_count: usize,
+    ) -> Result<Vec<ControlOutcome>> {
+        let response = self.transport().send_once(request).await?;
+        let outcomes: Vec<ControlOutcome> =
+            serde_json::from_slice(&response).map_err(ClientError::from_response)?;
+        if outcomes.len() != event_count {
+            let message = format!("{} outcomes for {event_count} control events", outcomes.len());
+            return Err(ClientError::InvalidResponse(message));
+        }
+        Ok(outcomes)
+    }
+}
+
+fn is_unknown(outcome: &Option<ControlOutcome>) -> bool {
+    matches!(outcome, Some(ControlOutcome::Unknown { .. }))
+}
+
+/// The `error` of a whole request is no verdict on an earlier copy of the event.
+fn record_request_error(outcome: &mut Option<ControlOutcome>, error: &ClientError) {
+    // A node can answer `overloaded` after the commit, when it stores the grant's name.
+    let was_not_processed = matches!(convert_error(error), Outcome::Refused(_))
+        && error.code() != ErrorCode::Overloaded;
+    let error = error.to_rejection();
+    *outcome = Some(match outcome {
+        Some(ControlOutcome::Committed(_)) => return,
+        Some(ControlOutcome::Unknown { .. }) => ControlOutcome::Unknown { error },
+        _ if was_not_processed => ControlOutcome::Refused { error },
+        _ => ControlOutcome::Unknown { error },
+    });
 }

@@ -22,6 +22,7 @@ use self::backlog::Backlog;
 use self::batcher::Batcher;
 pub(crate) use self::control::Issuer;
 use self::flow::SendWindow;
+pub(crate) use self::submit::Order;
 use self::verifier::Verifier;
 use crate::transport::{Request, Transport};
 use crate::{ClientError, NodeInfo, Result};

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
+use foldhash::HashSet;
 use realmlog_protocol::{
-    Action, ErrorCode, ExpectedVersion, OrganizationId, Outcome, Rejection, Submission, decode,
-    encode, reject,
+    Action, ErrorCode, ExpectedVersion, OrganizationId, Outcome, RealmId, Rejection, Submission,
+    decode, encode, reject,
 };
 use tokio::time::{Instant, timeout};
 
@@ -17,6 +18,13 @@ use crate::{ClientError, Connection, Result};
 
 /// How long a realm that the caller has not seen may take to reach the node.
 const UNKNOWN_REALM_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// Whether the events of one call must commit in their order, per realm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Order {
+    Kept,
+    Any,
+}
 
 impl Connection {
     /// Sends exactly one request and returns one outcome per submission. Verifies no receipt.
@@ -38,7 +46,7 @@ impl Connection {
             return Err(ClientError::InvalidResponse(message));
         }
         // If other requests commit meanwhile, the fault is at this realm's station, not this node.
-        if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_))) {
+        if outcomes.iter().any(is_committed) {
             self.0.success_count.fetch_add(1, Ordering::Relaxed);
         } else if outcomes.iter().any(may_be_node_fault)
             && self.0.success_count.load(Ordering::Relaxed) == success_count
@@ -53,8 +61,10 @@ impl Connection {
     ///
     /// `Refused` means that no copy that this call sent can commit. If an earlier copy still can,
     /// the outcome is `Unknown` with the refusal as its reason.
+    ///
+    /// Events that such a copy could follow into the log are not sent, and are refused with `timeout`.
     pub async fn submit(&self, submissions: &[Submission]) -> Vec<Outcome> {
-        self.submit_to_station(None, submissions, Instant::now()).await
+        self.submit_to_station(None, submissions, Order::Kept, Instant::now()).await
     }
 
     /// Like [`Self::submit`], for events that have waited since `queue_time`.
@@ -62,6 +72,7 @@ impl Connection {
         &self,
         station: Option<OrganizationId>,
         submissions: &[Submission],
+        order: Order,
         queue_time: Instant,
     ) -> Vec<Outcome> {
         let (transport, flow) = (self.transport(), self.get_flow(station));
@@ -69,6 +80,8 @@ impl Connection {
         let mut outcomes = vec![None; submissions.len()];
         let mut pending = VecDeque::from_iter(0..submissions.len());
         let mut first_attempt_time = queue_time;
+        // The events of the request to repeat, if it must not be split.
+        let mut retry_count = 0;
         let failure = loop {
             let Some(&first_index) = pending.front() else { break None };
             if let Some(outcome) = outcomes[first_index].as_ref().filter(|_| attempts.has_failed())
@@ -85,7 +98,10 @@ impl Connection {
                 }
             }
             let costs = pending.iter().map(|index| measure_cost(&submissions[*index]));
-            let (event_count, byte_count) = measure_chunk(costs, flow.window.get_batch_bytes());
+            let (event_count, byte_count) = match retry_count {
+                0 => measure_chunk(costs, flow.window.get_batch_bytes()),
+                _ => (retry_count, costs.take(retry_count).sum()),
+            };
             let reservation = flow.window.reserve_space(byte_count).await;
             if !attempts.has_failed() {
                 let limit = transport.retry_timeout.saturating_add(transport.request_timeout);
@@ -97,17 +113,30 @@ impl Connection {
             let indexes = Vec::from_iter(pending.drain(..event_count));
             let chunk = Vec::from_iter(indexes.iter().map(|index| &submissions[*index]));
             let latest = attempts.send_request(reservation, &chunk).await;
-            for (index, outcome) in indexes.into_iter().zip(latest).rev() {
-                if needs_retry(&outcome) {
-                    pending.push_front(index);
-                }
-                outcomes[index] = Some(match &outcomes[index] {
+            let mut retried = Vec::new();
+            for (index, outcome) in indexes.iter().copied().zip(latest) {
+                let earlier = outcomes[index].as_ref();
+                let must_repeat = match is_committed(&outcome) || earlier.is_some_and(is_committed)
+                {
+                    // The station refuses an overtaken event only if it sees the committed successor.
+                    true => order == Order::Kept && !retried.is_empty(),
+                    false => needs_retry(&outcome),
+                };
+                retried.extend(must_repeat.then_some(index));
+                outcomes[index] = Some(match earlier {
                     Some(earlier) => {
                         merge_outcomes(&submissions[index].event.action, earlier, outcome)
                     }
                     None => outcome,
                 });
             }
+            if order == Order::Kept {
+                retry_count = retried.len();
+                if retry_count == 0 {
+                    refuse_blocked_events(submissions, &mut outcomes, &mut pending);
+                }
+            }
+            retried.into_iter().rev().for_each(|index| pending.push_front(index));
         };
         let refuse_unsent = || {
             Outcome::Refused(
@@ -116,6 +145,40 @@ impl Connection {
         };
         outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(refuse_unsent)).collect()
     }
+}
+
+/// Refuses the unsent events of each realm in which a delayed copy of a sent event could commit
+/// behind them. The station refuses a copy whose own request has a committed successor.
+fn refuse_blocked_events(
+    submissions: &[Submission],
+    outcomes: &mut [Option<Outcome>],
+    unsent: &mut VecDeque<usize>,
+) {
+    let Some(&sent_count) = unsent.front() else { return };
+    let mut blocked_realms = HashSet::default();
+    for (submission, outcome) in submissions.iter().zip(&outcomes[..sent_count]) {
+        match outcome {
+            Some(Outcome::Unknown(_)) => _ = blocked_realms.insert(submission.event.realm),
+            Some(Outcome::Committed(_)) => _ = blocked_realms.remove(&submission.event.realm),
+            _ => {}
+        }
+    }
+    // Each genesis has a realm of its own.
+    blocked_realms.remove(&RealmId::ZERO);
+    if blocked_realms.is_empty() {
+        return;
+    }
+    let reason =
+        reject!(Timeout, "the event was not sent, because an earlier one has an unknown outcome");
+    unsent.retain(|index| {
+        let is_blocked = blocked_realms.contains(&submissions[*index].event.realm);
+        outcomes[*index] = is_blocked.then(|| Outcome::Refused(reason.clone()));
+        !is_blocked
+    });
+}
+
+fn is_committed(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Committed(_))
 }
 
 /// Returns the length and the sum of the longest prefix within `max_bytes`, or of the first item.
@@ -151,6 +214,7 @@ fn get_reason(outcome: &Outcome) -> Option<&Rejection> {
 /// Returns the outcome of all copies so far, given that of the earlier copies and the latest one.
 fn merge_outcomes(action: &Action, earlier: &Outcome, latest: Outcome) -> Outcome {
     match (earlier, latest) {
+        (Outcome::Committed(_), _) => earlier.clone(),
         (Outcome::Unknown(_), Outcome::Refused(reason)) if !is_permanent(reason.code, action) => {
             Outcome::Unknown(reason)
         }

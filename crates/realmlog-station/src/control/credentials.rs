@@ -7,8 +7,8 @@
 use foldhash::HashMap;
 use realmlog_core::{AgentLineage, ControlState};
 use realmlog_protocol::{
-    CommitCertificate, ControlAction, EvidenceBundle, EvidenceId, EvidenceObject, GrantId,
-    Rejection, decode, encode, reject,
+    CommitCertificate, ControlAction, ControlEvent, ErrorCode, EvidenceBundle, EvidenceId,
+    EvidenceObject, GrantId, Rejection, Timestamp, decode, encode, reject,
 };
 
 use crate::errors::convert_ledger_error;
@@ -44,6 +44,24 @@ impl Node {
         }
         let Some(evidence_id) = self.find_credential_id(grant_id)? else { return Ok(None) };
         Ok(AgentLineage::from_chain(self.load_credential(&evidence_id)?.list_grants().rev()))
+    }
+
+    /// Replaces `unknown_grant` by the reason for which the signer of `event` has ended. The control
+    /// realm drops a grant that has expired or whose ancestor is revoked.
+    pub(super) fn explain_unknown_signer(
+        &self,
+        event: &ControlEvent,
+        rejection: Rejection,
+        time: Timestamp,
+    ) -> Rejection {
+        let find_reason = |signer| {
+            let evidence_id = self.find_credential_id(&signer).ok()??;
+            self.load_evidence(&evidence_id).ok()?;
+            let bundle = self.evidence.get_bundle(&evidence_id).ok()?;
+            self.read_state().control.check_bundle(&bundle, time).err()
+        };
+        let signer = event.signer.filter(|_| rejection.code == ErrorCode::UnknownGrant);
+        signer.and_then(find_reason).unwrap_or(rejection)
     }
 
     /// Builds and replicates the bundles of those `grant_ids` that are live and have none.

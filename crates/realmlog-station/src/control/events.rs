@@ -114,13 +114,18 @@ impl Node {
             budget.try_reserve(client, measure_control_request(&events)?).ok_or_else(|| {
                 reject!(Overloaded, "too many control events of this connection are in progress")
             })?;
-        if self.names_unknown_grant(&events) {
+        let time = match self.names_unknown_grant(&events) {
             // Such an event can be decided without a proposal, so the state must be current.
-            self.wait_for_authority().await?;
-        }
+            true => self.wait_for_authority().await?,
+            false => 0,
+        };
         let mut results = Vec::with_capacity(events.len());
         for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
             let verdicts = self.decide_control_events(events, priority).await?;
+            let explain = |(event, verdict): (&SignedControlEvent, Result<_, _>)| {
+                verdict.map_err(|rejection| self.explain_unknown_signer(event, rejection, time))
+            };
+            let verdicts = events.iter().zip(verdicts).map(explain).collect();
             results.extend(self.build_control_receipts(events, verdicts).await?);
         }
         Ok(results)

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use realmlog_client::files::save_bundle;
 use realmlog_client::{
     Client, ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest,
-    GrantView, select_by_name,
+    GrantView, collect_write_results, select_by_name,
 };
 use realmlog_protocol::{
     CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
@@ -332,14 +332,14 @@ pub async fn submit_revocations(
     let submit = async |action| {
         anyhow::Ok(match root_key {
             Some(root_key) => {
-                session.create_connection()?.commit_root_action(root_key, action).await?
+                session.create_connection()?.commit_root_action(root_key, action).await
             }
-            None => session.create_client()?.commit_control_action(action).await?,
+            None => session.create_client()?.commit_control_action(action).await,
         })
     };
     let actions = stream::iter(grant_ids.iter().copied().map(create_action));
     let results: Vec<_> = actions.map(submit).buffered(MAX_CONCURRENT_REVOCATIONS).collect().await;
-    let commits = results.into_iter().collect::<Result<Vec<_>>>()?;
+    let commits = collect_write_results(results.into_iter().collect::<Result<Vec<_>>>()?)?;
     Ok(commits.into_iter().max_by_key(|commit| commit.revocation_count))
 }
 

@@ -34,6 +34,11 @@ pub struct RemainingHold {
     pub error: Rejection,
 }
 
+/// Returns whether `error` leaves open if a hold can be, or has been, released.
+pub fn is_inconclusive(error: &ClientError) -> bool {
+    error.is_retryable() || error.is_outcome_unknown()
+}
+
 impl<'a> HoldReleaser<'a> {
     pub fn new(person: &'a Client) -> Self {
         Self { person, agents: Mutex::default() }
@@ -53,7 +58,7 @@ impl<'a> HoldReleaser<'a> {
                         Ok(()) => report.released_hold_count += 1,
                         // Another write has replaced the hold.
                         Err(error) if error.code() == ErrorCode::VersionConflict => {}
-                        Err(error) if error.code().is_retryable() => return Err(error),
+                        Err(error) if is_inconclusive(&error) => return Err(error),
                         Err(error) => report.remaining_holds.push(RemainingHold {
                             circle: circle.id,
                             key: view.key.clone(),
@@ -93,7 +98,7 @@ impl<'a> HoldReleaser<'a> {
         for link in chain.iter().filter(|link| link.grant.kind == GrantKind::Agent) {
             match self.renew_agent(&holder, &link.grant).await {
                 Ok(agent) => holder = agent,
-                Err(error) if error.code().is_retryable() => return Err(error),
+                Err(error) if is_inconclusive(&error) => return Err(error),
                 // A revoked agent cannot be renewed, but the person may be an admin.
                 Err(_) => {
                     (holder, write.override_hold) = (self.person.clone(), true);

@@ -21,7 +21,7 @@ use serde_json::json;
 
 use super::Session;
 use super::grant::{load_root_key, revoke_grants, submit_grant};
-use super::holds::{HoldReleaser, HoldReport};
+use super::holds::{HoldReleaser, HoldReport, is_inconclusive};
 use super::person::{create_renewal, list_person_grants};
 use crate::output::create_progress_bar;
 
@@ -157,9 +157,7 @@ async fn offboard_realms(
         let mut holds = HoldReport::default();
         let mut result = releaser.release_holds(view.id, &mut holds).await;
         // After leaving, a repetition of the command could no longer release the holds.
-        if !plan.keep_memberships
-            && !result.as_ref().is_err_and(|error| error.code().is_retryable())
-        {
+        if !plan.keep_memberships && !result.as_ref().is_err_and(is_inconclusive) {
             result = leave_realm(person, view.id, plan.new_owner).await;
         }
         RealmOutcome {
@@ -214,6 +212,9 @@ fn format_outcome(
         None => format!("left realm {realm}"),
         Some(error) if error.code == ErrorCode::LastOwner => {
             format!("remains the only owner of realm {realm}; add --new-owner PERSON")
+        }
+        Some(error) if error.code == ErrorCode::UnknownOutcome => {
+            format!("may remain in realm {realm}: {error}")
         }
         Some(error) => format!("remains in realm {realm}: {error}"),
     });

@@ -1,16 +1,8 @@
 //! Redacting messages and record values, in open and in closed realms.
 
-use std::time::{Duration, Instant};
-
 use anyhow::Result;
-use realmlog_client::{BodyStatus, Client, Committed, Draft, EventQuery, EventView};
-use realmlog_protocol::{
-    Action, CircleId, ErrorCode, MessageReference, Permission, RealmId, require,
-};
-
-/// How long the own organization may take to learn of a redaction in a closed realm.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+use realmlog_client::{Client, Committed, Draft, EventQuery, EventView};
+use realmlog_protocol::{Action, CircleId, MessageReference, Permission, RealmId};
 
 /// Redacts `events` and returns the commits. A closed realm makes none, so there this returns once
 /// the bodies read as redacted.
@@ -24,31 +16,15 @@ pub async fn redact_events(
             MessageReference { author: event.author.get_identity(), post: event.event_id };
         Draft::new(event.circle, Action::MessageRedact(message), "")
     });
-    let mut commits = Vec::new();
-    for (event, result) in events.iter().zip(client.send_all(realm, drafts.collect()).await?) {
-        match result {
-            Err(error) if error.code() == ErrorCode::RealmClosed => {
-                wait_until_redacted(client, realm, event).await?
-            }
-            result => commits.push(result?),
+    let mut results = Vec::new();
+    for result in client.send_all(realm, drafts.collect()).await? {
+        // Each further confirmation could take another `retry_timeout`.
+        match client.confirm_redaction(result).await {
+            Err(error) if error.is_outcome_unknown() => return Err(error.into()),
+            result => results.push(result),
         }
     }
-    Ok(commits)
-}
-
-async fn wait_until_redacted(client: &Client, realm: RealmId, event: &EventView) -> Result<()> {
-    let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
-    while client.get_event(realm, event.event_id).await?.event.body_status != BodyStatus::Redacted {
-        require!(
-            Instant::now() < deadline,
-            RealmClosed,
-            "event {} is not redacted after {CONFIRMATION_TIMEOUT:?}; in a closed realm that needs \
-             a current build on every node of the station",
-            event.event_id
-        );
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+    Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
 }
 
 /// Redacts every write of `key` that has a body, except the current value in an open realm.

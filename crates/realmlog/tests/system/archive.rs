@@ -97,7 +97,7 @@ async fn redact_event(
     post: EventId,
 ) -> realmlog_client::Result<Committed> {
     let message = MessageReference { author: author.credential().identity(), post };
-    author.redact_message(realm, realm.get_root_circle(), message).await
+    author.redact_message(realm, realm.get_root_circle(), message).await.map(Option::unwrap)
 }
 
 fn format_verification(node: &Node, flags: &str) -> String {

@@ -169,6 +169,7 @@ async fn full_station_commits_redactions_and_removals() {
     assert_eq!(owner.get_event(realm, post).await.unwrap().event.body_status, BodyStatus::Redacted);
     let writer = create_reader(owner, station.node(0));
     let refusal = writer.add_member(realm, root, member, Role::Reader).await.unwrap_err();
-    assert_eq!(refusal.code(), ErrorCode::StorageUnavailable);
+    let realmlog_client::ClientError::Unknown { reason, .. } = refusal else { panic!("{refusal}") };
+    assert_eq!(reason.code, ErrorCode::StorageUnavailable);
     assert_within_budget(&watcher);
 }

@@ -9,7 +9,7 @@ from typing import Literal
 
 from .claims import claim_pending_records
 from .connection import Request
-from .errors import RealmlogError
+from .errors import RealmlogError, UnknownOutcomeError
 from .names import check_circle_name, check_record_key, encode_text, parse_id
 from .pages import encode_time_bound, fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
@@ -89,9 +89,18 @@ class Circle:
         """Replace the content of this person's message, whose post has the event id `post`."""
         return await self.send_action(await self._refer_to_message("message.edit", post), content)
 
-    async def redact_message(self, post: str) -> Committed:
-        """Erase a message and its edits. A circle's admin can redact anyone's."""
-        return await self.send_action(await self._refer_to_message("message.redact", post))
+    async def redact_message(self, post: str) -> Committed | None:
+        """Erase a message and its edits. A circle's admin can redact anyone's.
+
+        A closed realm makes no commit, so there it returns `None` once the body reads as redacted.
+        """
+        try:
+            return await self.send_action(await self._refer_to_message("message.redact", post))
+        except UnknownOutcomeError as error:
+            is_closed = getattr(error.reason, "code", None) == "realm_closed"
+            if is_closed and await self._wait_until_redacted(post):
+                return None
+            raise
 
     async def create_circle(self, name: str) -> "Circle":
         """Create a child circle that the signer owns. No visible child may have that name."""
@@ -317,6 +326,17 @@ class Circle:
         version: ExpectedVersion = "absent" if value is None else committed.version
         seen_versions.observe_write(record, version, is_held=hold_until is not None)
         return committed
+
+    async def _wait_until_redacted(self, post: str) -> bool:
+        """Return `False` if a read fails or `retry_timeout` passes first."""
+        backoff = self._session.connection.start_backoff()
+        try:
+            while (await self.get_event(post)).body_status != "redacted":
+                if not await backoff.wait():
+                    return False
+        except RealmlogError:
+            return False
+        return True
 
     async def _refer_to_message(self, action_type: str, post: str) -> Fields:
         """An action with another author or circle than the post's would name no message."""

@@ -1,6 +1,7 @@
 """Signs and submits the events of the control realm."""
 
 import base64
+import json
 import secrets
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -12,6 +13,7 @@ from .credential import Credential, sign_object
 from .errors import RealmlogError, UnknownOutcomeError, convert_parse_errors
 from .protocol import CONTROL_EVENT, GRANT, Domain, Fields, compute_hash
 from .signer import Signer
+from .submission import may_have_been_processed
 from .types import get_time_after
 
 T = TypeVar("T")
@@ -59,24 +61,27 @@ async def commit_control_action(
     )
     event_id, signature = sign_object(issuer.key, Domain.CONTROL_EVENT, encoded)
     body = [{"event": base64.b64encode(encoded + signature).decode(), "name": name}]
-    backoff = connection.start_backoff()
+    backoff, may_commit = connection.start_backoff(), False
     while True:
         node_index = connection.preferred_index
         try:
-            outcomes = await connection.fetch_json(Request("/v1/control/events", body=body))
+            response = await connection.send_once(Request("/v1/control/events", body=body))
+            with convert_parse_errors("the response to /v1/control/events"):
+                outcome: Fields = json.loads(response)[0]
+                if outcome["status"] == "committed":
+                    return outcome
+                code, message = outcome["error"]["code"], outcome["error"]["message"]
         except RealmlogError as failure:
-            if failure.retryable:
-                raise UnknownOutcomeError(event_id, failure) from failure
-            raise
-        outcome: Fields = outcomes[0]
-        if outcome["status"] == "committed":
-            return outcome
-        error = RealmlogError(outcome["error"]["code"], outcome["error"]["message"])
-        if outcome["status"] == "refused":
-            raise error
-        connection.prefer_next_node(node_index)
-        if not await backoff.wait():
-            raise UnknownOutcomeError(event_id, error)
+            error = failure
+            # A node can answer `overloaded` after the commit, when it stores the grant's name.
+            may_commit |= may_have_been_processed(error) or error.code == "overloaded"
+        else:
+            may_commit = outcome["status"] != "refused"
+            error = RealmlogError(code, message, retryable=may_commit)
+            if may_commit:
+                connection.prefer_next_node(node_index)
+        if not (error.retryable and await backoff.wait()):
+            raise UnknownOutcomeError(event_id, error) if may_commit else error
 
 
 async def issue_agent_grant(

@@ -4,9 +4,6 @@ from functools import lru_cache
 from hashlib import sha256
 from typing import NamedTuple
 
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
-
 from .borsh import U32
 from .errors import InvalidResponseError
 from .protocol import (
@@ -22,6 +19,7 @@ from .protocol import (
     compute_evidence_id,
     compute_hash,
 )
+from .signatures import is_valid_signature
 
 MAX_PATH_LENGTH = 24
 MAX_CACHED_SIGNATURES = 4096
@@ -78,10 +76,8 @@ def compute_map_root(proof: Fields, key: str, value: str | None) -> str | None:
 @lru_cache(MAX_CACHED_SIGNATURES)
 def verify_signature(key: str, message: str, signature: str) -> None:
     """Successes are cached, because one signature covers a whole batch of receipts."""
-    try:
-        VerifyKey(bytes.fromhex(key)).verify(bytes.fromhex(message), bytes.fromhex(signature))
-    except BadSignatureError as error:
-        raise InvalidResponseError(f"key {key} did not sign {message}") from error
+    if not is_valid_signature(bytes.fromhex(key), bytes.fromhex(message), bytes.fromhex(signature)):
+        raise InvalidResponseError(f"key {key} did not sign {message}")
 
 
 def verify_station_identity(identity: Fields, certificate_id: str) -> Station:

@@ -56,6 +56,9 @@ class Submission:
 
     def can_still_commit(self, latest: Failure) -> bool:
         """Return whether any copy may be in the log or reach it, given the latest outcome."""
+        if (self.action.get("type"), latest.error.code) == ("message.redact", "realm_closed"):
+            # It can take effect without a commit.
+            return True
         if latest.status != "refused":
             return latest.status == "unknown"
         if not self.was_unknown:
@@ -104,6 +107,13 @@ def parse_outcome(outcome: dict[Any, Fields]) -> Fields | Failure:
     )
 
 
+def may_have_been_processed(error: RealmlogError) -> bool:
+    """Return whether a node may have acted on the request that failed with `error`."""
+    if isinstance(error, ApiError):
+        return error.status >= 500
+    return not isinstance(error, TransportError) or error.was_sent
+
+
 async def submit_once(
     connection: Connection, submissions: list[Submission]
 ) -> list[Fields | Failure]:
@@ -116,9 +126,7 @@ async def submit_once(
             raise InvalidResponseError(f"{len(outcomes)} outcomes for {len(submissions)} events")
         return [parse_outcome(outcome) for outcome in outcomes]
     except RealmlogError as error:
-        was_rejected = isinstance(error, ApiError) and error.status < 500
-        was_not_sent = isinstance(error, TransportError) and not error.was_sent
-        failure = Failure("refused" if was_rejected or was_not_sent else "unknown", error)
+        failure = Failure("unknown" if may_have_been_processed(error) else "refused", error)
         return [failure for _ in submissions]
 
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use realmlog_client::{Client, ClientError, EventOrder, EventQuery, RecordListQuery};
+use realmlog_client::{Client, EventOrder, EventQuery, RecordListQuery};
 use realmlog_protocol::{
     CircleId, ErrorCode, ExpectedVersion, GrantKind, RealmId, Role, reject, require,
 };
@@ -282,10 +282,7 @@ impl AgentTools {
 
     fn describe_error(&self, error: &anyhow::Error) -> Value {
         let code = find_rejection(error).map_or(ErrorCode::Internal, |rejection| rejection.code);
-        let (code, retryable) = match error.downcast_ref() {
-            Some(ClientError::Unknown { .. }) => ("unknown_outcome", false),
-            _ => (code.as_str(), code.is_retryable()),
-        };
+        let retryable = code.is_retryable();
         let mut value = json!({ "error": { "code": code, "message": format!("{error:#}"), "retryable": retryable } });
         self.budget.shorten_strings(&mut value);
         value

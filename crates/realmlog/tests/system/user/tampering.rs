@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, Uri};
-use realmlog_client::{BATCH_PATH, Client, ClientError, Connection, ConnectionOptions};
-use realmlog_protocol::{ExpectedVersion, Outcome, Receipt, decode, encode};
+use realmlog_client::{BATCH_PATH, Client, ClientError, Connection, ConnectionOptions, Draft};
+use realmlog_protocol::{Action, ExpectedVersion, Outcome, Receipt, RecordBody, decode, encode};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -45,6 +45,38 @@ async fn lost_response_is_retried_without_a_duplicate() {
     let head = client.get_head(project.realm).await.unwrap();
     client.post_message(project.realm, project.tasks, "once").await.unwrap();
     assert_eq!(client.get_head(project.realm).await.unwrap().event_count, head.event_count + 1);
+}
+
+/// The failure shrinks the send window, and a retry that it cut would hide the put from the station.
+#[tokio::test]
+async fn lost_response_does_not_reorder_a_batch() {
+    let project = Project::start(1).await;
+    let (realm, circle) = (project.realm, project.tasks);
+    let must_lose_response = Arc::new(AtomicBool::new(false));
+    let trigger = must_lose_response.clone();
+    let lose_response = move |path: &str, body: &mut Vec<u8>| {
+        if path == BATCH_PATH && trigger.swap(false, Ordering::Relaxed) {
+            body.clear();
+        }
+    };
+    let client = connect_through_proxy(&project, lose_response).await;
+    let value = vec![0; 100_000];
+    let posts = vec![Draft::new(circle, Action::MessagePost, value.clone()); 20];
+    client.send_all(realm, posts).await.unwrap();
+    let expected = ExpectedVersion::Any;
+    let put = client.create_record_draft(realm, circle, "key", value, expected).await.unwrap();
+    let key = client.hash_record_key(realm, circle, "key").await.unwrap();
+    let deletion = Action::RecordDelete { key, expected, override_hold: false };
+    let body = encode(&RecordBody { key: "key".into(), value: Bytes::new() });
+    must_lose_response.store(true, Ordering::Relaxed);
+
+    let results = client.send_all(realm, vec![Draft::new(circle, deletion, body), put]).await;
+
+    // If the window held only the deletion, its delayed copy could follow the put, which is not sent.
+    let results = results.unwrap();
+    assert!(results[0].is_err(), "{results:?}");
+    let record = client.get_record(realm, circle, "key").await.unwrap();
+    assert_eq!(record.is_some(), results[1].is_ok(), "{results:?}");
 }
 
 #[tokio::test]

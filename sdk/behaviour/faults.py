@@ -1,0 +1,59 @@
+"""An HTTP proxy that loses or refuses chosen requests."""
+
+import json
+import threading
+from collections import deque
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+FORBIDDEN_PROBLEM = {
+    "type": "urn:realmlog:error:forbidden",
+    "title": "forbidden",
+    "status": 403,
+    "detail": "the proxy refused the request",
+    "code": "forbidden",
+    "retryable": False,
+}
+
+# Per path, the faults of the next requests.
+FaultQueues = dict[str, deque[str]]
+
+
+@contextmanager
+def run_fault_proxy(upstream_url: str, faults: FaultQueues) -> Iterator[str]:
+    """Yield the proxy's URL. It buffers each response, so it cannot serve a subscription."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def forward_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("content-length", 0)))
+            fault = faults[self.path].popleft() if faults.get(self.path) else None
+            self.close_connection = fault in ("drop_request", "drop_response")
+            if fault == "forbid":
+                self.send_body(403, json.dumps(FORBIDDEN_PROBLEM).encode())
+            elif fault != "drop_request":
+                names = ("authorization", "content-type")
+                headers = {name: self.headers[name] for name in names if name in self.headers}
+                with closing(HTTPConnection(upstream_url.removeprefix("http://"))) as upstream:
+                    upstream.request(self.command, self.path, body, headers)
+                    response = upstream.getresponse()
+                    if fault != "drop_response":
+                        self.send_body(response.status, response.read())
+
+        def send_body(self, status: int, body: bytes) -> None:
+            self.send_response_only(status)
+            self.send_header("content-length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_POST = forward_request
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
