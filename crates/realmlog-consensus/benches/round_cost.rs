@@ -54,6 +54,10 @@ impl StateMachine for DiscardingMachine {
         refuse_operation()
     }
 
+    fn move_state(&mut self, _output_directory: &Path) -> Result<()> {
+        Ok(())
+    }
+
     fn reset(&mut self) -> Result<()> {
         Ok(())
     }

@@ -69,10 +69,7 @@ pub(crate) async fn wait_for_snapshot_room(
 
 /// Discards the state that a snapshot would replace and joins again, if the other voters are a quorum.
 pub(crate) fn discard_outdated_state(replica: &Replica) {
-    let is_present = |id| id != replica.raft_id && replica.peers.is_reachable(id);
-    if replica.node.machine.get_applied().last.is_some()
-        && replica.get_membership().has_quorum(is_present)
-    {
+    if replica.node.machine.get_applied().last.is_some() && replica.is_dispensable() {
         let description = "the disk budget cannot hold both the old state and the snapshot";
         replica.node.report_doubt(Doubt::Stale, description);
     }

@@ -194,6 +194,16 @@ impl Consensus {
         self.node.report_doubt(Doubt::CorruptState, description);
     }
 
+    /// Reports a failed operation on the state machine's files, which stops the node.
+    pub fn report_storage_failure(&self, description: &str) {
+        self.node.report_failure(description.to_owned());
+    }
+
+    /// Returns whether the station has a quorum without this node, from which it could recover.
+    pub fn is_dispensable(&self) -> bool {
+        self.node.get_running().is_some_and(|running| running.replica.is_dispensable())
+    }
+
     /// Writes a checkpoint and removes the entries that it covers from this node's log.
     pub async fn compact_log(&self) -> Result<(), ConsensusError> {
         let running = self.get_running()?;

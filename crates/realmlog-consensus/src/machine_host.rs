@@ -64,6 +64,7 @@ trait ErasedMachine: Send {
     fn export_snapshot(&mut self) -> Result<Snapshot>;
     fn install_snapshot(&mut self, directory: &Path) -> Result<()>;
     fn reset(&mut self) -> Result<()>;
+    fn move_state(&mut self, output_directory: &Path) -> Result<()>;
 }
 
 impl<M: StateMachine> ErasedMachine for M {
@@ -99,6 +100,10 @@ impl<M: StateMachine> ErasedMachine for M {
 
     fn reset(&mut self) -> Result<()> {
         StateMachine::reset(self)
+    }
+
+    fn move_state(&mut self, output_directory: &Path) -> Result<()> {
+        StateMachine::move_state(self, output_directory)
     }
 }
 
@@ -209,6 +214,21 @@ impl MachineHost {
         self.machine.blocking_lock().check_consistency()
     }
 
+    /// Makes the state unusable until it is replaced or the process ends.
+    pub fn mark_corrupt(&self) {
+        let _operation = self.lock_operations_urgently();
+        self.machine.blocking_lock().is_consistent = false;
+    }
+
+    /// Verifies every checksum of the last checkpoint, if there is one.
+    pub fn verify_checkpoint(&self) -> Result<()> {
+        if self.get_checkpoint().last.is_none() {
+            return Ok(());
+        }
+        let verify_files = self.export_snapshot()?.verify_files;
+        verify_files()
+    }
+
     /// Makes the applied state durable.
     pub fn write_checkpoint(&self) -> Result<()> {
         let _operation = self.operation_lock.lock();
@@ -246,6 +266,13 @@ impl MachineHost {
         self.replace_state(AppliedState::default(), |guarded| {
             guarded.is_consistent = false;
             guarded.machine.reset()
+        })
+    }
+
+    pub fn move_state(&self, output_directory: &Path) -> Result<()> {
+        self.replace_state(AppliedState::default(), |guarded| {
+            guarded.is_consistent = false;
+            guarded.machine.move_state(output_directory)
         })
     }
 

@@ -8,6 +8,7 @@ use openraft::{ChangeMembers, EmptyNode};
 
 use crate::raft::get_matched_index;
 use crate::records::{Membership, RaftId, generate_raft_id, get_index_or_zero, get_node_index};
+use crate::recovery::request_verification;
 use crate::replica::RunningReplica;
 use crate::{ConsensusError, MAX_NODES, NodeIndex};
 
@@ -71,7 +72,11 @@ fn plan_repair(running: &RunningReplica, membership: &Membership) -> Option<Edit
     }
     for (node_index, report) in replica.node.collect_reports() {
         let ids: BTreeSet<RaftId> = membership.list_ids_of_node(node_index).collect();
-        if report.is_recovering && !ids.is_empty() && !ids.contains(&report.raft_id) {
+        if report.is_recovering
+            && !ids.is_empty()
+            && !ids.contains(&report.raft_id)
+            && (!report.has_data || request_verification(replica, report.raft_id))
+        {
             return Some(Edit::Batch(vec![
                 Edit::RemoveNodes(&ids - voters),
                 create_learner_edit(report.raft_id),

@@ -23,7 +23,7 @@ use crate::planted_bug::PlantedBug;
 use crate::proposals::{self, ProposalQueue};
 use crate::raft::{self, DeferredAppends, Raft, RequestQueue};
 use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
-use crate::recovery::{self, Doubt};
+use crate::recovery::{self, Doubt, StateVerification};
 use crate::snapshot::{self, IncomingStep};
 use crate::wal::{LoadedLog, Wal, WalOptions};
 use crate::{Health, Role, StateMachineError, compaction};
@@ -55,6 +55,7 @@ pub(crate) struct Replica {
     pub checkpoint_due: tokio::sync::Notify,
     /// Per target of a damaged snapshot, how often this replica has handed over leadership.
     pub handover_counts: Mutex<BTreeMap<RaftId, u32>>,
+    pub state_verification: Mutex<StateVerification>,
     /// Once set, the replica sends, accepts and applies nothing.
     pub is_halted: AtomicBool,
     /// Set once a majority has had the chance to show that this disk is stale.
@@ -94,6 +95,7 @@ impl Replica {
             uncheckpointed_bytes: AtomicU64::new(0),
             checkpoint_due: Default::default(),
             handover_counts: Mutex::default(),
+            state_verification: Mutex::default(),
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
             leader_contact: Mutex::new(None),
@@ -207,6 +209,16 @@ impl Replica {
 
     pub fn has_reachable_quorum(&self) -> bool {
         self.get_membership().has_quorum(|id| id == self.raft_id || self.peers.is_reachable(id))
+    }
+
+    /// Returns whether the other voters are a quorum that is reachable and is not recovering.
+    pub fn is_dispensable(&self) -> bool {
+        let reports = self.node.collect_reports();
+        let is_recovering =
+            |id| reports.get(&get_node_index(id)).is_some_and(|report| report.is_recovering);
+        self.get_membership().has_quorum(|id| {
+            id != self.raft_id && self.peers.is_reachable(id) && !is_recovering(id)
+        })
     }
 
     /// Returns whether this replica leads, is a voter and is in contact with a quorum.

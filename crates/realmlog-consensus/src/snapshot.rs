@@ -30,7 +30,7 @@ const CHUNK_BYTES: u64 = 512 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
 /// If leadership comes back this often, the other voters have damaged checkpoints too.
-const MAX_HANDOVERS_PER_TARGET: u32 = 2;
+pub(crate) const MAX_HANDOVERS_PER_TARGET: u32 = 2;
 
 /// Returns the directory that receives a snapshot's files.
 pub(crate) fn get_incoming_directory(config: &ConsensusConfig) -> PathBuf {

@@ -46,6 +46,9 @@ pub trait StateMachine: Send + 'static {
 
     /// Durably discards all state and checkpoints. Called on a blocking thread.
     fn reset(&mut self) -> Result<(), StateMachineError>;
+
+    /// Like `reset`, but moves the files to `output_directory`, which does not exist yet.
+    fn move_state(&mut self, output_directory: &Path) -> Result<(), StateMachineError>;
 }
 
 /// The blocking half of a checkpoint: writes and fsyncs what `begin_checkpoint` captured.
@@ -89,7 +92,7 @@ pub struct SnapshotFile {
 /// A failure of the state machine's storage.
 #[derive(Debug, thiserror::Error)]
 pub enum StateMachineError {
-    /// Stored data is damaged. The replica discards its state and recovers from its siblings.
+    /// Stored data is damaged. The replica recovers from a sibling that has an intact copy.
     #[error("the state machine's data is corrupt: {0}")]
     Corrupt(String),
     /// A write or fsync failed. The replica stops, except that a checkpoint that failed for

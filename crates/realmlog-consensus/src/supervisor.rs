@@ -105,8 +105,10 @@ async fn run_phase(
         Transition::Inspect => {}
         Transition::Join(raft_id, lineage) => {
             tracing::info!(raft_id, "joining the station with an empty log");
-            run_blocking(move || recovery::create_empty_log(&blocking_node, raft_id, lineage))
-                .await?;
+            let inspection = inspect_disk(node).await?;
+            let join =
+                move || recovery::create_empty_log(&blocking_node, &inspection, raft_id, lineage);
+            run_blocking(join).await?;
             // Reports of corruption concern the data that was just discarded.
             node.requests.lock().doubts.clear();
         }
@@ -190,7 +192,10 @@ async fn await_recovery(node: &Node, inspection: Inspection) -> Transition {
                 .for_each(|sibling| node.send_report(sibling, 0, true));
         }
         // A repeated doubt must not change the offered id while the leader adds it.
-        node.requests.lock().doubts.retain(|doubt| !inspection.doubts.contains(doubt));
+        node.requests.lock().doubts.retain(|doubt| match doubt {
+            Doubt::CorruptState => inspection.is_state_usable,
+            _ => !inspection.doubts.contains(doubt),
+        });
         if let Some(transition) =
             take_requested_transition(node).or_else(|| decide_without_leader(node, &ticker))
         {

@@ -63,7 +63,11 @@ impl LedgerBatch<'_> {
             for ((realm, input), built) in realms.iter_mut().zip(inputs).zip(commits) {
                 match self.store_built_commit(builder, realm, input, built) {
                     Ok(outcome) => outcomes.push(outcome),
-                    Err(error) if result.is_ok() || error.is_corruption() => result = Err(error),
+                    Err(error)
+                        if result.is_ok() || error.is_corruption() || error.is_interruption() =>
+                    {
+                        result = Err(error)
+                    }
                     Err(_) => {}
                 }
             }

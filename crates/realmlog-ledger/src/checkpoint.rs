@@ -17,10 +17,11 @@ use realmlog_store::{CheckpointPosition, ExportedFile, SnapshotWriter, StoreErro
 use crate::changes::ChangeCursor;
 use crate::content::{Content, LedgerState};
 use crate::error::Result;
+use crate::failure::LedgerFailure;
 use crate::keys::{
     CALLER_BLOB_KEY, LEDGER_STATE_KEY, REALM_STATE_NAMESPACE, REALM_SUMMARY_NAMESPACE,
 };
-use crate::ledger::{Ledger, Shared};
+use crate::ledger::{Ledger, Shared, remove_placeholder};
 use crate::realm::{Realm, ResidentState, SharedRealm, list_member_fingerprints};
 
 pub(crate) struct RealmSnapshot {
@@ -101,6 +102,13 @@ impl Ledger {
         self.replace_content(|| realmlog_store::clear_directory(directory, disk))
     }
 
+    /// Like [`Self::reset`], but moves the files to `output_directory`, which must not exist and must
+    /// be on the ledger's file system. Blocks.
+    pub fn move_content(&self, output_directory: &Path) -> Result<()> {
+        let Shared { directory, disk, .. } = &*self.shared;
+        self.replace_content(|| realmlog_store::move_directory(directory, output_directory, disk))
+    }
+
     fn replace_content(
         &self,
         replace_files: impl FnOnce() -> Result<(), StoreError>,
@@ -108,14 +116,15 @@ impl Ledger {
         let Shared { directory, kind, evidence_cache, disk, options, .. } = &*self.shared;
         let _suspension = disk.suspend_pacing();
         let mut content = self.shared.content.write();
-        content.failure.get_or_init(|| "replacing the ledger's content failed".to_owned());
+        let reason = "replacing the ledger's content failed".to_owned();
+        content.failure.get_or_init(|| LedgerFailure { reason, is_corruption: false });
         replace_files()?;
         let source = content.remote.source.get().cloned();
         *content = Content::open(directory, *kind, evidence_cache, disk, options)?;
         if let Some(source) = source {
             content.remote.source.get_or_init(|| source);
         }
-        Ok(())
+        Ok(remove_placeholder(directory)?)
     }
 }
 

@@ -7,6 +7,7 @@ use realmlog_store::StoreError;
 use crate::batch::LedgerBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
+use crate::failure::build_interruption_error;
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::realm::Realm;
@@ -136,8 +137,7 @@ impl Content {
             .for_each(|(byte, other)| *byte ^= other);
         self.state.lock().set_metadata(id, METADATA_NAME.to_owned(), Some(encode(&list).into()));
         realm.summary.view.has_redactions = true;
-        self.erase_message(realm, circle, message).map_err(|error| {
-            self.build_corruption_error(format!("a redaction was not carried out: {error}"))
-        })
+        self.erase_message(realm, circle, message)
+            .map_err(|error| build_interruption_error("a redaction was not carried out", error))
     }
 }

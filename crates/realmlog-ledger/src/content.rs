@@ -4,7 +4,7 @@
 //! others. Read locks are recursive, so a caller's closure may read from the ledger again.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,6 +21,7 @@ use crate::copies::CopyEncoder;
 use crate::erasure::{DroppedRealm, ErasureQueue};
 use crate::error::{LedgerError, Result};
 use crate::evidence::RecentIdSet;
+use crate::failure::LedgerFailure;
 use crate::keys::{Key, REALM_STATE_NAMESPACE};
 use crate::ledger::LedgerKind;
 use crate::missing_bodies::MissingBodies;
@@ -65,7 +66,9 @@ pub(crate) struct Content {
     /// Serializes the creation of realms and the numbering of control records.
     pub creation_lock: Mutex<()>,
     /// Why the content can no longer be trusted. Once set, writes and checkpoints fail.
-    pub failure: OnceLock<String>,
+    pub failure: OnceLock<LedgerFailure>,
+    /// Whether the failure handler has been called for `failure`.
+    pub is_failure_reported: AtomicBool,
 }
 
 impl Content {
@@ -80,10 +83,6 @@ impl Content {
 
     pub fn build_corruption_error(&self, reason: impl Into<String>) -> StoreError {
         StoreError::corrupt(self.store.get_path(), reason)
-    }
-
-    pub fn check_not_failed(&self) -> Result<(), StoreError> {
-        self.failure.get().map_or(Ok(()), |reason| Err(self.build_corruption_error(reason)))
     }
 
     pub fn get_realm(&self, id: &RealmId) -> Option<SharedRealm> {

@@ -39,6 +39,11 @@ impl LedgerError {
         matches!(self, Self::Store(error) if error.is_corruption())
     }
 
+    /// Returns whether a change stopped part of the way through, which fails the ledger.
+    pub(crate) fn is_interruption(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Interrupted { .. }))
+    }
+
     /// Returns whether released history could not be read. The message is then fit for a client.
     pub fn is_remote_failure(&self) -> bool {
         matches!(self, Self::Store(StoreError::NotLocal | StoreError::RemoteUnavailable(_)))

@@ -12,6 +12,7 @@ use realmlog_store::{DEFAULT_SEGMENT_BYTES, StoreError};
 use crate::applied::AppliedBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
+use crate::failure::{FailureHandler, LedgerFailure, ReplacementProbe};
 use crate::maintenance::MaintenanceThread;
 
 /// Which of a node's two ledgers this is.
@@ -68,10 +69,6 @@ impl Default for LedgerOptions {
 /// Called once per finished batch that has commits, on the writer's thread, with no lock held.
 pub type BatchListener = Arc<dyn Fn(&Arc<AppliedBatch>) + Send + Sync>;
 
-/// Called with the reason when a ledger finds that its content cannot be trusted. It runs on the
-/// thread that found it, so it must only signal another thread to reset or replace the ledger.
-pub type CorruptionHandler = Box<dyn Fn(&str) + Send + Sync>;
-
 /// The realms, evidence and control log of one storage directory.
 pub struct Ledger {
     pub(crate) maintenance: MaintenanceThread,
@@ -88,7 +85,8 @@ pub(crate) struct Shared {
     pub disk: Disk,
     pub options: LedgerOptions,
     pub content: RecursiveRwLock<Content>,
-    corruption_handler: RwLock<Option<CorruptionHandler>>,
+    pub failure_handler: RwLock<Option<FailureHandler>>,
+    pub replacement_probe: RwLock<Option<ReplacementProbe>>,
 }
 
 impl Ledger {
@@ -101,14 +99,25 @@ impl Ledger {
         options: LedgerOptions,
     ) -> Result<Arc<Self>> {
         let content = Content::open(directory, kind, &evidence_cache, &disk, &options)?;
+        Self::start(content, directory, evidence_cache, disk, options)
+    }
+
+    fn start(
+        content: Content,
+        directory: &Path,
+        evidence_cache: Arc<EvidenceCache>,
+        disk: Disk,
+        options: LedgerOptions,
+    ) -> Result<Arc<Self>> {
         let shared = Arc::new(Shared {
             directory: directory.to_owned(),
-            kind,
+            kind: content.kind,
             evidence_cache,
             disk,
             options,
             content: RecursiveRwLock::new(content),
-            corruption_handler: RwLock::new(None),
+            failure_handler: RwLock::new(None),
+            replacement_probe: RwLock::new(None),
         });
         Ok(Arc::new(Self {
             maintenance: MaintenanceThread::spawn(Arc::clone(&shared)).map_err(StoreError::Io)?,
@@ -118,23 +127,33 @@ impl Ledger {
         }))
     }
 
-    /// Like [`Ledger::open`], but replaces corrupt content by an empty ledger and also returns the
-    /// description of the corruption.
-    pub fn open_or_reset(
+    /// Like [`Ledger::open`], but for corrupt content it returns an empty ledger and the description
+    /// of the corruption.
+    ///
+    /// A mirror's files are deleted. A governed ledger may be the only copy, so its files stay
+    /// unchanged, and the returned ledger has failed until it is reset or replaced.
+    pub fn open_or_substitute(
         directory: &Path,
         kind: LedgerKind,
         evidence_cache: Arc<EvidenceCache>,
         disk: Disk,
         options: LedgerOptions,
     ) -> Result<(Arc<Self>, Option<String>)> {
-        match Self::open(directory, kind, evidence_cache.clone(), disk.clone(), options.clone()) {
-            Err(error) if error.is_corruption() => {
+        remove_placeholder(directory)?;
+        let open = |path: &Path| Content::open(path, kind, &evidence_cache, &disk, &options);
+        let (content, corruption) = match open(directory) {
+            Err(error) if error.is_corruption() && kind == LedgerKind::Mirror => {
                 realmlog_store::clear_directory(directory, &disk)?;
-                let ledger = Self::open(directory, kind, evidence_cache, disk, options)?;
-                Ok((ledger, Some(error.to_string())))
+                (open(directory)?, Some(error.to_string()))
             }
-            result => Ok((result?, None)),
-        }
+            Err(error) if error.is_corruption() => {
+                let content = open(&get_placeholder_path(directory))?;
+                content.failure.get_or_init(|| LedgerFailure::from(&error));
+                (content, Some(error.to_string()))
+            }
+            result => (result?, None),
+        };
+        Ok((Self::start(content, directory, evidence_cache, disk, options)?, corruption))
     }
 
     /// Returns which of a node's ledgers this is.
@@ -145,12 +164,6 @@ impl Ledger {
     /// Returns the cache that [`Ledger::load_evidence`] fills.
     pub fn get_evidence_cache(&self) -> &Arc<EvidenceCache> {
         &self.shared.evidence_cache
-    }
-
-    /// Sets the handler for corruption that any later operation finds. It is called once until the
-    /// ledger is reset or replaced.
-    pub fn set_corruption_handler(&self, handler: CorruptionHandler) {
-        *self.shared.corruption_handler.write() = Some(handler);
     }
 
     /// Adds a listener for applied batches.
@@ -195,11 +208,8 @@ impl Shared {
         read: impl FnOnce(&Content) -> Result<T, E>,
     ) -> Result<T> {
         let content = self.lock_content();
-        read(&content).map_err(Into::into).inspect_err(|error| {
-            if error.is_corruption() {
-                self.report_failure(&content, error);
-            }
-        })
+        let result = read(&content).map_err(Into::into);
+        result.inspect_err(|error| self.handle_read_error(&content, error))
     }
 
     /// Runs one `write`, which no checkpoint splits.
@@ -209,18 +219,24 @@ impl Shared {
             content.check_not_failed()?;
             content.store.reserve_buffer_space()?;
             // Reported inside the gate, so that no checkpoint captures a partial write.
-            self.read(write)
+            write(content).inspect_err(|error| {
+                if error.is_corruption() || error.is_interruption() {
+                    self.report_failure(content, error);
+                }
+            })
         })
     }
+}
 
-    /// Stops further writes and calls the corruption handler, the first time only.
-    pub fn report_failure(&self, content: &Content, error: &LedgerError) {
-        let reason = error.to_string();
-        if content.failure.set(reason.clone()).is_ok() {
-            tracing::error!(kind = ?self.kind, %reason, "the ledger has failed");
-            if let Some(handler) = &*self.corruption_handler.read() {
-                handler(&reason);
-            }
-        }
+/// Returns the directory of the empty store that stands in for the corrupt one in `directory`.
+fn get_placeholder_path(directory: &Path) -> PathBuf {
+    directory.with_added_extension("placeholder")
+}
+
+pub(crate) fn remove_placeholder(directory: &Path) -> Result<(), StoreError> {
+    let path = get_placeholder_path(directory);
+    if path.try_exists()? {
+        std::fs::remove_dir_all(path)?;
     }
+    Ok(())
 }

@@ -12,6 +12,7 @@ use crate::commit_facts::{CommitFacts, EntryBody, EntryFacts, EntryKind};
 use crate::commit_record::{ChunkHeader, LocalFields, MAX_CHUNK_ENTRIES, encode_chunk};
 use crate::content::Content;
 use crate::copies::FrameWriter;
+use crate::failure::build_interruption_error;
 use crate::history::{AbsentKeys, LedgerHistory};
 use crate::keys::Key;
 use crate::realm::{Realm, ResidentState};
@@ -153,8 +154,7 @@ impl Content {
     ) -> Result<()> {
         realm.advance_head(commit, location);
         // The commit cannot be undone, so even a passing read error must stop the ledger.
-        self.apply_redactions(realm, commit, location).map_err(|error| {
-            self.build_corruption_error(format!("a redaction was not carried out: {error}"))
-        })
+        self.apply_redactions(realm, commit, location)
+            .map_err(|error| build_interruption_error("a redaction was not carried out", error))
     }
 }

@@ -69,6 +69,7 @@ impl Content {
             write_gate: RwLock::new(()),
             creation_lock: Mutex::new(()),
             failure: OnceLock::new(),
+            is_failure_reported: Default::default(),
         })
     }
 }

@@ -14,14 +14,15 @@ use crate::ledger::Ledger;
 const MAX_STEP_BYTES: u64 = 1 << 20;
 
 impl Ledger {
-    /// Verifies the checksum of every checkpointed record, body, index bucket and state, and fails
+    /// Verifies the manifest and every checkpointed record, body, index bucket and state, and fails
     /// at the first damaged one. Blocks. `report_step` gets the bytes of each step, with no lock
     /// held, and may sleep.
     ///
-    /// Damage does not go to the corruption handler. Replicas that were copied from one snapshot or
+    /// Damage does not go to the failure handler. Replicas that were copied from one snapshot or
     /// backup can share it, and would all discard their data.
     pub fn scrub_files(&self, mut report_step: impl FnMut(u64)) -> Result<()> {
         let content = self.shared.lock_content();
+        content.store.scrub_manifest()?;
         let epoch = content.changes.lock().cursor.epoch;
         let mut locations = 0..content.store.get_checkpoint_ends().get_record_end();
         let views =

@@ -13,6 +13,7 @@ use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
 
 use crate::commit_record::ChunkHeader;
 use crate::content::Content;
+use crate::error::LedgerError;
 use crate::keys::Key;
 use crate::remote::ChunkStub;
 
@@ -118,7 +119,7 @@ impl Content {
                 let apply =
                     |realm: &mut _| self.apply_closed_redaction(realm, &entry.event, location);
                 if let Some(Err(error)) = self.update_realm(&entry.event.realm, apply) {
-                    self.failure.get_or_init(|| error.to_string());
+                    self.failure.get_or_init(|| (&LedgerError::from(error)).into());
                 }
             }
             SideRecord::DropRealm { realm } => self.remove_realm(&realm, || location),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use realmlog_api::{Api, ApiConfig};
 use realmlog_archive::Archive;
@@ -198,7 +198,9 @@ impl Node {
         tokio::time::timeout(SHUTDOWN_TIMEOUT, self.shut_down())
             .await
             .context("the shutdown timed out")?;
-        if has_mirror_failed {
+        if let Some(failure) = self.ledgers.mirror.get_failure().filter(|_| has_mirror_failed) {
+            ensure!(failure.is_corruption, "the mirror ledger failed: {}", failure.reason);
+            tracing::error!("the mirror ledger is corrupt; restarting to fetch it again");
             self.ledgers.mirror.reset()?;
             return Ok(Exit::Restart(RunOptions {
                 faults: self.faults.lock().clone(),
@@ -252,7 +254,7 @@ fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Trans
     Ok(transport)
 }
 
-/// Opens a ledger. A corrupt one is emptied, and the damage is returned beside it.
+/// Opens a ledger. For a corrupt one it returns an empty one and the damage.
 fn open_ledger(
     config: &NodeConfig,
     name: &str,
@@ -269,10 +271,10 @@ fn open_ledger(
             options.mirror_checkpoint_interval.min(Duration::from_secs(seconds.0));
     }
     let (ledger, corruption) =
-        Ledger::open_or_reset(&directory, kind, evidence.clone(), disk.clone(), options)
+        Ledger::open_or_substitute(&directory, kind, evidence.clone(), disk.clone(), options)
             .with_context(|| format!("cannot open the ledger in {}", directory.display()))?;
     if let Some(corruption) = &corruption {
-        tracing::error!(ledger = name, %corruption, "discarded a corrupt ledger; it is fetched again");
+        tracing::error!(ledger = name, %corruption, "the ledger is corrupt; it must be fetched again");
     }
     Ok((ledger, corruption))
 }
@@ -280,10 +282,7 @@ fn open_ledger(
 fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
     let mirror_failed = Arc::new(Notify::new());
     let notifier = mirror_failed.clone();
-    mirror.set_corruption_handler(Box::new(move |corruption| {
-        tracing::error!(corruption, "the mirror ledger is corrupt; restarting to fetch it again");
-        notifier.notify_one();
-    }));
+    mirror.set_failure_handler(Box::new(move |_| notifier.notify_one()));
     mirror_failed
 }
 

@@ -46,7 +46,7 @@ pub struct StationParts {
     pub keys: StationKeys,
     /// The node's ledgers, which share one evidence cache. Only the station writes `governed`.
     pub ledgers: Ledgers,
-    /// The damage that made `Ledger::open_or_reset` empty the governed ledger, if it did.
+    /// The damage for which `Ledger::open_or_substitute` returned an empty governed ledger, if any.
     pub governed_corruption: Option<String>,
     /// The transport, on which the station registers its handlers.
     pub transport: Transport,
@@ -324,9 +324,13 @@ fn register_handlers(node: &Arc<Node>) {
     register_intake(node);
     register_notice_handler(node);
     let weak_node = Arc::downgrade(node);
-    node.ledgers.governed.set_corruption_handler(Box::new(move |description| {
-        if let Some(node) = weak_node.upgrade() {
-            node.consensus.report_corruption(description);
-        }
+    node.ledgers.governed.set_failure_handler(Box::new(move |failure| match weak_node.upgrade() {
+        Some(node) if failure.is_corruption => node.consensus.report_corruption(&failure.reason),
+        Some(node) => node.consensus.report_storage_failure(&failure.reason),
+        None => {}
+    }));
+    let weak_node = Arc::downgrade(node);
+    node.ledgers.governed.set_replacement_probe(Box::new(move || {
+        weak_node.upgrade().is_some_and(|node| node.consensus.is_dispensable())
     }));
 }

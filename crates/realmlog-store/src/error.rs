@@ -24,6 +24,10 @@ pub enum StoreError {
     /// An fsync failed, so the state of earlier writes is unknown until the store is reopened.
     #[error("fsync failed: {0}")]
     SyncFailed(String),
+    /// A change stopped part of the way through, so the state in memory is unusable until the store
+    /// is reopened. `is_corruption` says whether damaged files caused that.
+    #[error("{reason}")]
+    Interrupted { reason: String, is_corruption: bool },
     /// The files were written in a format that this build does not read.
     #[error("{path} has storage format version {found}, but this build reads version {supported}")]
     UnsupportedVersion { path: PathBuf, found: u32, supported: u32 },
@@ -54,7 +58,7 @@ impl StoreError {
 
     /// Returns whether stored data is damaged.
     pub fn is_corruption(&self) -> bool {
-        matches!(self, Self::Corrupt { .. })
+        matches!(self, Self::Corrupt { .. } | Self::Interrupted { is_corruption: true, .. })
     }
 
     /// Returns whether the operation can succeed once disk space is free.

@@ -41,6 +41,7 @@ impl Store {
             File::open(&path).map_err(|error| StoreError::from_read_error(&path, error))
         };
         let manifest = self.manifest.lock();
+        manifest.repair_stored_copy(&self.directory)?;
         let mut files = Vec::new();
         for ReferencedFile { name, length } in manifest.list_files() {
             let file = open_file(&name)?;
@@ -82,6 +83,14 @@ pub fn clear_directory(store_directory: &Path, disk: &Disk) -> Result<()> {
     let empty_directory = store_directory.with_added_extension("empty");
     fs::create_dir_all(&empty_directory)?;
     replace_directory(store_directory, &empty_directory, disk)
+}
+
+/// Moves the store's files to `output_directory`, which must not exist and must be on the same file
+/// system. [`Store::open`] then finds an empty store.
+pub fn move_directory(store_directory: &Path, output_directory: &Path, disk: &Disk) -> Result<()> {
+    recover_directory(store_directory, disk)?;
+    disk.rename(store_directory, output_directory)?;
+    recover_directory(store_directory, disk)
 }
 
 /// Completes an interrupted [`replace_directory`], and creates `store_directory` if it is absent.

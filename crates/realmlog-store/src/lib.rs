@@ -28,7 +28,7 @@ mod writer;
 
 pub use checkpoint::CheckpointPosition;
 pub use error::{Result, StoreError, filter_local, is_out_of_space};
-pub use export::{ExportedFile, clear_directory, replace_directory};
+pub use export::{ExportedFile, clear_directory, move_directory, replace_directory};
 pub use index::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
 pub use manifest::STORAGE_FORMAT_VERSION;
 pub use prefetch::PrefetchList;

@@ -1,6 +1,7 @@
 //! The manifest: the one atomically replaced file that says which bytes a checkpoint consists of.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -57,6 +58,20 @@ pub(crate) struct ReferencedFile {
     pub length: u64,
 }
 
+impl ReferencedFile {
+    /// Fails with a corruption error if the file is missing or shorter than `length`.
+    pub fn check_length(&self, directory: &StoreDirectory) -> Result<()> {
+        let path = directory.path.join(&self.name);
+        let metadata =
+            path.metadata().map_err(|error| StoreError::from_read_error(&path, error))?;
+        if metadata.len() < self.length {
+            let reason = format!("it has {} bytes, expected {}", metadata.len(), self.length);
+            return Err(StoreError::corrupt(&path, reason));
+        }
+        Ok(())
+    }
+}
+
 impl Manifest {
     /// Reads the manifest, or creates one if the directory is empty.
     pub fn load_or_create(directory: &StoreDirectory) -> Result<Self> {
@@ -73,6 +88,35 @@ impl Manifest {
             }
             Err(error) => return Err(error.into()),
         };
+        Self::parse(path, &bytes)
+    }
+
+    /// Checks the stored manifest, and the presence and length of each file that it lists.
+    pub fn verify_stored_files(directory: &StoreDirectory) -> Result<()> {
+        let path = directory.path.join(MANIFEST_NAME);
+        let read = || fs::read(&path).map_err(|error| StoreError::from_read_error(&path, error));
+        loop {
+            let bytes = read()?;
+            let manifest = Self::parse(path.clone(), &bytes)?;
+            let result = manifest.list_files().try_for_each(|file| file.check_length(directory));
+            // A concurrent checkpoint removes the files that only the previous manifest lists.
+            if result.is_ok() || read()? == bytes {
+                return result;
+            }
+        }
+    }
+
+    /// Stores this manifest again if the stored one is missing or damaged.
+    pub fn repair_stored_copy(&self, directory: &StoreDirectory) -> Result<()> {
+        let path = directory.path.join(MANIFEST_NAME);
+        let bytes = fs::read(&path).map_err(|error| StoreError::from_read_error(&path, error));
+        match bytes.and_then(|bytes| Self::parse(path, &bytes)) {
+            Err(error) if error.is_corruption() => self.write(directory),
+            result => result.map(drop),
+        }
+    }
+
+    fn parse(path: PathBuf, bytes: &[u8]) -> Result<Self> {
         if bytes.len() < HEADER_BYTES
             || !bytes.starts_with(MAGIC)
             || bytes[8..12] != compute_checksum(0, &bytes[12..]).to_le_bytes()

@@ -2,9 +2,15 @@
 
 use crate::error::Result;
 use crate::index::Run;
+use crate::manifest::Manifest;
 use crate::store::Store;
 
 impl Store {
+    /// Verifies the stored manifest, and that no file which it lists is missing or truncated.
+    pub fn scrub_manifest(&self) -> Result<()> {
+        Manifest::verify_stored_files(&self.directory)
+    }
+
     /// Returns an iterator that verifies the index and snapshot files of the last checkpoint, and
     /// yields the number of bytes that each step read. It keeps those files open and holds no lock.
     pub fn scrub_immutable_files(&self) -> impl Iterator<Item = Result<u64>> + use<> {

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disk::DiskFile;
-use crate::error::{Result, StoreError};
+use crate::error::Result;
 use crate::files::{StoreDirectory, format_file_name, read_required};
+use crate::manifest::ReferencedFile;
 use crate::pack::{Pack, PackDescriptor, RangeKind};
 use crate::store::{LOG_EXTENSIONS, RECORD_LOG};
 use crate::write_thread::{PendingWrite, WriteThread};
@@ -147,14 +148,9 @@ impl SegmentLog {
         segment_bytes: u64,
     ) -> Result<Self> {
         for segment in extent.list_segments() {
-            let path = directory.path.join(extent.get_file_name(segment.start, extension));
-            let metadata = path.metadata();
-            let length = metadata.map_err(|error| StoreError::from_read_error(&path, error))?.len();
-            let expected_length = extent.get_file_length(segment);
-            if length < expected_length {
-                let reason = format!("it has {length} bytes, expected {expected_length}");
-                return Err(StoreError::corrupt(&path, reason));
-            }
+            let name = extent.get_file_name(segment.start, extension);
+            ReferencedFile { name, length: extent.get_file_length(segment) }
+                .check_length(&directory)?;
         }
         let (buffer, open_segments) = (Vec::new(), Vec::new());
         let unsynced_start = extent.find_segment_before(extent.end);

@@ -17,6 +17,8 @@ pub(crate) struct Inspection {
     pub doubts: Vec<Doubt>,
     /// `None` if the replica may resume its Raft id.
     pub recovery_reason: Option<RecoveryReason>,
+    /// False if this process has found the state machine to be corrupt.
+    pub is_state_usable: bool,
     /// The state machine's position, or the empty state if the state machine is corrupt.
     pub base: AppliedState,
     /// The end of the history that `base` and the log hold without a gap.
@@ -26,7 +28,12 @@ pub(crate) struct Inspection {
 /// Checks the files, and durably records `new_doubts` with those that the check raises. Blocks.
 pub(crate) fn inspect_disk(node: &Node, mut new_doubts: Vec<Doubt>) -> io::Result<Inspection> {
     let config = &node.config;
-    if node.machine.check_consistency().is_err() {
+    if new_doubts.contains(&Doubt::CorruptState) {
+        node.machine.mark_corrupt();
+    }
+    // An earlier process's marker bars only the Raft id. Its files may have been repaired since.
+    let is_state_usable = node.machine.check_consistency().is_ok();
+    if !is_state_usable {
         new_doubts.push(Doubt::CorruptState);
     }
     repair_log_replacement(config)?;
@@ -43,11 +50,7 @@ pub(crate) fn inspect_disk(node: &Node, mut new_doubts: Vec<Doubt>) -> io::Resul
         new_doubts.push(Doubt::CorruptLog);
     }
     let mut doubts = [list_doubts(config)?, new_doubts].concat();
-    let base = if doubts.contains(&Doubt::CorruptState) {
-        AppliedState::default()
-    } else {
-        node.machine.get_applied()
-    };
+    let base = if is_state_usable { node.machine.get_applied() } else { AppliedState::default() };
     let usable_last = match find_history_end(&log, base.last)? {
         Some(last) => last,
         None => {
@@ -62,7 +65,7 @@ pub(crate) fn inspect_disk(node: &Node, mut new_doubts: Vec<Doubt>) -> io::Resul
     } else {
         Some(RecoveryReason::Empty)
     };
-    Ok(Inspection { log, doubts, recovery_reason, base, usable_last })
+    Ok(Inspection { log, doubts, recovery_reason, is_state_usable, base, usable_last })
 }
 
 /// Returns the end of the history that a state at `applied` and `log` form together, or `None` if

@@ -3,15 +3,18 @@
 //! A node that doubts its disk stops using its Raft id for good, but keeps its files. It picks a
 //! new id and exchanges [`Report`]s with its siblings until one of two things happens:
 //!
-//! - A quorum commits a membership with the new id. The node then discards its data and joins.
+//! - A quorum commits a membership with the new id, after the leader has verified its own state.
+//!   The node then discards its data and joins.
 //! - No quorum can exist. One node, the seed, then starts a new lineage from its own log.
 
 mod directory;
 mod inspection;
 mod planning;
+mod preservation;
 mod rebuild;
 mod relocation;
 mod report;
+mod verification;
 
 pub use self::directory::initialize;
 pub(crate) use self::directory::{
@@ -19,7 +22,9 @@ pub(crate) use self::directory::{
 };
 pub(crate) use self::inspection::{Inspection, inspect_disk};
 pub(crate) use self::planning::{Decision, SeedPlan, StationView};
+pub use self::preservation::get_preserved_directory;
 pub(crate) use self::rebuild::{create_empty_log, create_seed_log};
 pub(crate) use self::relocation::check_unsealed;
 pub use self::relocation::{begin_move, finish_move};
 pub(crate) use self::report::Report;
+pub(crate) use self::verification::{StateVerification, request_verification};

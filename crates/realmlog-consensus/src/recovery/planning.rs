@@ -21,6 +21,8 @@ pub(crate) struct SeedPlan {
     pub voters: BTreeSet<RaftId>,
     /// The plan is void if the seed's history no longer reaches this entry.
     pub required_last: Option<LogId>,
+    /// Another node will delete a usable history, so the plan is void if the seed's state is damaged.
+    pub replaces_usable_copy: bool,
     pub first_payload: Option<Bytes>,
 }
 
@@ -210,7 +212,15 @@ impl<'a> StationView<'a> {
         if let Some(absent) = voters.iter().find(|voter| !self.reports.contains_key(voter)) {
             return refuse(format!("node {absent} does not answer"));
         }
+        let damaged_index = voters.iter().find(|voter| self.reports[voter].has_lost_history());
         match self.find_longest_history(|index| voters.contains(&index)) {
+            Some((_, seed)) if let (None, Some(index)) = (seed.usable_last, damaged_index) => {
+                refuse(format!(
+                    "the ledger of node {index} is missing or damaged, and no node has another copy; \
+                     put its files back and restart it, restore a backup, or move its data directory \
+                     away to continue with only what other organizations and the archive hold"
+                ))
+            }
             Some((seed_index, _)) if voters.len() <= MAX_NODES => Ok(seed_index),
             _ => refuse(format!("expected 1 to {MAX_NODES} voters, not {}", voters.len())),
         }
@@ -241,6 +251,9 @@ impl<'a> StationView<'a> {
             term: self.reports.values().map(|report| report.term).max()? + 1,
             voters: other_ids.chain([raft_id]).collect(),
             required_last: self.own.usable_last,
+            replaces_usable_copy: others().any(|index| {
+                self.reports.get(index).is_some_and(|report| report.usable_last.is_some())
+            }),
             first_payload: None,
         })
     }

@@ -3,7 +3,8 @@
 use std::io;
 
 use super::directory::replace_log;
-use super::{Doubt, Inspection, SeedPlan};
+use super::preservation::preserve_unusable_files;
+use super::{Inspection, SeedPlan};
 use crate::node::Node;
 use crate::records::{
     Ballot, Entry, EntryContent, Lineage, LogId, Membership, Proposal, RaftId, SEED_LEADER, Vote,
@@ -15,9 +16,14 @@ use crate::{ConsensusConfig, StateMachineError};
 /// Discards all data, for a node that a quorum or a seed has admitted as `raft_id`.
 pub(crate) fn create_empty_log(
     node: &Node,
+    inspection: &Inspection,
     raft_id: RaftId,
     lineage: Lineage,
 ) -> Result<(), StateMachineError> {
+    // Within a lineage, a quorum holds every commit and the leader has verified its state.
+    if lineage != inspection.log.state.lineage {
+        preserve_unusable_files(node, inspection)?;
+    }
     node.machine.reset_state()?;
     Ok(write_log(&node.config, HardState { raft_id, lineage, ..HardState::default() }, [])?)
 }
@@ -28,15 +34,21 @@ pub(crate) fn create_seed_log(
     inspection: &Inspection,
     plan: SeedPlan,
 ) -> Result<(), StateMachineError> {
-    let Inspection { log, doubts, base, usable_last, .. } = inspection;
+    let Inspection { log, is_state_usable, base, usable_last, .. } = inspection;
     if *usable_last < plan.required_last {
         tracing::warn!(?usable_last, required = ?plan.required_last, "the log is too short to start a lineage");
         return Ok(());
     }
-    if doubts.contains(&Doubt::CorruptState) {
+    if !is_state_usable && usable_last.is_some() && log.damage.is_none() {
+        // The log holds the whole history.
         node.machine.reset_state()?;
+    } else {
+        preserve_unusable_files(node, inspection)?;
     }
     node.machine.write_checkpoint()?;
+    if plan.replaces_usable_copy {
+        node.machine.verify_checkpoint()?;
+    }
     let term = plan.term.max(usable_last.map_or(0, |last| last.ballot.term + 1));
     let ballot = Ballot { term, leader: SEED_LEADER };
     let state = HardState {

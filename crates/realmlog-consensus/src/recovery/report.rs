@@ -76,6 +76,11 @@ impl Report {
         }
     }
 
+    /// Returns whether the node was part of a station and has files, of which nothing is usable.
+    pub fn has_lost_history(&self) -> bool {
+        self.has_data && self.usable_last.is_none() && self.lineage.generation > 0
+    }
+
     /// Returns whether this running replica knows `raft_id` to be irrevocably admitted: by a
     /// committed membership, or by the first membership of its lineage.
     pub fn has_admitted(&self, raft_id: RaftId) -> bool {

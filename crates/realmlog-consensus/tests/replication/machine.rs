@@ -124,6 +124,14 @@ impl StateMachine for RecordingMachine {
         self.get_checkpoint_metadata().map(drop)
     }
 
+    fn move_state(&mut self, output_directory: &Path) -> Result<()> {
+        fs::create_dir(output_directory)?;
+        if self.path.exists() {
+            fs::rename(&self.path, output_directory.join("checkpoint"))?;
+        }
+        self.reset()
+    }
+
     fn reset(&mut self) -> Result<()> {
         self.history.lock().clear();
         if self.path.exists() {

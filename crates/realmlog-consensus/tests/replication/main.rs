@@ -7,6 +7,7 @@ mod file_identity;
 mod machine;
 mod membership;
 mod network;
+mod preservation;
 mod recovery;
 mod snapshots;
 mod station;

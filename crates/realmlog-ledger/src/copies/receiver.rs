@@ -13,6 +13,7 @@ use crate::commit_proofs::is_range_stored_after;
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::content::Content;
 use crate::error::Result;
+use crate::failure::build_interruption_error;
 use crate::realm::Realm;
 
 /// The runs whose realms and dictionary slots are prefetched together.
@@ -202,7 +203,7 @@ impl Content {
         {
             // The delta is now ahead of the log, so even a transient read error must stop the ledger.
             self.update_state(realm).map_err(|error| {
-                self.build_corruption_error(format!("a state delta was not applied: {error}"))
+                build_interruption_error("a state delta was not applied", error)
             })?;
         }
         Ok(())

@@ -53,7 +53,7 @@ fn corruption_found_by_a_read_is_reported_once_and_stops_writes_until_a_reset() 
     let ledger = &fixture.governed;
     ledger.write_checkpoint("");
     let (sender, receiver) = mpsc::channel();
-    ledger.set_corruption_handler(Box::new(move |reason| sender.send(reason.to_owned()).unwrap()));
+    ledger.set_failure_handler(Box::new(move |failure| sender.send(failure.clone()).unwrap()));
     flip_bit(&ledger.list_files(".messages")[0], 10);
 
     for _ in 0..2 {
@@ -68,7 +68,7 @@ fn corruption_found_by_a_read_is_reported_once_and_stops_writes_until_a_reset() 
 }
 
 #[test]
-fn open_or_reset_empties_a_corrupt_directory() {
+fn corrupt_mirror_is_emptied_when_it_is_opened() {
     let mut ledger = Fixture::new().governed;
     ledger.write_checkpoint("");
     ledger.close();
@@ -76,7 +76,8 @@ fn open_or_reset_empties_a_corrupt_directory() {
 
     let (kind, disk, options) = (LedgerKind::Mirror, ledger.disk.clone(), ledger.options.clone());
     let (reopened, reason) =
-        Ledger::open_or_reset(&ledger.get_path(), kind, Arc::default(), disk, options).unwrap();
+        Ledger::open_or_substitute(&ledger.get_path(), kind, Arc::default(), disk, options)
+            .unwrap();
 
     assert!(reason.unwrap().contains("manifest"));
     assert_eq!(reopened.list_heads(), []);
@@ -87,9 +88,8 @@ fn scrub_finds_a_flipped_bit_in_every_data_file_and_leaves_the_ledger_running() 
     let mut fixture = Fixture::new();
     fixture.commit_posts(2, 2);
     fixture.governed.write_checkpoint("blob");
-    let mut paths = fixture.governed.list_files("");
-    paths.retain(|path| !path.ends_with("manifest"));
-    assert_eq!(paths.len(), 5);
+    let paths = fixture.governed.list_files("");
+    assert_eq!(paths.len(), 6);
     for path in paths {
         let original = fs::read(&path).unwrap();
         for offset in (0..original.len()).step_by(5) {
@@ -98,6 +98,11 @@ fn scrub_finds_a_flipped_bit_in_every_data_file_and_leaves_the_ledger_running() 
             assert!(result.is_err_and(|error| error.is_corruption()), "{path:?}: offset {offset}");
             fs::write(&path, &original).unwrap();
         }
+        let moved_path = fixture.governed.root.path().join("moved");
+        fs::rename(&path, &moved_path).unwrap();
+        let result = fixture.governed.scrub_files(drop);
+        assert!(result.is_err_and(|error| error.is_corruption()), "{path:?} is missing");
+        fs::rename(&moved_path, &path).unwrap();
     }
     fixture.governed.scrub_files(drop).unwrap();
     fixture.commit_posts(1, 1);

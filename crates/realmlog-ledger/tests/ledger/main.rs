@@ -6,6 +6,7 @@ mod copies;
 mod corruption;
 mod dropping;
 mod erasure;
+mod failures;
 mod fixture;
 mod groups;
 mod missing_bodies;

@@ -44,6 +44,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     findings.extend(check_certificate(&node));
     findings.extend(check_grants(&node));
     findings.extend(check_files(&node));
+    findings.extend(check_preserved_files(&node));
     findings.extend(super::archive::check_archive(&node));
     findings.extend(check_realms(&node));
     findings.extend(check_peers(&node).await);
@@ -199,6 +200,17 @@ fn check_files(node: &Node) -> Option<Finding> {
         (Failure, format!("{}; see \"Scrub\" in storage.md", status.errors.join("; ")))
     };
     (status.finished_count > 0).then(|| Finding::new("files", severity, message))
+}
+
+fn check_preserved_files(node: &Node) -> Option<Finding> {
+    let directory = realmlog_consensus::get_preserved_directory(&node.config.raft_directory());
+    std::fs::read_dir(&directory).ok()?.next()?.ok()?;
+    let message = format!(
+        "{} holds files that a recovery replaced and that no other node is known to hold; \
+         redactions do not reach them, so move or delete them",
+        directory.display()
+    );
+    Some(Finding::new("files", Warning, message))
 }
 
 fn check_realms(node: &Node) -> Vec<Finding> {

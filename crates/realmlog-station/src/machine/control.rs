@@ -5,7 +5,7 @@ use realmlog_consensus::StateMachineError;
 use realmlog_core::{
     AgentLineage, ControlCommit, SignaturePolicy, VerifiedControlEvent, verify_control_events,
 };
-use realmlog_ledger::{LedgerBatch, LedgerError};
+use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceObject, GrantId, KeyEpoch, PublicKey, Rejection, RevocationEntry,
     SignedControlEvent, StationIdentity, Timestamp, encode,
@@ -56,7 +56,10 @@ impl Machine {
     ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
         let mut state = self.shared.state.write();
         state.check_operational()?;
-        let outcome = state.control.build_commit(time, events).map_err(convert_history_error)?;
+        let outcome = state
+            .control
+            .build_commit(time, events)
+            .map_err(|rejection| convert_history_error(&self.ledger, rejection))?;
         if let Some(commit) = &outcome.commit {
             let committed = events
                 .iter()
@@ -126,7 +129,10 @@ impl Machine {
         let mut entries = Vec::new();
         for &grant in grants {
             let original = state.control.find_revocation_commit(&grant);
-            if original.map_err(convert_history_error)?.is_none() {
+            if original
+                .map_err(|rejection| convert_history_error(&self.ledger, rejection))?
+                .is_none()
+            {
                 count += 1;
                 let entry = RevocationEntry { organization, count, previous, grant };
                 previous = EvidenceObject::Revocation(entry).compute_id();
@@ -169,6 +175,9 @@ fn trust_events(
 }
 
 /// A failed read is this replica's own, so it must not become a verdict.
-fn convert_history_error(rejection: Rejection) -> Failure {
-    Failure::Fatal(StateMachineError::Corrupt(rejection.message))
+fn convert_history_error(ledger: &Ledger, rejection: Rejection) -> Failure {
+    Failure::Fatal(match ledger.get_failure() {
+        Some(failure) if failure.is_corruption => StateMachineError::Corrupt(rejection.message),
+        _ => std::io::Error::other(rejection.message).into(),
+    })
 }

@@ -371,6 +371,12 @@ impl StateMachine for Machine {
         self.load_state()
     }
 
+    fn move_state(&mut self, output_directory: &Path) -> Result<(), StateMachineError> {
+        self.ledger.move_content(output_directory).map_err(convert_storage_error)?;
+        self.corruption = None;
+        self.load_state()
+    }
+
     fn reset(&mut self) -> Result<(), StateMachineError> {
         self.ledger.reset().map_err(convert_storage_error)?;
         self.corruption = None;

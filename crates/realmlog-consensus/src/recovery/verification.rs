@@ -1,0 +1,67 @@
+//! The leader's proof that it has an intact copy of the state, before it admits a recovering node,
+//! which then deletes its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::StateMachineError;
+use crate::membership::hand_over_term;
+use crate::node::run_blocking;
+use crate::records::RaftId;
+use crate::replica::Replica;
+use crate::snapshot::MAX_HANDOVERS_PER_TARGET;
+
+const IO_ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct StateVerification {
+    /// The ids that were on offer when the last successful verification began.
+    admissible_ids: BTreeSet<RaftId>,
+    is_running: bool,
+    /// The verifications that have found damage since the last successful one.
+    damage_count: u32,
+}
+
+/// Returns whether the state has been verified since `offered_id` was offered. If not, it starts a
+/// verification unless one is running.
+pub(crate) fn request_verification(replica: &Arc<Replica>, offered_id: RaftId) -> bool {
+    let mut verification = replica.state_verification.lock();
+    let is_verified = verification.admissible_ids.contains(&offered_id);
+    if !is_verified && !std::mem::replace(&mut verification.is_running, true) {
+        tokio::spawn(verify_state(Arc::clone(replica)));
+    }
+    is_verified
+}
+
+async fn verify_state(replica: Arc<Replica>) {
+    let (node, verification) = (Arc::clone(&replica.node), &replica.state_verification);
+    let admissible_ids = node.collect_reports().values().map(|report| report.raft_id).collect();
+    match run_blocking(move || node.machine.verify_checkpoint()).await {
+        Ok(()) => *verification.lock() = StateVerification { admissible_ids, ..Default::default() },
+        Err(error) => {
+            tracing::error!(%error, "a recovering node keeps its data until a leader's copy is intact");
+            let is_damaged = matches!(error, StateMachineError::Corrupt(_));
+            verification.lock().damage_count += u32::from(is_damaged);
+            let hands_over =
+                is_damaged && verification.lock().damage_count <= MAX_HANDOVERS_PER_TARGET;
+            if hands_over
+                && let Some(running) = replica.node.get_running()
+                && let Err(error) = hand_over_term(&running).await
+            {
+                tracing::info!(%error, "cannot hand leadership to another voter");
+            }
+            // The delay must not keep the replica's files open.
+            let weak_replica = Arc::downgrade(&replica);
+            drop(replica);
+            let delay = if is_damaged { DAMAGE_RETRY_INTERVAL } else { IO_ERROR_RETRY_INTERVAL };
+            tokio::time::sleep(delay).await;
+            if let Some(replica) = weak_replica.upgrade() {
+                replica.state_verification.lock().is_running = false;
+            }
+            return;
+        }
+    }
+    replica.node.supervisor_wakeup.notify_one();
+}
