@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use realmlog_core::EvidenceCache;
-use realmlog_ledger::{AppliedBatch, Ledgers, ThreadPriority};
+use realmlog_ledger::{AppliedBatch, Ledgers, RepairScope, ThreadPriority};
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Resume, Signed,
@@ -183,9 +183,12 @@ impl Federation {
     }
 
     /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the
-    /// mirror, redacted or gone. After a transfer to it, it is entitled to all of them.
+    /// mirror, is redacted, or has been denied by its station during this call. After a transfer to
+    /// it, it is entitled to all of them.
     pub async fn complete_bodies(&self, realm: RealmId) -> Result<()> {
-        self.0.repair_bodies(realm, self.0.list_body_sources(&realm)).await
+        self.0
+            .repair_bodies_in_scope(realm, RepairScope::All, self.0.list_body_sources(&realm))
+            .await
     }
 
     /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.

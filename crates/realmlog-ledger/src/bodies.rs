@@ -59,15 +59,21 @@ impl RealmReader<'_> {
                     Some(BodyStatus::Present(Body { salt, content }))
                 }));
             }
-        } else if event.body.is_none()
-            || entry.position.commit_number >= self.view.remote_commit_count
-        {
+        } else if event.body.is_none() || !self.is_body_remote(entry.position.commit_number) {
             return Ok(None);
         }
         match self.is_redacted(event)? {
             true => Ok(Some(BodyStatus::Redacted)),
             false => self.read_remote_body(entry.position).map(Some),
         }
+    }
+
+    /// Returns whether a source has the bodies of commit `number` that were not located. A late body
+    /// may have been released since this reader's view was taken.
+    fn is_body_remote(&mut self, number: u64) -> bool {
+        number < self.view.remote_commit_count
+            || (self.view.late_body_commits.contains(&number)
+                && number < self.count_released_commits())
     }
 
     pub fn read_body_status(&mut self, entry: &LocatedEntry) -> Result<BodyStatus> {

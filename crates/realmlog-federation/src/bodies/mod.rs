@@ -1,8 +1,10 @@
 //! Bodies that travel apart from their commits, and the rule of who may receive a body.
 
+mod denials;
 mod early;
 mod repair;
 
+pub(crate) use denials::find_removed_organization;
 pub(crate) use early::EarlyBodies;
 use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
 use realmlog_ledger::{BodyStatus, StoredEntry};

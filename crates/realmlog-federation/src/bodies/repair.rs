@@ -103,7 +103,18 @@ impl Context {
     /// Makes one attempt to fetch, from `sources`, the bodies in transit to which the node is
     /// entitled. Succeeds if each is then stored, redacted or gone.
     pub async fn repair_bodies(self: &Arc<Self>, realm: RealmId, sources: Vec<Link>) -> Result<()> {
-        let Some(plan) = self.plan_body_repair(&realm, RepairScope::InTransit)? else {
+        self.repair_bodies_in_scope(realm, RepairScope::InTransit, sources).await
+    }
+
+    /// Like [`Self::repair_bodies`]. With [`RepairScope::All`], the station must also deny again
+    /// the bodies that are marked as gone.
+    pub async fn repair_bodies_in_scope(
+        self: &Arc<Self>,
+        realm: RealmId,
+        scope: RepairScope,
+        sources: Vec<Link>,
+    ) -> Result<()> {
+        let Some(plan) = self.plan_body_repair(&realm, scope)? else {
             return Ok(());
         };
         let count_missing =
@@ -121,7 +132,7 @@ impl Context {
         if self.catch_up.is_lagging(&realm) {
             return Err(build_error("the realm is catching up".to_owned(), true));
         }
-        let Some(plan) = self.plan_body_repair(&realm, RepairScope::InTransit)? else {
+        let Some(plan) = self.plan_body_repair(&realm, scope)? else {
             return Ok(());
         };
         let last_number = plan.commit_count - 1;
@@ -160,8 +171,14 @@ impl Context {
             let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
             self.call_peer(link, &Request::History(page), REQUEST_TIMEOUT).await?;
             let mut sources = vec![link];
-            self.fetch_planned_bodies(realm, plan, &mut sources).await?;
-            if sources.is_empty() || session.is_closed() {
+            if self.fetch_planned_bodies(realm, plan, &mut sources).await? == 0 {
+                return Ok(());
+            }
+            if sources.is_empty() {
+                return Err(FederationError::Unavailable);
+            }
+            self.confirm_denials(link, realm, plan.commit_count).await?;
+            if session.is_closed() {
                 return Err(FederationError::Unavailable);
             }
             let mut batch = self.ledgers.mirror.begin_batch();

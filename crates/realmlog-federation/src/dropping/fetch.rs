@@ -69,7 +69,7 @@ impl Context {
 
     /// Waits until the mirror has every redaction that the station's node at `link` has by now, so
     /// that a redacted body does not count as gone. A stopped realm gets no more of them.
-    async fn wait_for_redactions(self: &Arc<Self>, link: Link, realm: RealmId) -> Result<()> {
+    pub async fn wait_for_redactions(self: &Arc<Self>, link: Link, realm: RealmId) -> Result<()> {
         let mirror = &self.ledgers.mirror;
         if self.get_stop_condition(&realm).is_some() {
             return Ok(());

@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_core::RealmState;
 use realmlog_ledger::{RealmHead, ReleasePolicy};
-use realmlog_protocol::{Action, RealmId, decode, encode};
+use realmlog_protocol::{RealmId, decode, encode};
 
+use crate::bodies::find_removed_organization;
 use crate::context::Context;
 use crate::error::Result;
 
@@ -90,13 +91,8 @@ impl Context {
         let commit = self.ledgers.mirror.read_commit_without_bodies(&head.realm, head.number);
         let entries = commit.ok().flatten().map(|commit| commit.entries).unwrap_or_default();
         let last_removal = entries.iter().rfind(|entry| {
-            let removed = match &entry.event.action {
-                Action::MemberLeave => entry.admission.checkpoint.organization,
-                Action::MemberRemove { member } => member.organization,
-                Action::OrganizationRemove { organization } => *organization,
-                _ => return false,
-            };
-            removed == self.organization && entry.event.circle == head.realm.get_root_circle()
+            find_removed_organization(entry) == Some(self.organization)
+                && entry.event.circle == head.realm.get_root_circle()
         });
         last_removal
             .is_some_and(|entry| entry.admission.checkpoint.organization == self.organization)

@@ -11,7 +11,7 @@ use realmlog_protocol::*;
 
 use crate::erasure::put_record;
 use crate::fixture::{Fixture, TestLedger, wait_until};
-use crate::remote::{MemorySource, reopen_over_budget, wait_for_release};
+use crate::remote::{MemorySource, reopen_over_budget, reopen_with_source, wait_for_release};
 
 /// Returns a mirror that has dropped all it can, and whose source is down.
 fn create_dropped_mirror(
@@ -228,4 +228,28 @@ fn redaction_erases_a_late_body_that_is_stored_after_dropped_history() {
     fixture.synchronize(&mirror, true);
 
     wait_until("the body is erased", || !mirror.has_text_on_disk("a late body"));
+}
+
+#[test]
+fn late_body_that_is_dropped_during_a_read_comes_from_the_source() {
+    let mut fixture = Fixture::new();
+    fixture.commit_posts(3, 1);
+    let (realm, expected) = (fixture.realm.id, fixture.expected_entries[1].clone());
+    let (mut mirror, source) = (fixture.create_mirror(|_| {}), Arc::new(MemorySource::default()));
+    fixture.synchronize(&mirror, false);
+    let body = expected.body.get_present().unwrap().clone();
+    assert!(mirror.write_batch(|batch| batch.put_body(&realm, expected.position, body)));
+    source.copy_commits(&fixture.governed, &realm);
+    reopen_with_source(&mut mirror, &source);
+    let request = EntryRequest { start: expected.position, max_entries: 1, max_bytes: usize::MAX };
+    let drop_history = |_: &Event| {
+        mirror.disk.get_budget().set_usage(u64::MAX, 1 << 40);
+        wait_for_release(&mirror);
+        EntryAccess::WithBody
+    };
+
+    let page = allow_remote_wait((), || mirror.read_entry_page(&realm, &request, drop_history));
+
+    assert_eq!(page.unwrap().entries, [expected]);
+    assert!(source.call_count.load(Ordering::Relaxed) > 0);
 }

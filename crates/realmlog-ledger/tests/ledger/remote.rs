@@ -65,12 +65,17 @@ fn configure_release(options: &mut LedgerOptions) {
     options.maintenance_interval = Duration::from_millis(10);
 }
 
-/// Reopens `ledger` at a new checkpoint, with `source` and an exceeded budget.
-pub fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
+/// Reopens `ledger` at a new checkpoint, with `source`.
+pub fn reopen_with_source(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
     ledger.write_checkpoint("");
     configure_release(&mut ledger.options);
     ledger.reopen().unwrap();
     ledger.set_remote_history(source.clone());
+}
+
+/// Like [`reopen_with_source`], with an exceeded budget.
+pub fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
+    reopen_with_source(ledger, source);
     ledger.disk.get_budget().set_usage(u64::MAX, 1 << 40);
 }
 

@@ -15,18 +15,19 @@ impl Station {
             }
             let realm = head.realm;
             let imported_count = governed.get_commit_count(&realm);
+            let failure = node.maintenance.transfer_failures.lock().get(&realm).cloned();
+            let cause = failure.map(|failure| format!(": {}", failure.message)).unwrap_or_default();
             let state = node.read_state();
             let result = state.check_operational().and_then(|_| {
                 if imported_count > head.number {
-                    return state.check_realm_complete(governed, &realm);
+                    return state.check_realm_complete(governed, &realm).map_err(|rejection| {
+                        Rejection::new(rejection.code, rejection.message + &cause)
+                    });
                 }
-                let failures = node.maintenance.transfer_failures.lock();
-                let cause = failures.get(&realm).map(|failure| format!(": {}", failure.message));
                 Err(reject!(
                     StationUnavailable,
-                    "this station has imported {imported_count} of the realm's {} commits{}",
-                    head.number + 1,
-                    cause.unwrap_or_default()
+                    "this station has imported {imported_count} of the realm's {} commits{cause}",
+                    head.number + 1
                 ))
             });
             blocked.extend(result.err().map(|rejection| (realm, rejection)));

@@ -1,14 +1,15 @@
 //! Moves a transferred realm into the new station's replicated state, and out of the former one's.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
-use realmlog_ledger::{AppliedBatch, HistoryPage, HistoryRequest, RealmHead, allow_remote_wait};
-use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
-use tokio::time::timeout;
+use realmlog_ledger::{
+    AppliedBatch, BodyStatus, HistoryPage, HistoryRequest, Ledger, RealmHead, RemoteCommit,
+    allow_remote_wait,
+};
+use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject, require};
 
 use super::import_room::ImportPacer;
 use super::transfer_records::SignedLeaf;
@@ -20,7 +21,6 @@ use crate::replication::EvidenceCollector;
 /// The size of one imported run. Live proposals pass between two runs.
 const IMPORT_PAGE_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
-const ARCHIVING_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) fn register_mirror_listener(node: &Arc<Node>) {
     let weak_node = Arc::downgrade(node);
@@ -48,7 +48,12 @@ pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection>
     });
     let failures: Vec<_> = transfers.buffer_unordered(MAX_CONCURRENT_TRANSFERS).collect().await;
     let first_failure = failures.iter().flatten().min_by_key(|(realm, _)| *realm).cloned();
-    *node.maintenance.transfer_failures.lock() = failures.into_iter().flatten().collect();
+    {
+        let known_failures = &mut *node.maintenance.transfer_failures.lock();
+        // `open_returned_realms` renews the failures of the realms that it has yet to open.
+        known_failures.retain(|realm, _| node.is_awaiting_archive(realm));
+        known_failures.extend(failures.into_iter().flatten());
+    }
     // A recovery and an earlier build release a realm without these records.
     let released_realms = Vec::from_iter(node.read_state().incomplete_realms.keys().copied());
     for realm in &released_realms {
@@ -101,6 +106,35 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
     Ok(())
 }
 
+/// Fails unless each body that `page` lacks is redacted or gone. No replica fetches a body after the import.
+fn check_absent_bodies(mirror: &Ledger, page: &HistoryPage) -> Result<(), Rejection> {
+    let (realm, mut bodies) = (page.run.realm, &page.bodies[..]);
+    for (number, commit) in (page.run.first_number..).zip(&page.run.commits) {
+        let commit_bodies;
+        (commit_bodies, bodies) = bodies.split_at(commit.entries.len());
+        let is_absent = |index: &usize| {
+            commit.entries[*index].event.body.is_some() && commit_bodies[*index].is_none()
+        };
+        let absent_indexes = Vec::from_iter((0..commit.entries.len()).filter(is_absent));
+        let mut is_complete = absent_indexes.is_empty();
+        if !is_complete {
+            let check_commit = |stored: RemoteCommit| {
+                is_complete = absent_indexes.iter().all(|index| {
+                    matches!(stored.entries[*index].1, BodyStatus::Redacted | BodyStatus::Gone)
+                });
+                false
+            };
+            mirror.visit_commits(&realm, number, check_commit).map_err(convert_ledger_error)?;
+        }
+        require!(
+            is_complete,
+            ReplicaBehind,
+            "the mirror lacks a body of commit {number} of realm {realm} that is neither redacted nor gone"
+        );
+    }
+    Ok(())
+}
+
 impl Node {
     /// Lists the mirror's heads that are ahead of what this station has governed. `is_relevant`
     /// selects among the realms that are not in the governed ledger.
@@ -117,29 +151,38 @@ impl Node {
         heads
     }
 
-    /// Opens those of `realms` that are imported through their transfer to this station, after a round of
-    /// archiving. The former station then deletes its copy, and the realm's departure has erased the
-    /// bodies that earlier backups list. A failing archive delays the realm only until the timeout.
+    /// Returns whether `realm` is imported through its transfer to this station, and still closed.
+    fn is_awaiting_archive(&self, realm: &RealmId) -> bool {
+        let (head, state) = (self.ledgers.governed.get_head(realm), self.read_state());
+        state.recovery.is_none()
+            && state.incomplete_realms.contains_key(realm)
+            && state.handoffs.contains_key(realm)
+            && head.is_some_and(|head| {
+                head.station == self.organization
+                    && state.covers_own_tenures(realm, head.number)
+                    && self
+                        .ledgers
+                        .mirror
+                        .get_head(realm)
+                        .is_none_or(|mirrored| mirrored.number <= head.number)
+            })
+    }
+
+    /// Opens those of `realms` that are imported, after a successful round of archiving. The former
+    /// station deletes its copy at the first commit, and the realm's departure has erased the bodies
+    /// that earlier backups list.
     async fn open_returned_realms(&self, realms: &[RealmId]) -> Result<(), Rejection> {
-        let is_imported = |realm: &&RealmId| {
-            let (head, state) = (self.ledgers.governed.get_head(realm), self.read_state());
-            state.recovery.is_none()
-                && state.handoffs.contains_key(realm)
-                && head.is_some_and(|head| {
-                    head.station == self.organization
-                        && state.covers_own_tenures(realm, head.number)
-                        && self
-                            .ledgers
-                            .mirror
-                            .get_head(realm)
-                            .is_none_or(|mirrored| mirrored.number <= head.number)
-                })
-        };
-        let realms = Vec::from_iter(realms.iter().filter(is_imported));
+        let realms = Vec::from_iter(realms.iter().filter(|realm| self.is_awaiting_archive(realm)));
         if let Some(archive) = self.maintenance.archive.get().filter(|_| !realms.is_empty())
-            && !matches!(timeout(ARCHIVING_TIMEOUT, self.write_round(archive)).await, Ok(Ok(_)))
+            && let Err(Rejection { message, .. }) = self.write_round(archive).await
         {
-            tracing::warn!("a realm that has returned opens before its history is archived again");
+            let failure = reject!(
+                StorageUnavailable,
+                "a realm that has returned takes no commits until its history is archived again: {message}"
+            );
+            let failures = realms.iter().map(|realm| (**realm, failure.clone()));
+            self.maintenance.transfer_failures.lock().extend(failures);
+            return Err(failure);
         }
         for realm in realms {
             self.replicate_command(Command::CompleteImport(*realm), Priority::High).await?;
@@ -152,13 +195,17 @@ impl Node {
         self.import_pages(mirror_head, true).await
     }
 
-    async fn import_pages(
+    pub(super) async fn import_pages(
         &self,
         mirror_head: RealmHead,
         opens_realm: bool,
     ) -> Result<(), Rejection> {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
+        // A recovery asks each peer for the missing bodies afterwards.
+        let requires_bodies = self.read_state().recovery.is_none()
+            && mirror_head.station == self.organization
+            && self.ledgers.mirror.read_state(&realm, RealmState::needs_handoff) == Some(true);
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
             let first_number = self.ledgers.governed.get_commit_count(&realm);
@@ -172,12 +219,16 @@ impl Node {
                 include_bodies: true,
             };
             let mirror = self.ledgers.mirror.clone();
-            let read_page =
-                move || allow_remote_wait((), || mirror.read_history_page(&realm, &request));
-            let page = tokio::task::spawn_blocking(read_page).await;
-            let page = page
-                .map_err(|error| reject!(Internal, "{error}"))?
-                .map_err(convert_ledger_error)?;
+            let read_page = move || {
+                let page = mirror.read_history_page(&realm, &request);
+                let page = page.map_err(convert_ledger_error)?;
+                if let Some(page) = page.as_ref().filter(|_| requires_bodies) {
+                    check_absent_bodies(&mirror, page)?;
+                }
+                Ok::<_, Rejection>(page)
+            };
+            let page = tokio::task::spawn_blocking(|| allow_remote_wait((), read_page)).await;
+            let page = page.map_err(|error| reject!(Internal, "{error}"))??;
             let Some(HistoryPage {
                 run, certificate: Some(certificate), bodies, last_header, ..
             }) = page

@@ -91,6 +91,11 @@ async fn recovery_continues_from_the_archive_where_no_peer_has_the_commits_or_th
     wait_for_text(directory.path(), "classified post", false).await;
 }
 
+fn copy_directory(source: &Path, target: &Path) {
+    let mut command = std::process::Command::new("cp");
+    assert!(command.arg("-R").args([source, target]).status().unwrap().success());
+}
+
 fn count_manifests(directory: &Path) -> usize {
     let count_in = |path: std::path::PathBuf| match path.is_dir() {
         true => count_manifests(&path),
@@ -222,11 +227,17 @@ async fn members_supply_the_bodies_of_a_returned_realm_that_was_not_archived_aga
     transfer_realm(&partners, 1).await;
     post_text(owner, realm, "at the other station").await;
     wait_for_text(directory.path(), "an old post", false).await;
+    // The restored station gets a copy of the archive from before the return.
     let moved_directory = partners.cli.directory().join("moved");
-    fs::rename(directory.path(), &moved_directory).unwrap();
+    let node = partners.organizations[0].node(0);
+    node.stop().await.unwrap();
+    copy_directory(directory.path(), &moved_directory);
+    partners.organizations[0].start().await.unwrap();
     transfer_realm(&partners, 0).await;
     post_text(owner, realm, "at the first station").await;
     partners.wait_for_equal_heads().await;
+    node.kill().unwrap();
+    fs::remove_dir_all(directory.path()).unwrap();
 
     restore_backup(&partners).await;
     let command = partners.format_station_command(0, "recover key.json --wait 0");
@@ -239,4 +250,37 @@ async fn members_supply_the_bodies_of_a_returned_realm_that_was_not_archived_aga
     redact_event(owner, realm, post).await.unwrap();
     wait_for_text(directory.path(), "an old post", false).await;
     assert_eq!(read_text(owner, realm, post).await, Err(BodyStatus::Redacted));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn returned_realm_opens_only_once_its_history_is_archived_again() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (node, owner, realm) =
+        (partners.organizations[0].node(0), &partners.persons[0], partners.realm);
+    let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
+    owner.post_message(realm, circle, "a private post").await.unwrap();
+    wait_for_text(directory.path(), "a private post", true).await;
+    transfer_realm(&partners, 1).await;
+    post_text(owner, realm, "at the other station").await;
+    wait_for_text(directory.path(), "a private post", false).await;
+    let moved_directory = partners.cli.directory().join("moved");
+    fs::rename(directory.path(), &moved_directory).unwrap();
+
+    transfer_realm(&partners, 0).await;
+
+    let doctor = format!("doctor --config {}", node.directory().display());
+    let reports_cause = || async {
+        let output = partners.cli.build_command(&doctor).output().await?;
+        let text = String::from_utf8(output.stdout)?;
+        ensure!(text.contains("until its history is archived again"), "{text}");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, reports_cause).await.unwrap();
+    let author = create_reader(owner, node);
+    let error = author.post_message(realm, realm.get_root_circle(), "too early").await.unwrap_err();
+    assert!(error.to_string().contains("does not hold the whole log"), "{error}");
+    fs::rename(&moved_directory, directory.path()).unwrap();
+    post_after_import(&partners, "at the first station").await;
+    assert_eq!(find_files_with_text(directory.path(), "a private post").len(), 1);
 }
