@@ -2,6 +2,7 @@
 //!
 //! They form a chain: each manifest names the volume before it. The station imports the commits of
 //! the newest chain, volume by volume, and lists each volume again, as the lost history did.
+//! It then imports the volumes of other chains, such as the one beside that of a trial restore.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -98,11 +99,11 @@ impl Archive {
     /// Finds the volumes that `recoverer` lacks.
     pub async fn begin_adoption(self: &Arc<Self>, recoverer: Recoverer) -> Result<Adoption> {
         let station = recoverer.clone();
-        let find_chain = async move |session: Session| session.find_chain(&station).await;
+        let find_volumes = async move |session: Session| session.find_later_volumes(&station).await;
         Ok(Adoption {
             archive: self.clone(),
             recoverer,
-            remaining_volumes: self.run_job(find_chain).await?,
+            remaining_volumes: self.run_job(find_volumes).await?,
             listing: None,
             recent_commits: BTreeMap::new(),
         })
@@ -184,8 +185,8 @@ impl Adoption {
 }
 
 impl Session {
-    /// Lists the unlisted volumes of the newest history, newest first.
-    async fn find_chain(&self, recoverer: &Recoverer) -> Result<Vec<VolumeId>> {
+    /// Lists the volumes to import, the first one last: the newest history's, and then all others.
+    async fn find_later_volumes(&self, recoverer: &Recoverer) -> Result<Vec<VolumeId>> {
         self.archive.objects.check_access().await?;
         let last_listed = self.read_last_volume()?.map(|volume| volume.id);
         if let Some(id) = last_listed {
@@ -193,21 +194,47 @@ impl Session {
             recoverer
                 .tolerate(self.archive.objects.read_length(&id.get_name(Part::Index)).await)?;
         }
-        let is_later = |id: &VolumeId| {
-            id.key_epoch >= recoverer.min_key_epoch
-                && last_listed
-                    .is_none_or(|last| (id.key_epoch, id.number) > (last.key_epoch, last.number))
-        };
-        let mut attempts = Attempts::new();
+        let (mut attempts, mut has_manifest) = (Attempts::new(), false);
         self.visit_groups(async |group| {
-            let is_candidate =
-                |(id, parts): &(_, BTreeSet<_>)| is_later(id) && parts.contains(&Part::Manifest);
-            attempts.extend(group.into_iter().filter(is_candidate));
+            for (id, parts) in
+                group.into_iter().filter(|(_, parts)| parts.contains(&Part::Manifest))
+            {
+                has_manifest = true;
+                // The other attempts at a listed volume have failed.
+                let is_settled = id.number < self.catalog.volume_count
+                    && self.read_volume(id.number)?.id.key_epoch == id.key_epoch;
+                if id.key_epoch >= recoverer.min_key_epoch && !is_settled {
+                    attempts.insert(id, parts);
+                }
+            }
             Ok(())
         })
         .await?;
+        // A station writes a volume in its first round, also without commits.
+        if last_listed.is_none() && !has_manifest {
+            return Err(ArchiveError::Unreachable(
+                "its location has no volume of this organization, so it may be unmounted or wrong"
+                    .to_owned(),
+            ));
+        }
+        let get_position = |id: &VolumeId| (id.key_epoch, id.number);
+        let mut ids = Vec::from_iter(attempts.keys().rev().copied());
+        attempts.retain(|id, _| Some(get_position(id)) > last_listed.as_ref().map(get_position));
+        let chain = self.find_chain(&attempts, recoverer).await?;
+        let chain_positions = BTreeSet::from_iter(chain.iter().map(get_position));
+        ids.retain(|id| !chain_positions.contains(&get_position(id)));
+        ids.extend(chain);
+        Ok(ids)
+    }
+
+    /// Lists the unlisted volumes of the newest history in `attempts`, newest first.
+    async fn find_chain(
+        &self,
+        attempts: &Attempts,
+        recoverer: &Recoverer,
+    ) -> Result<Vec<VolumeId>> {
         let (mut chain, mut next) =
-            (Vec::new(), self.select_newest_attempt(&attempts, recoverer).await?);
+            (Vec::new(), self.select_newest_attempt(attempts, recoverer).await?);
         while let Some(id) = next.filter(|id| id.key_epoch >= recoverer.min_key_epoch) {
             if self.is_listed(&id)? {
                 break;
@@ -314,35 +341,37 @@ impl Session {
             objects[part as usize] = object.flatten();
         }
         let commit_bytes = objects[Part::Commits as usize].as_deref().unwrap_or_default();
-        if hash_object(Part::Commits, commit_bytes) != commits_hash {
-            return Err(ArchiveError::damaged(
-                &volume.get_name(Part::Commits),
-                "differs from its manifest",
-            ));
-        }
+        let descriptors = if hash_object(Part::Commits, commit_bytes) == commits_hash {
+            BlockDescriptor::decode_all(volume, &objects)?
+        } else {
+            let name = volume.get_name(Part::Commits);
+            let damage = ArchiveError::damaged(&name, "differs from its manifest");
+            // With the volume's key, each descriptor and each block is authenticated by its tag.
+            if volume.is_key_unknown {
+                return Err(damage);
+            }
+            recoverer.tolerate::<()>(Err(damage))?;
+            is_whole = false;
+            BlockDescriptor::salvage_all(volume, commit_bytes)
+        };
         let mut listed_blocks = Vec::new();
-        for blocks in BlockDescriptor::decode_all(volume, &objects)?
-            .chunk_by(|left, right| left.realm == right.realm)
-        {
-            let mut commits = Vec::new();
+        for blocks in descriptors.chunk_by(|left, right| left.realm == right.realm) {
+            let (realm, mut commits) = (blocks[0].realm, Vec::new());
             for block in blocks {
-                let mut bytes = block.select_bytes(&objects);
-                let decode =
-                    |bytes: &_| block.decode_commits(volume, bytes, &BodyStatus::Gone, |_, _| ());
-                let decoded = match recoverer.tolerate(decode(&bytes))? {
-                    Some(decoded) => decoded,
-                    None => {
-                        bytes[Part::Messages as usize..].fill(None);
-                        is_whole = false;
-                        decode(&bytes)?
-                    }
+                let salvaged = block.salvage_commits(volume, &block.select_bytes(&objects));
+                let Some((decoded, damage)) = recoverer.tolerate(salvaged)? else {
+                    let numbers = &block.numbers;
+                    tracing::error!(%realm, ?numbers, "the recovery skips damaged commits");
+                    is_whole = false;
+                    continue;
                 };
+                is_whole &= recoverer.tolerate(damage.map_or(Ok(()), Err))?.is_some();
                 let time = decoded.last().map_or(0, |commit| commit.summary.timestamp);
                 listed_blocks.push((block.realm, block.numbers.clone(), time));
                 commits.push(decoded);
             }
             is_whole &= recoverer
-                .tolerate(self.add_new_commits(blocks[0].realm, commits, later).await)?
+                .tolerate(self.add_new_commits(volume.id, realm, commits, later).await)?
                 .is_some();
         }
         Ok(is_whole.then_some(listed_blocks))
@@ -351,6 +380,7 @@ impl Session {
     /// Adds what the log of `realm` lacks of `blocks`, and fails if it has other commits at their numbers.
     async fn add_new_commits(
         &self,
+        id: VolumeId,
         realm: RealmId,
         blocks: Vec<Vec<RemoteCommit>>,
         later: &mut LaterVolume,
@@ -361,8 +391,9 @@ impl Session {
             && self.find_summary(realm, commit.number).await? != Some(commit.summary)
         {
             return Err(ArchiveError::Conflict(format!(
-                "commit {} of realm {realm} differs between the archive and the restored data, which an earlier recovery has superseded; restore another backup",
-                commit.number
+                "commit {} of realm {realm} differs between the archive and the restored data, in {}: an earlier recovery or a trial restore has begun another history; see \"Backup and restore\" in archive.md",
+                commit.number,
+                id.get_name(Part::Commits)
             )));
         }
         let (mut bodies, archived_count) =

@@ -16,7 +16,7 @@ use realmlog_store::codec::{
     read_varint, write_borsh, write_delta, write_varint,
 };
 
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::volume::{Part, TAG_BYTES, Volume};
 
 /// A descriptor with its tag.
@@ -149,6 +149,16 @@ impl BlockDescriptor {
         bytes.chunks(DESCRIPTOR_BYTES as usize).zip(offsets).map(decode).collect()
     }
 
+    /// Returns the intact descriptors in `commits`, the whole object of `volume` or a truncated one.
+    pub fn salvage_all(volume: &Volume, commits: &[u8]) -> Vec<Self> {
+        let bytes = commits.get(volume.descriptor_offset as usize..).unwrap_or_default();
+        let offsets = (volume.descriptor_offset..).step_by(DESCRIPTOR_BYTES as usize);
+        let descriptors = bytes.chunks(DESCRIPTOR_BYTES as usize).zip(offsets);
+        let lists =
+            descriptors.flat_map(|(bytes, offset)| Self::decode_list(volume, offset, bytes));
+        lists.flatten().collect()
+    }
+
     /// Verifies all descriptors in the whole `objects` of `volume`.
     pub fn decode_all(volume: &Volume, objects: &BlockBytes) -> Result<Vec<Self>> {
         let commits = objects[Part::Commits as usize].as_deref().unwrap_or_default();
@@ -169,7 +179,35 @@ impl BlockDescriptor {
         volume: &Volume,
         bytes: &BlockBytes,
         erased_status: &BodyStatus,
+        visit_body: impl FnMut(&Event, BodyRange),
+    ) -> Result<Vec<RemoteCommit>> {
+        self.decode_with_handler(volume, bytes, erased_status, visit_body, Err)
+    }
+
+    /// Like [`Self::decode_commits`], but a damaged body is gone. Also returns the first such damage.
+    pub fn salvage_commits(
+        &self,
+        volume: &Volume,
+        bytes: &BlockBytes,
+    ) -> Result<(Vec<RemoteCommit>, Option<ArchiveError>)> {
+        let mut first_damage = None;
+        let omit_body = |damage| {
+            first_damage.get_or_insert(damage);
+            Ok(None)
+        };
+        let commits =
+            self.decode_with_handler(volume, bytes, &BodyStatus::Gone, |_, _| (), omit_body)?;
+        Ok((commits, first_damage))
+    }
+
+    /// `handle_damage` replaces the result of [`Self::decode_body`] for a damaged body.
+    fn decode_with_handler(
+        &self,
+        volume: &Volume,
+        bytes: &BlockBytes,
+        erased_status: &BodyStatus,
         mut visit_body: impl FnMut(&Event, BodyRange),
+        mut handle_damage: impl FnMut(ArchiveError) -> Result<Option<BodyStatus>>,
     ) -> Result<Vec<RemoteCommit>> {
         let mut offsets = self.ranges.each_ref().map(|range| range.start);
         let commit_bytes = bytes[Part::Commits as usize].as_deref().unwrap_or_default();
@@ -189,7 +227,8 @@ impl BlockDescriptor {
                         let start = offsets[part as usize];
                         offsets[part as usize] += TAG_BYTES as u64 + u64::from(digest.length);
                         let range = BodyRange { part, offsets: start..offsets[part as usize] };
-                        let status = self.decode_body(volume, bytes, &entry.event, &range)?;
+                        let status = self.decode_body(volume, bytes, &entry.event, &range);
+                        let status = status.or_else(&mut handle_damage)?;
                         let status = status.unwrap_or_else(|| erased_status.clone());
                         if status.get_present().is_some() {
                             visit_body(&entry.event, range);
@@ -286,7 +325,7 @@ pub(crate) fn is_body_missing((entry, status): &(Entry, BodyStatus)) -> bool {
     entry.event.body.is_some() && matches!(status, BodyStatus::Gone | BodyStatus::Unavailable)
 }
 
-fn select_body_part(event: &Event) -> Part {
+pub(crate) fn select_body_part(event: &Event) -> Part {
     match event.action {
         Action::MessagePost | Action::MessageEdit(_) => Part::Messages,
         _ => Part::Values,

@@ -12,9 +12,11 @@ mod checking;
 mod erasure;
 mod error;
 mod index;
+mod lost_data;
 mod manifest;
 mod objects;
 mod reading;
+mod rollback;
 mod supplement;
 #[cfg(test)]
 mod tests;
@@ -29,4 +31,5 @@ pub use checking::ArchiveReport;
 pub use error::{ArchiveError, Result};
 pub use manifest::VolumeSigner;
 pub use objects::{ArchiveLocation, S3Credentials, S3Location};
+pub use rollback::RollbackProof;
 pub use writing::Round;

@@ -1,5 +1,7 @@
 //! Archives the log of one realm in a directory, and compares what the archive returns with it.
 
+mod unlisted_volumes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,12 +42,12 @@ struct Fixture {
     station: TestOrganization,
     owner: TestSigner,
     realm: TestRealm,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl Fixture {
     fn new(round_bytes: u64) -> Self {
-        let ((_directory, archive, ledger), cache) = (open_archive(round_bytes), Arc::default());
+        let ((directory, archive, ledger), cache) = (open_archive(round_bytes), Arc::default());
         let mut station = TestOrganization::new(1, &cache);
         let owner = station.add_person();
         let genesis = TestRealm::build_genesis(station.id, &owner);
@@ -54,7 +56,7 @@ impl Fixture {
         batch.put_evidence(&station.evidence).unwrap();
         batch.finish().unwrap();
         let entry = station.admit_event(genesis.sign(&owner.key));
-        let mut fixture = Self { archive, ledger, cache, station, owner, realm, _directory };
+        let mut fixture = Self { archive, ledger, cache, station, owner, realm, directory };
         fixture.commit_entry(entry, TestRealm::build_default_body());
         fixture
     }

@@ -4,15 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use realmlog_core::CommitSummary;
-use realmlog_ledger::BodyStatus;
 use realmlog_protocol::{KeyEpoch, RealmId};
 
 use crate::archive::Session;
-use crate::block::{BlockDescriptor, DESCRIPTOR_BYTES};
 use crate::checking::ArchiveReport;
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::volume::{Part, VOLUMES_PER_GROUP, Volume, VolumeId};
 
 /// The shortest time between two listings of whole groups.
@@ -57,31 +53,47 @@ impl Session {
 
     /// Deletes the objects of the attempts that never entered a catalog. A former leader can finish
     /// its upload at any time, so this sometimes covers the last two groups and not only one volume.
-    pub async fn remove_failed_attempts(&self) -> Result<()> {
+    pub async fn remove_failed_attempts(
+        &self,
+        moved_realms: &BTreeMap<RealmId, u64>,
+    ) -> Result<()> {
         let Some(Volume { id, .. }) = self.read_last_volume()? else { return Ok(()) };
         let last_time = *self.archive.last_cleanup_time.lock();
         if last_time.is_some_and(|time| time.elapsed() < CLEANUP_INTERVAL) {
-            self.remove_attempts_under(&VolumeId::format_directory_name(id.number)).await?;
+            self.remove_attempts_under(&VolumeId::format_directory_name(id.number), moved_realms)
+                .await?;
         } else {
             for number in id.number.checked_sub(VOLUMES_PER_GROUP).into_iter().chain([id.number]) {
-                self.remove_attempts_under(&VolumeId::format_group_name(number)).await?;
+                self.remove_attempts_under(&VolumeId::format_group_name(number), moved_realms)
+                    .await?;
             }
             *self.archive.last_cleanup_time.lock() = Some(Instant::now());
         }
         self.archive.objects.remove_partial_files(&id.get_name(Part::Commits)).await
     }
 
-    async fn remove_attempts_under(&self, prefix: &str) -> Result<()> {
+    async fn remove_attempts_under(
+        &self,
+        prefix: &str,
+        moved_realms: &BTreeMap<RealmId, u64>,
+    ) -> Result<()> {
         for (id, parts) in self.list_attempts(prefix).await? {
-            if id.number < self.catalog.volume_count && self.has_attempt_failed(id, &parts).await? {
-                self.delete_attempt(id, parts).await?;
+            if id.number >= self.catalog.volume_count || !self.has_attempt_failed(id, &parts)? {
+                continue;
+            }
+            // A catalog that has been rolled back takes a listed volume for a failed attempt.
+            let report = &mut ArchiveReport::default();
+            match self.report_lost_data(id, &parts, moved_realms, report).await {
+                Ok(false) => self.delete_attempt(id, parts).await?,
+                Ok(true) | Err(ArchiveError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(())
     }
 
     /// Returns whether no backup can list the attempt `id`, whose number the catalog has.
-    async fn has_attempt_failed(&self, id: VolumeId, parts: &BTreeSet<Part>) -> Result<bool> {
+    fn has_attempt_failed(&self, id: VolumeId, parts: &BTreeSet<Part>) -> Result<bool> {
         let listed = self.read_volume(id.number)?;
         if listed.id == id || listed.id.key_epoch < id.key_epoch {
             return Ok(false);
@@ -95,10 +107,7 @@ impl Session {
             return Ok(true);
         }
         // A rotation or the loss of the station has interrupted it.
-        Ok(!parts.contains(&Part::Manifest)
-            && !self
-                .report_lost_commits(id, parts, &BTreeMap::new(), &mut ArchiveReport::default())
-                .await?)
+        Ok(!parts.contains(&Part::Manifest))
     }
 
     /// Reports the unlisted objects of earlier key epochs, and those of listed numbers in
@@ -117,7 +126,9 @@ impl Session {
                 if !is_final(&id) || self.is_listed(&id)? {
                     continue;
                 }
-                if self.report_lost_commits(id, &parts, moved_realms, report).await? {
+                if self.report_lost_data(id, &parts, moved_realms, report).await?
+                    || self.has_lost_body(id, &parts).await?
+                {
                     report.preserved_object_count += parts.len() as u64;
                     continue;
                 }
@@ -130,73 +141,4 @@ impl Session {
         })
         .await
     }
-
-    /// Returns whether the attempt `id` has, or may have, a commit that the ledger lacks.
-    async fn report_lost_commits(
-        &self,
-        id: VolumeId,
-        parts: &BTreeSet<Part>,
-        moved_realms: &BTreeMap<RealmId, u64>,
-        report: &mut ArchiveReport,
-    ) -> Result<bool> {
-        if !parts.contains(&Part::Commits) {
-            return Ok(false);
-        }
-        let object = self.archive.objects.read_object(&id.get_name(Part::Commits)).await?;
-        let Some(blocks) = decode_last_summaries(&object) else { return Ok(true) };
-        let mut has_lost_commits = false;
-        for (BlockDescriptor { realm, numbers, .. }, summary) in blocks {
-            let last_number = numbers.end - 1;
-            let summary_in_log = self.find_summary(realm, last_number).await?;
-            let is_moved = moved_realms.get(&realm).is_some_and(|number| *number >= last_number);
-            if summary_in_log.map_or(!is_moved, |other| other != summary) {
-                let [first, last] =
-                    report.lost_commits.entry(realm).or_insert([numbers.start, last_number]);
-                (*first, *last) = (numbers.start.min(*first), last_number.max(*last));
-                has_lost_commits = true;
-            }
-        }
-        Ok(has_lost_commits)
-    }
-
-    /// Returns the summary of commit `number` in the station's log.
-    pub async fn find_summary(&self, realm: RealmId, number: u64) -> Result<Option<CommitSummary>> {
-        if number < self.governed.count_remote_commits(&realm) {
-            let commits = self.archive.begin_session()?.read_commits(realm, number).await?;
-            return Ok(commits
-                .iter()
-                .find(|commit| commit.number == number)
-                .map(|commit| commit.summary));
-        }
-        let mut summary = None;
-        self.governed.visit_commits(&realm, number, |commit| {
-            summary = Some(commit.summary);
-            false
-        })?;
-        Ok(summary)
-    }
-}
-
-/// Returns each block of a commits `object` with the summary of its last commit, whose state digest
-/// covers all before it. Returns `None` if the object is damaged.
-fn decode_last_summaries(object: &Bytes) -> Option<Vec<(BlockDescriptor, CommitSummary)>> {
-    let volume = Volume { is_key_unknown: true, ..Volume::default() };
-    let decode_from = |offset: u64| {
-        BlockDescriptor::decode_list(&volume, offset, object.get(offset as usize..)?).ok()
-    };
-    let last_block = decode_from((object.len() as u64).checked_sub(DESCRIPTOR_BYTES)?)?.pop()?;
-    let decode_block = |mut block: BlockDescriptor| {
-        let range = &block.ranges[Part::Commits as usize];
-        let bytes = object.slice_ref(object.get(range.start as usize..range.end as usize)?);
-        // The decoder reserves memory by this count, and adds to the offsets of the bodies.
-        let count = block.numbers.end.checked_sub(block.numbers.start)?;
-        (count <= bytes.len() as u64).then_some(())?;
-        block.ranges[Part::Messages as usize..].fill(0..0);
-        let bytes = [Some(bytes), None, None];
-        let commits = block.decode_commits(&volume, &bytes, &BodyStatus::Gone, |_, _| ()).ok()?;
-        Some((block, commits.last()?.summary))
-    };
-    let blocks = decode_from(last_block.ranges[Part::Commits as usize].end)?;
-    (!blocks.is_empty()).then_some(())?;
-    blocks.into_iter().map(decode_block).collect()
 }

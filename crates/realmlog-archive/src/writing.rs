@@ -1,6 +1,6 @@
 //! A round of archiving: the leader writes all commits up to a cutoff time, realm by realm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -27,7 +27,8 @@ const BLOCK_BYTES: u64 = 256 << 10;
 #[derive(Clone)]
 pub struct Round {
     pub(crate) time: Timestamp,
-    signer: VolumeSigner,
+    pub(crate) signer: VolumeSigner,
+    pub(crate) moved_realms: BTreeMap<RealmId, u64>,
     /// The realms that may still have commits for this round, the next one last. `None` at first.
     remaining_realms: Option<Vec<RealmId>>,
     /// The next round tries them again.
@@ -37,7 +38,13 @@ pub struct Round {
 impl Round {
     /// Starts a round at station time `time`.
     pub fn new(time: Timestamp, signer: VolumeSigner) -> Self {
-        Self { time, signer, remaining_realms: None, failed_tasks: Vec::new() }
+        let (moved_realms, remaining_realms, failed_tasks) = Default::default();
+        Self { time, signer, moved_realms, remaining_realms, failed_tasks }
+    }
+
+    /// Sets, for each realm that a transfer has taken from the ledger, its last commit at that time.
+    pub fn set_moved_realms(&mut self, last_numbers: BTreeMap<RealmId, u64>) {
+        self.moved_realms = last_numbers;
     }
 
     /// Returns the damage that has kept this round from erasing a body.
@@ -66,7 +73,7 @@ impl Archive {
 
 impl Session {
     async fn prepare_update(&self, round: &mut Round) -> Result<Option<CatalogUpdate>> {
-        self.remove_failed_attempts().await?;
+        self.remove_failed_attempts(&round.moved_realms).await?;
         let mut builder = VolumeBuilder::new(self, round);
         let remaining_realms = round.remaining_realms.get_or_insert_with(|| {
             self.governed.list_heads().into_iter().map(|head| head.realm).collect()

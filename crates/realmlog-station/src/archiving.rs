@@ -1,5 +1,6 @@
 //! Drives the station's archive: every node confirms new volumes, and the leader writes them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -123,6 +124,8 @@ impl Node {
             let _guard = self.maintenance.archive_lock.lock().await;
             self.require_leadership()?;
             archive.set_unsettled_realms(self.list_unsettled_realms());
+            round.set_moved_realms(self.list_moved_realms());
+            self.halt_after_rollback(archive, &mut round).await?;
             let update = archive.prepare_update(&mut round).await.map_err(convert_archive_error)?;
             let Some(update) = update else {
                 return Ok(round
@@ -133,6 +136,32 @@ impl Node {
             self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                 .await?;
         }
+    }
+
+    /// Halts the station, and fails, if the archive proves that its state has been rolled back.
+    async fn halt_after_rollback(
+        &self,
+        archive: &Arc<Archive>,
+        round: &mut Round,
+    ) -> Result<(), Rejection> {
+        let key_epoch = self.read_state().get_key_epoch();
+        let proof = archive.find_rollback_proof(round).await.map_err(convert_archive_error)?;
+        let Some(proof) = proof else { return Ok(()) };
+        self.wait_for_barrier().await?;
+        round.set_moved_realms(self.list_moved_realms());
+        let confirmed = archive.find_rollback_proof(round).await.map_err(convert_archive_error)?;
+        if confirmed.as_ref() == Some(&proof) {
+            tracing::error!(%proof, "the station has been rolled back; halting");
+            self.halt(key_epoch).await?;
+        }
+        Err(reject!(AuthorityUnavailable, "{proof}"))
+    }
+
+    /// Returns the last commit number of each realm that the station has released after a transfer.
+    fn list_moved_realms(&self) -> BTreeMap<RealmId, u64> {
+        let state = self.read_state();
+        let ends = state.incomplete_realms.iter();
+        ends.filter_map(|(realm, end)| Some((*realm, end.checked_sub(1)?))).collect()
     }
 
     /// Lists, in id order, the realms whose log a transfer or a recovery can still extend.

@@ -95,9 +95,9 @@ async fn redact_event(
     author: &Client,
     realm: RealmId,
     post: EventId,
-) -> realmlog_client::Result<Committed> {
+) -> realmlog_client::Result<Option<Committed>> {
     let message = MessageReference { author: author.credential().identity(), post };
-    author.redact_message(realm, realm.get_root_circle(), message).await.map(Option::unwrap)
+    author.redact_message(realm, realm.get_root_circle(), message).await
 }
 
 fn format_verification(node: &Node, flags: &str) -> String {

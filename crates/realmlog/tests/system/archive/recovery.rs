@@ -284,3 +284,94 @@ async fn returned_realm_opens_only_once_its_history_is_archived_again() {
     post_after_import(&partners, "at the first station").await;
     assert_eq!(find_files_with_text(directory.path(), "a private post").len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_refuses_an_empty_archive_and_a_later_one_imports_the_skipped_history() {
+    let partners = start_partners(1, "").await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let realm = owner.create_realm("unshared", station.id()).await.unwrap();
+    let leaver = station.enroll_person("leaver").await.unwrap();
+    partners.run_station_command(0, "backup backup.bin").await;
+    let ((directory, config), node) = (create_archive_directory(), station.node(0));
+    node.stop().await.unwrap();
+    node.append_config(&config).unwrap();
+    station.start().await.unwrap();
+    leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+    let post = post_text(owner, realm, "an archived post").await.event_id;
+    wait_until_archived(&partners).await;
+    node.kill().unwrap();
+    let moved_directory = partners.cli.directory().join("moved");
+    fs::rename(directory.path(), &moved_directory).unwrap();
+    fs::create_dir(directory.path()).unwrap();
+
+    restore_backup(&partners).await;
+    let command = partners.format_station_command(0, "recover key.json --wait 0");
+    partners.cli.assert_failure(&command, "has no volume of this organization").await;
+    partners
+        .run_station_command(0, "recover key.json --wait 3 --skip-archive --skip-unreachable")
+        .await;
+    let has_new_history = || async {
+        ensure!(count_manifests(directory.path()) > 0, "the new key epoch has no volume");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_new_history).await.unwrap();
+    node.kill().unwrap();
+    copy_directory(&moved_directory.join("."), directory.path());
+    restore_station(&partners).await;
+
+    let reader = create_new_client(&partners, owner);
+    assert_eq!(read_text(&reader, realm, post).await.unwrap(), "an archived post");
+    let refusal = leaver.create_realm("revived", station.id()).await.unwrap_err();
+    assert_eq!(refusal.code(), ErrorCode::GrantRevoked, "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skipping_a_damaged_volume_keeps_its_intact_blocks_and_bodies() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (station, owner) = (&partners.organizations[0], &partners.persons[0]);
+    let (node, mut realms) = (station.node(0), Vec::new());
+    for name in ["first", "second"] {
+        realms.push(owner.create_realm(name, station.id()).await.unwrap());
+    }
+    wait_until_archived(&partners).await;
+    partners.run_station_command(0, "backup backup.bin").await;
+    // All posts enter one volume once the directory is back.
+    let moved_directory = partners.cli.directory().join("moved");
+    node.stop().await.unwrap();
+    fs::rename(directory.path(), &moved_directory).unwrap();
+    station.start().await.unwrap();
+    let mut posts = Vec::new();
+    for (realm, text) in realms.iter().flat_map(|realm| [(*realm, "altered"), (*realm, "intact")]) {
+        posts.push((realm, post_text(owner, realm, text).await.event_id));
+    }
+    node.stop().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fs::rename(&moved_directory, directory.path()).unwrap();
+    station.start().await.unwrap();
+    wait_for_text(directory.path(), "altered", true).await;
+    wait_until_archived(&partners).await;
+    let [path] = &find_files_with_text(directory.path(), "altered")[..] else {
+        panic!("the posts are not in one volume")
+    };
+    let mut messages = fs::read(path).unwrap();
+    let offset = messages.windows(7).rposition(|bytes| bytes == b"altered").unwrap();
+    messages[offset] ^= 1;
+    fs::write(path, messages).unwrap();
+    let mut commits = fs::read(path.with_extension("commits")).unwrap();
+    commits[10] ^= 1;
+    fs::write(path.with_extension("commits"), commits).unwrap();
+
+    restore_backup(&partners).await;
+    partners
+        .run_station_command(0, "recover key.json --wait 3 --skip-archive --skip-unreachable")
+        .await;
+
+    let (reader, mut texts) = (create_new_client(&partners, owner), Vec::new());
+    for (realm, post) in posts {
+        if reader.get_event(realm, post).await.is_ok() {
+            texts.push(read_text(&reader, realm, post).await);
+        }
+    }
+    assert_eq!(texts, [Err(BodyStatus::Gone), Ok("intact".to_owned())]);
+}

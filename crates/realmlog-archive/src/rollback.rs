@@ -1,0 +1,80 @@
+//! Finds proof in the archive that the station has lost committed state, as after a start from
+//! snapshots of all its disks.
+
+use std::fmt;
+use std::sync::Arc;
+
+use crate::archive::{Archive, Session};
+use crate::checking::ArchiveReport;
+use crate::error::{ArchiveError, Result};
+use crate::manifest::hash_object;
+use crate::volume::{Part, VolumeId};
+use crate::writing::Round;
+
+/// A signed volume that cannot be a failed upload of the station's present history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RollbackProof {
+    id: VolumeId,
+    reason: String,
+}
+
+impl fmt::Display for RollbackProof {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, reason } = self;
+        write!(formatter, "archive object {} {reason}", id.get_name(Part::Manifest))
+    }
+}
+
+impl Archive {
+    /// Examines the volumes after the catalog's last one. A replica that is behind finds a proof too,
+    /// so it counts only if a second call finds the same after a read barrier.
+    pub async fn find_rollback_proof(
+        self: &Arc<Self>,
+        round: &Round,
+    ) -> Result<Option<RollbackProof>> {
+        let round = round.clone();
+        self.run_job(async move |session| session.find_rollback_proof(&round).await).await
+    }
+}
+
+impl Session {
+    async fn find_rollback_proof(&self, round: &Round) -> Result<Option<RollbackProof>> {
+        let (next_number, certificate) =
+            (self.catalog.volume_count, &round.signer.identity.certificate);
+        for number in [next_number, next_number + 1] {
+            let mut attempts = self.list_attempts(&VolumeId::format_directory_name(number)).await?;
+            // A recovery has adopted those of earlier keys, or its operator has skipped them.
+            attempts.retain(|id, _| id.key_epoch >= certificate.key_epoch);
+            for (id, parts) in attempts {
+                let Some(manifest) = self.find_manifest(id, &parts).await? else { continue };
+                let reason = if number > next_number
+                    && manifest.identity.certificate == *certificate
+                {
+                    format!("follows volume {next_number}, which this station does not list")
+                } else if self.has_lost_revocation(&manifest)? {
+                    "has a revocation that this station lacks".to_owned()
+                } else {
+                    let mut report = ArchiveReport::default();
+                    let find_loss = async {
+                        self.report_lost_commits(id, &parts, &round.moved_realms, &mut report)
+                            .await?;
+                        let Some(loss) = report.lost_commits.pop_first() else { return Ok(None) };
+                        let name = id.get_name(Part::Commits);
+                        let bytes = self.archive.objects.read_object(&name).await?;
+                        let is_signed = hash_object(Part::Commits, &bytes) == manifest.commits_hash;
+                        Ok(is_signed.then_some(loss))
+                    };
+                    match find_loss.await {
+                        Ok(Some((realm, [_, last]))) => {
+                            format!("has commit {last} of realm {realm}, which this station lacks")
+                        }
+                        Ok(None) | Err(ArchiveError::Damaged { .. }) => continue,
+                        Err(error) => return Err(error),
+                    }
+                };
+                return Ok(Some(RollbackProof { id, reason }));
+            }
+        }
+        Ok(None)
+    }
+}
