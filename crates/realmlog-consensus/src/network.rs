@@ -1,6 +1,7 @@
 //! The interface between a replica and the connections to its siblings.
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 
 use crate::NodeIndex;
 
@@ -21,6 +22,10 @@ pub trait Network: Send + Sync + 'static {
     /// Queues `message` for `target` without blocking. Returns false if it was certainly dropped.
     /// Loss, delay and reordering cost time, never safety.
     fn send_message(&self, target: NodeIndex, class: MessageClass, message: Bytes) -> bool;
+
+    /// Resolves to true once `target` has received the messages of `class` that are queued now, and
+    /// to false if they may have been lost. A response is overdue only some time after that.
+    fn confirm_delivery(&self, target: NodeIndex, class: MessageClass) -> BoxFuture<'static, bool>;
 
     /// Returns whether a connection to `target` is open.
     fn is_connected(&self, target: NodeIndex) -> bool;

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use realmlog_store::disk::{Disk, DiskFile};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
 use crate::machine_host::{AppliedState, MachineHost};
@@ -21,14 +22,15 @@ use crate::membership::hand_over_term;
 use crate::message::{Body, Response, SnapshotStep};
 use crate::node::run_blocking;
 use crate::raft::{self, Raft};
-use crate::records::{RaftId, Vote};
+use crate::records::{RaftId, Vote, get_node_index};
 use crate::recovery::remove_directory;
 use crate::replica::{Replica, Requester};
-use crate::{ConsensusConfig, SnapshotFile, StateMachineError};
+use crate::{ConsensusConfig, MessageClass, SnapshotFile, StateMachineError};
 
 const CHUNK_BYTES: u64 = 512 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+const KEEPALIVES_PER_IDLE_TIMEOUT: u32 = 6;
 /// If leadership comes back this often, the other voters have damaged checkpoints too.
 pub(crate) const MAX_HANDOVERS_PER_TARGET: u32 = 2;
 
@@ -55,6 +57,7 @@ pub(crate) async fn send_snapshot(
     let snapshot = replica.run_machine_operation(MachineHost::export_snapshot).await?;
     let byte_count: u64 = snapshot.files.iter().map(|file| file.byte_count).sum();
     tracing::info!(target_raft_id = target, byte_count, "sending a snapshot");
+    let first_path = snapshot.files.first().map(|file| file.relative_path.clone());
     let mut chunks = FuturesUnordered::new();
     for file in snapshot.files {
         let file = Arc::new(file);
@@ -67,7 +70,11 @@ pub(crate) async fn send_snapshot(
         }
     }
     while chunks.try_next().await?.is_some() {}
-    match run_blocking(snapshot.verify_files).await {
+    let verification = tokio::select! {
+        result = run_blocking(snapshot.verify_files) => result,
+        error = sender.send_keepalives(first_path) => return Err(error),
+    };
+    match verification {
         Err(StateMachineError::Corrupt(reason)) => sender.handle_damage(reason)?,
         result => result.map_err(io::Error::other)?,
     }
@@ -101,6 +108,20 @@ impl Sender<'_> {
         Err(io::Error::other(reason))
     }
 
+    /// Keeps the target from discarding the transfer as idle, with empty chunks of a file that it
+    /// has. Unlike `Begin`, a chunk fails if the target has discarded the files. Returns that error.
+    async fn send_keepalives(&self, relative_path: Option<String>) -> io::Error {
+        let Some(relative_path) = relative_path else { return std::future::pending().await };
+        let step = SnapshotStep::Chunk { relative_path, offset: 0, content: Bytes::new() };
+        loop {
+            sleep(self.replica.node.config.snapshot_idle_timeout / KEEPALIVES_PER_IDLE_TIMEOUT)
+                .await;
+            if let Err(error) = self.send_step(step.clone()).await {
+                return error;
+            }
+        }
+    }
+
     async fn send_chunk(&self, file: Arc<SnapshotFile>, offset: u64) -> io::Result<Response> {
         let read_chunk = move || {
             let mut content = vec![0; CHUNK_BYTES.min(file.byte_count - offset) as usize];
@@ -114,13 +135,29 @@ impl Sender<'_> {
         self.send_step(run_blocking(read_chunk).await?).await
     }
 
-    /// Repeats `step` until it is answered, for as long as the target is reachable.
+    /// Repeats `step` until it is answered, for as long as the target is reachable. It is not
+    /// repeated while it is in transit.
     async fn send_step(&self, step: SnapshotStep) -> io::Result<Response> {
         let mut responses = self.replica.node.responses.open_queue();
         let body = Body::Snapshot { transfer_id: self.transfer_id, step };
         while self.replica.peers.is_reachable(self.target) {
             self.replica.send_message(self.target, responses.request_id, body.clone());
-            match responses.receive_within(RESEND_INTERVAL).await {
+            let wait_until_overdue = async {
+                sleep(RESEND_INTERVAL).await;
+                let network = &self.replica.node.network;
+                if network
+                    .confirm_delivery(get_node_index(self.target), MessageClass::Snapshot)
+                    .await
+                {
+                    sleep(RESEND_INTERVAL).await;
+                }
+            };
+            let response = tokio::select! {
+                biased;
+                response = responses.receiver.recv() => response,
+                () = wait_until_overdue => None,
+            };
+            match response {
                 Some(Response::SnapshotFailed(description)) => {
                     return Err(io::Error::other(description));
                 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
 
 use crate::{
@@ -14,16 +15,29 @@ const CHANNEL: Channel = Channel::new(8, Priority::High);
 
 struct SiblingLinks(Transport);
 
+fn select_priority(class: MessageClass) -> Priority {
+    match class {
+        MessageClass::Control => Priority::High,
+        MessageClass::Log => Priority::Normal,
+        MessageClass::Snapshot => Priority::Low,
+    }
+}
+
 impl Network for SiblingLinks {
     fn send_message(&self, target: NodeIndex, class: MessageClass, message: Bytes) -> bool {
-        let priority = match class {
-            MessageClass::Control => Priority::High,
-            MessageClass::Log => Priority::Normal,
-            MessageClass::Snapshot => Priority::Low,
-        };
+        let priority = select_priority(class);
         let (session, channel) =
             (self.0.get_session(Link::Sibling(target)), CHANNEL.with_priority(priority));
         session.is_some_and(|session| session.send_owned(channel, message.into()).is_ok())
+    }
+
+    fn confirm_delivery(&self, target: NodeIndex, class: MessageClass) -> BoxFuture<'static, bool> {
+        let session = self.0.get_session(Link::Sibling(target));
+        let probe = session.map(|session| session.confirm_delivery(select_priority(class)));
+        Box::pin(async move {
+            let Some(probe) = probe else { return false };
+            probe.await.is_ok()
+        })
     }
 
     fn is_connected(&self, target: NodeIndex) -> bool {

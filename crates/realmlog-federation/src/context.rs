@@ -153,6 +153,7 @@ impl Context {
         })
     }
 
+    /// `timeout` excludes the time on the link. See [`crate::hedging`] for sources that are slow.
     pub async fn call_peer(
         &self,
         link: Link,
@@ -176,7 +177,7 @@ impl Context {
             _ => Priority::Normal,
         });
         let session = self.get_call_session(link, timeout).await?;
-        Ok(session.call(channel, &encode(request), timeout).await?)
+        Ok(session.call_with_idle_timeout(channel, &encode(request), timeout).await?)
     }
 }
 

@@ -16,6 +16,7 @@ mod evidence;
 mod federation;
 mod head_probe;
 mod heads;
+mod hedging;
 mod history;
 mod inbound;
 mod initial_heads;

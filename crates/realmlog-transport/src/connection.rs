@@ -270,7 +270,7 @@ impl Connection {
     }
 
     fn receive_ciphertext(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
-        let mut received = Received::default();
+        let (mut received, byte_count) = (Received::default(), ciphertext.len());
         loop {
             let mut reader = self.tls.reader();
             while let Ok(plaintext) = reader.fill_buf()
@@ -281,7 +281,7 @@ impl Connection {
                 reader.consume(length);
             }
             if ciphertext.is_empty() {
-                self.session.record_receipt(received);
+                self.session.record_receipt(received, byte_count);
                 return Ok(());
             }
             if self.tls.read_tls(&mut ciphertext)? == 0 {

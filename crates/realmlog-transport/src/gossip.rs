@@ -119,7 +119,9 @@ async fn reconcile_directories(directory: Arc<Directory>, session: Session) {
 }
 
 async fn exchange_entries(directory: &Directory, session: &Session) -> GossipResult<()> {
-    let call = |request: Request| session.call(GOSSIP_CHANNEL, &encode(&request), REQUEST_TIMEOUT);
+    let call = |request: Request| {
+        session.call_with_idle_timeout(GOSSIP_CHANNEL, &encode(&request), REQUEST_TIMEOUT)
+    };
     let response = call(Request::Compare { digest: directory.compute_digest() }).await?;
     let Some(remote) = decode_message::<Option<Versions>>(&response)? else { return Ok(()) };
     // The statements decide which entries are accepted.

@@ -30,6 +30,7 @@ mod session_table;
 pub mod testing;
 mod tick;
 mod tls;
+mod transfer;
 mod transport;
 
 pub use counters::TransportCounters;

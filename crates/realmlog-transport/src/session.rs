@@ -65,8 +65,27 @@ struct SessionState {
     flush_state: FlushState,
     /// All bytes that the connection has taken from `encoder`.
     drained_bytes: u64,
+    /// All ciphertext that the connection has read.
+    received_bytes: u64,
     pending_requests: HashMap<u64, ResponseSender>,
     liveness: Liveness,
+}
+
+/// The byte counts of an open session.
+#[derive(Clone, Copy)]
+pub(crate) struct Traffic {
+    pub queued_bytes: usize,
+    /// All bytes that the connection has taken from the queues.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl Traffic {
+    /// Returns the bytes that were sent or received since `earlier`.
+    pub fn count_bytes_since(&self, earlier: &Self) -> u64 {
+        (self.sent_bytes + self.received_bytes)
+            .saturating_sub(earlier.sent_bytes + earlier.received_bytes)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -128,11 +147,25 @@ impl Session {
     }
 
     /// Queues a request now, so that calls pipeline in order, and returns its future response.
+    /// `timeout` includes the time on the link: see [`Self::call_with_idle_timeout`].
     pub fn call(
         &self,
         channel: Channel,
         payload: &[u8],
         timeout: Duration,
+    ) -> impl Future<Output = Result<Bytes, TransportError>> + Send + use<> {
+        let response = self.start_call(channel, payload);
+        async move {
+            let result = tokio::time::timeout(timeout, response).await;
+            result.unwrap_or(Err(TransportError::Timeout(timeout)))
+        }
+    }
+
+    /// Like [`Self::call`], without a timeout.
+    pub(crate) fn start_call(
+        &self,
+        channel: Channel,
+        payload: &[u8],
     ) -> impl Future<Output = Result<Bytes, TransportError>> + Send + use<> {
         let request_id = self.0.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, mut receiver) = oneshot::channel();
@@ -146,20 +179,15 @@ impl Session {
             )
             .map(|()| PendingRequest { session: self.clone(), request_id, is_late: false });
         async move {
-            let (mut request, deadline) = (request?, Instant::now() + timeout);
+            let mut request = request?;
             if let Some(late_at) = request.session.0.ticker.get_response_deadline() {
-                if let Ok(response) =
-                    tokio::time::timeout_at(late_at.min(deadline), &mut receiver).await
-                {
+                if let Ok(response) = tokio::time::timeout_at(late_at, &mut receiver).await {
                     return response.unwrap_or(Err(TransportError::SessionClosed));
                 }
                 request.is_late = true;
                 request.session.set_reading_promptly(true);
             }
-            match tokio::time::timeout_at(deadline, receiver).await {
-                Ok(response) => response.unwrap_or(Err(TransportError::SessionClosed)),
-                Err(_) => Err(TransportError::Timeout(timeout)),
-            }
+            receiver.await.unwrap_or(Err(TransportError::SessionClosed))
         }
     }
 
@@ -358,8 +386,19 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) fn record_receipt(&self, received: Received) {
-        self.0.state.lock().liveness.record_receipt(received);
+    pub(crate) fn record_receipt(&self, received: Received, byte_count: usize) {
+        let mut state = self.0.state.lock();
+        state.liveness.record_receipt(received);
+        state.received_bytes += byte_count as u64;
+    }
+
+    pub(crate) fn get_traffic(&self) -> Traffic {
+        let state = self.0.state.lock();
+        Traffic {
+            queued_bytes: state.encoder.queued_bytes(),
+            sent_bytes: state.drained_bytes,
+            received_bytes: state.received_bytes,
+        }
     }
 
     pub(crate) fn complete_request(&self, request_id: u64, result: Result<Bytes, TransportError>) {

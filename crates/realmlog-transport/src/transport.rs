@@ -211,6 +211,17 @@ impl Transport {
         session.call(channel, payload, timeout.saturating_sub(started_at.elapsed())).await
     }
 
+    /// Connects within `timeout`, and then uses [`Session::call_with_idle_timeout`].
+    pub async fn call_with_idle_timeout(
+        &self,
+        link: Link,
+        channel: Channel,
+        payload: &[u8],
+        timeout: Duration,
+    ) -> Result<Bytes, TransportError> {
+        self.connect(link, timeout).await?.call_with_idle_timeout(channel, payload, timeout).await
+    }
+
     /// Names the own organization's gateway. Losing the role closes all organization sessions;
     /// gaining it dials all maintained links. Peers prefer the gateway of the highest `term`.
     pub fn set_gateway(&self, gateway: Option<NodeIndex>, term: u64) {

@@ -6,6 +6,8 @@ use std::pin::Pin;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::stream::{Fuse, Stream, StreamExt};
 use openraft::errors::RPCError;
 use openraft::raft::{AppendEntriesRequest, AppendResult};
@@ -14,10 +16,11 @@ use tokio::time::{Instant, Sleep};
 use super::Types;
 use super::client::create_unreachable_error;
 use super::send_policy::SendPolicy;
+use crate::MessageClass;
 use crate::disk_room::limit_to_budget;
 use crate::message::{AppendRequest, Body, NO_RESPONSE, RaftRequest, Response};
 use crate::planted_bug::PlantedBug;
-use crate::records::{LogId, RaftId, get_index_or_zero};
+use crate::records::{LogId, RaftId, get_index_or_zero, get_node_index};
 use crate::replica::Replica;
 use crate::responses::{MAX_QUEUED_RESPONSES, ResponseQueue};
 
@@ -60,6 +63,24 @@ impl ResponseOrder {
     }
 }
 
+/// The wait for a stream's next acknowledgement. Its timeout excludes the entries' time on the link.
+enum ResponseWait {
+    /// Until the deadline. The entries may still be in transit then.
+    Sent(Instant),
+    InTransit(BoxFuture<'static, bool>),
+    /// The follower has the request, and the stream fails at the deadline.
+    Delivered(Instant),
+}
+
+impl ResponseWait {
+    fn get_deadline(&self) -> Option<Instant> {
+        match self {
+            Self::Sent(deadline) | Self::Delivered(deadline) => Some(*deadline),
+            Self::InTransit(_) => None,
+        }
+    }
+}
+
 pub(super) struct AppendStream<'a, S> {
     replica: &'a Replica,
     target: RaftId,
@@ -70,7 +91,7 @@ pub(super) struct AppendStream<'a, S> {
     /// The last log id and the size of each request that awaits its response.
     unacknowledged: VecDeque<(Option<LogId>, usize)>,
     unacknowledged_bytes: usize,
-    response_deadline: Option<Instant>,
+    response_wait: Option<ResponseWait>,
     policy: SendPolicy,
     timer: Timer,
 }
@@ -86,7 +107,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
             response_order: ResponseOrder::default(),
             unacknowledged: VecDeque::new(),
             unacknowledged_bytes: 0,
-            response_deadline: None,
+            response_wait: None,
             policy: SendPolicy::default(),
             timer: Timer::default(),
         }
@@ -169,22 +190,43 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
         {
             self.unacknowledged_bytes -= byte_count;
         }
-        self.response_deadline = None;
+        self.response_wait = None;
     }
 
     /// Sends the deferred request when it is due, and fails when a response is overdue.
     fn poll_deadlines(&mut self, context: &mut Context<'_>) -> Poll<StreamItem> {
+        let node = &self.replica.node;
+        let compute_deadline = || Instant::now() + node.config.leader_timeout;
         if !self.unacknowledged.is_empty() {
-            self.response_deadline
-                .get_or_insert_with(|| Instant::now() + self.replica.node.config.leader_timeout);
+            self.response_wait.get_or_insert_with(|| ResponseWait::Sent(compute_deadline()));
         }
         loop {
-            let deadline =
-                self.policy.get_deadline().into_iter().chain(self.response_deadline).min();
+            if let Some(ResponseWait::InTransit(delivery)) = &mut self.response_wait
+                && let Poll::Ready(is_delivered) = delivery.poll_unpin(context)
+            {
+                if !is_delivered {
+                    return Poll::Ready(self.fail_stream());
+                }
+                self.response_wait = Some(ResponseWait::Delivered(compute_deadline()));
+            }
+            let response_deadline =
+                self.response_wait.as_ref().and_then(ResponseWait::get_deadline);
+            let deadline = self.policy.get_deadline().into_iter().chain(response_deadline).min();
             if !self.timer.poll_deadline(deadline, context) {
                 return Poll::Pending;
             }
-            if deadline == self.response_deadline || !self.send_deferred(Instant::now()) {
+            if deadline != response_deadline {
+                if !self.send_deferred(Instant::now()) {
+                    return Poll::Ready(self.fail_stream());
+                }
+            } else if matches!(self.response_wait, Some(ResponseWait::Sent(_)))
+                && self.unacknowledged_bytes > 0
+            {
+                // Another stream would queue the same entries behind these.
+                let target = get_node_index(self.target);
+                let delivery = node.network.confirm_delivery(target, MessageClass::Log);
+                self.response_wait = Some(ResponseWait::InTransit(delivery));
+            } else {
                 return Poll::Ready(self.fail_stream());
             }
         }

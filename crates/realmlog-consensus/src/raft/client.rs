@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Stream, StreamExt};
@@ -17,7 +18,8 @@ use openraft::raft::{
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 
 use super::append_stream::{AppendStream, StreamItem};
-use super::{Adapter, Types};
+use super::election_backoff::{ElectionBackoff, MAX_BACKOFF};
+use super::{Adapter, Types, get_committed_term};
 use crate::machine_host::AppliedState;
 use crate::message::{Body, NO_RESPONSE, RaftRequest, Response};
 use crate::records::{RaftId, get_node_index};
@@ -26,6 +28,7 @@ use crate::snapshot::send_snapshot;
 
 pub(crate) struct Client {
     replica: Arc<Replica>,
+    election_backoff: Arc<ElectionBackoff>,
     target: RaftId,
 }
 
@@ -41,7 +44,7 @@ impl RaftNetworkFactory<Types> for Adapter {
     type Network = Client;
 
     async fn new_client(&mut self, target: RaftId, _node: &openraft::EmptyNode) -> Client {
-        Client { replica: Arc::clone(&self.0), target }
+        Client { replica: Arc::clone(&self.0), election_backoff: Arc::clone(&self.1), target }
     }
 }
 
@@ -59,7 +62,10 @@ impl Client {
             transfer_from: request.leadership_transfer_from.map(Into::into),
         };
         self.replica.send_message(self.target, responses.request_id, Body::Raft(request));
-        match responses.receive_within(self.replica.node.config.leader_timeout).await {
+        // A voter syncs its vote first. openraft ignores the response if the election is over.
+        let sync_timeout = if is_pre_vote { Duration::ZERO } else { MAX_BACKOFF };
+        let timeout = self.replica.node.config.leader_timeout + sync_timeout;
+        match responses.receive_within(timeout).await {
             Some(Response::Vote { vote, last, is_granted }) => Ok(VoteResponse {
                 vote: vote.into(),
                 last_log_id: last.map(Into::into),
@@ -84,6 +90,12 @@ impl NetVote<Types> for Client {
         request: VoteRequest<Types>,
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // A pre-vote that fails changes no state, and the current election goes on.
+        if self.election_backoff.is_active(get_committed_term(&self.replica)) {
+            return Err(
+                Unreachable::new(&io::Error::other("the election backoff is active")).into()
+            );
+        }
         self.request_vote(request, true).await
     }
 }

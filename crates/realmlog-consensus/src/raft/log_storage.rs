@@ -5,14 +5,15 @@ use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 
 use super::conversions::convert_all;
-use super::{Adapter, Types};
+use super::{Adapter, Types, get_committed_term};
 use crate::node::run_blocking;
-use crate::records::get_index_or_zero;
+use crate::records::{Vote, get_index_or_zero};
 use crate::recovery::Doubt;
 use crate::wal::is_corruption;
 
@@ -84,7 +85,9 @@ impl RaftLogStorage<Types> for Adapter {
     }
 
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
-        self.0.wal.save_vote((*vote).into()).await?;
+        let (vote, start_time) = (Vote::from(*vote), Instant::now());
+        self.0.wal.save_vote(vote).await?;
+        self.1.record_vote(vote.ballot.term, get_committed_term(&self.0), start_time.elapsed());
         self.0.node.supervisor_wakeup.notify_one();
         Ok(())
     }

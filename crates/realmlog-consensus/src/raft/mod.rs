@@ -4,6 +4,7 @@ mod append_stream;
 mod client;
 mod conversions;
 mod deferred_appends;
+mod election_backoff;
 mod log_storage;
 mod machine;
 mod send_policy;
@@ -16,6 +17,7 @@ use openraft::raft::ClientWriteResult;
 use openraft::raft::responder::Responder;
 
 pub(crate) use self::deferred_appends::DeferredAppends;
+use self::election_backoff::ElectionBackoff;
 pub(crate) use self::machine::create_snapshot;
 pub(crate) use self::server::RequestQueue;
 use crate::planted_bug::PlantedBug;
@@ -36,7 +38,7 @@ pub(crate) type WriteCallback = Callback<ClientWriteResult<Types>>;
 
 /// Implements openraft's storage, state machine and network factory traits.
 #[derive(Clone)]
-pub(crate) struct Adapter(Arc<Replica>);
+pub(crate) struct Adapter(Arc<Replica>, Arc<ElectionBackoff>);
 
 /// Receives the result of a write on openraft's task, which saves a channel and a wake-up.
 pub(crate) struct Callback<T>(Box<dyn FnOnce(T) + Send>);
@@ -84,7 +86,7 @@ pub(crate) fn create_raft_config(
 
 pub(crate) async fn start_raft(replica: &Arc<Replica>) -> io::Result<Raft> {
     let config = Arc::new(create_raft_config(&replica.node.config).map_err(io::Error::other)?);
-    let adapter = Adapter(Arc::clone(replica));
+    let adapter = Adapter(Arc::clone(replica), Arc::default());
     Raft::new(replica.raft_id, config, adapter.clone(), adapter.clone(), adapter)
         .await
         .map_err(io::Error::other)
@@ -93,6 +95,12 @@ pub(crate) async fn start_raft(replica: &Arc<Replica>) -> io::Result<Raft> {
 /// Returns the last log index that `member` has stored, if this replica leads and knows it.
 pub(crate) fn get_matched_index(raft: &Raft, member: RaftId) -> Option<u64> {
     read_metrics(raft, |metrics| Some(metrics.replication.as_ref()?.get(&member)?.as_ref()?.index))
+}
+
+/// Returns the term of the last entry that `replica` knows to be committed.
+fn get_committed_term(replica: &Replica) -> u64 {
+    let committed = replica.wal.read_state(|state| state.committed);
+    committed.max(replica.node.machine.applied.borrow().last).map_or(0, |last| last.ballot.term)
 }
 
 /// Returns the error that stopped openraft, if it has stopped.

@@ -356,3 +356,16 @@ async fn only_a_majority_of_disconnected_followers_starts_an_election() {
     disconnect_follower(3);
     station.wait_until("an election", has_new_term).await;
 }
+
+#[tokio::test]
+async fn entry_that_is_in_transit_for_several_timeouts_is_sent_once() {
+    const ENTRY_BYTES: usize = 1 << 20;
+    let station = Station::start(3).await;
+    station.links.lock().bytes_per_second = Some(ENTRY_BYTES as u64 / 4);
+
+    station.commit_payload(vec![1; ENTRY_BYTES]).await;
+    station.commit_payload("later").await;
+
+    station.wait_until_converged().await;
+    assert_eq!(station.links.lock().limited_bytes / ENTRY_BYTES, 2);
+}

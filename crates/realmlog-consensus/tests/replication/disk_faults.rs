@@ -125,3 +125,20 @@ async fn slow_majority_causes_retryable_refusals_and_resumes() {
     station.commit_payload("write").await;
     station.wait_until_converged().await;
 }
+
+#[tokio::test]
+async fn leader_is_elected_while_a_sync_exceeds_the_election_timeout() {
+    let replace_leader = async |slow_count: usize| {
+        let station = Station::start(3).await;
+        let [leader, followers @ ..] = station.wait_for_roles().await;
+        for index in &followers[..slow_count] {
+            let faults = DiskFaults { sync_delay_ms: 1_500, ..DiskFaults::default() };
+            station.get_node(*index).disk.set_faults(faults);
+        }
+
+        station.kill_node(leader).await;
+
+        station.commit_payload("after the election").await;
+    };
+    tokio::join!(replace_leader(1), replace_leader(2));
+}

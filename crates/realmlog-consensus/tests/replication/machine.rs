@@ -21,6 +21,9 @@ pub const DAMAGE_MARKER_NAME: &str = "damaged";
 /// A file of this name beside the checkpoint makes each checkpoint exceed the disk quota.
 pub const QUOTA_MARKER_NAME: &str = "over-quota";
 
+/// A file of this name beside the checkpoint makes each snapshot's verification take 5 s.
+pub const SLOW_VERIFICATION_MARKER_NAME: &str = "slow-verification";
+
 /// This payload is not applied while [`APPLY_GATE`] is locked.
 pub const GATED_PAYLOAD: &str = "gated";
 pub static APPLY_GATE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
@@ -111,9 +114,17 @@ impl StateMachine for RecordingMachine {
             },
         ];
         let is_damaged = self.path.with_file_name(DAMAGE_MARKER_NAME).exists();
-        let verify_files = move || match is_damaged {
-            true => Err(StateMachineError::Corrupt("the snapshot is marked as damaged".to_owned())),
-            false => Ok(()),
+        let is_slow = self.path.with_file_name(SLOW_VERIFICATION_MARKER_NAME).exists();
+        let verify_files = move || {
+            if is_slow {
+                std::thread::sleep(std::time::Duration::from_secs(5));
+            }
+            match is_damaged {
+                true => {
+                    Err(StateMachineError::Corrupt("the snapshot is marked as damaged".to_owned()))
+                }
+                false => Ok(()),
+            }
         };
         Ok(Snapshot { metadata, files, verify_files: Box::new(verify_files) })
     }

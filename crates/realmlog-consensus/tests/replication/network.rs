@@ -1,15 +1,17 @@
-//! An in-process network with one-way blocks, loss, delay and reordering.
+//! An in-process network with one-way blocks, loss, delay, reordering and limited bandwidth.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use realmlog_consensus::{MessageClass, Network, NodeIndex};
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::time::{Instant, sleep_until};
 
 #[derive(Default)]
 pub struct Links {
@@ -22,6 +24,12 @@ pub struct Links {
     pub snapshot_message_limit: Option<usize>,
     /// While set, one message in 50 is lost and one in 10 is delayed.
     pub fault_generator: Option<StdRng>,
+    /// While set, the bandwidth of each link for entries and snapshots.
+    pub bytes_per_second: Option<u64>,
+    /// The bytes that were sent under that limit.
+    pub limited_bytes: usize,
+    /// When each link will have delivered those bytes.
+    pub idle_times: BTreeMap<(NodeIndex, NodeIndex), Instant>,
 }
 
 pub struct Endpoint {
@@ -44,6 +52,19 @@ impl Network for Endpoint {
             _ => {}
         }
         let delivery = (self.node_index, message);
+        if let Some(rate) = links.bytes_per_second.filter(|_| class != MessageClass::Control) {
+            let (now, byte_count) = (Instant::now(), delivery.1.len());
+            links.limited_bytes += byte_count;
+            let idle_time = links.idle_times.entry((self.node_index, target)).or_insert(now);
+            *idle_time =
+                now.max(*idle_time) + Duration::from_secs_f64(byte_count as f64 / rate as f64);
+            let arrival = sleep_until(*idle_time);
+            tokio::spawn(async move {
+                arrival.await;
+                inbox.send(delivery)
+            });
+            return true;
+        }
         match links.fault_generator.as_mut().map(|generator| generator.random_range(0..500u64)) {
             Some(delay_ms @ 0..50) => {
                 tokio::spawn(async move {
@@ -55,6 +76,15 @@ impl Network for Endpoint {
             _ => _ = inbox.send(delivery),
         }
         true
+    }
+
+    fn confirm_delivery(&self, target: NodeIndex, _: MessageClass) -> BoxFuture<'static, bool> {
+        let idle_time = self.links.lock().idle_times.get(&(self.node_index, target)).copied();
+        Box::pin(async move {
+            let Some(idle_time) = idle_time else { return false };
+            sleep_until(idle_time).await;
+            true
+        })
     }
 
     fn is_connected(&self, target: NodeIndex) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use realmlog_consensus::NodeIndex;
 use realmlog_store::disk::DiskFaults;
 
+use crate::machine::SLOW_VERIFICATION_MARKER_NAME;
 use crate::station::Station;
 
 /// Returns a stopped follower that only a snapshot of `mebibyte_count` MiB can bring up to date.
@@ -60,4 +61,32 @@ async fn log_end_is_never_below_the_applied_index_during_an_installation() {
         status.applied_index >= snapshot_index
     };
     station.wait_until("the installation", is_installed).await;
+}
+
+#[tokio::test]
+async fn chunks_are_sent_once_over_a_slow_link() {
+    let station = Station::start(3).await;
+    let follower = outdate_follower(&station, 4).await;
+    station.links.lock().bytes_per_second = Some(512 << 10);
+
+    station.start_node(follower).await;
+
+    station.wait_until_converged().await;
+    assert_eq!(station.links.lock().limited_bytes >> 20, 4);
+}
+
+#[tokio::test]
+async fn transfer_survives_a_verification_that_exceeds_the_idle_timeout() {
+    let station =
+        Station::start_with(3, |config| config.snapshot_idle_timeout = Duration::from_secs(3))
+            .await;
+    let follower = outdate_follower(&station, 1).await;
+    for index in 0..3 {
+        std::fs::write(station.get_directory(index).join(SLOW_VERIFICATION_MARKER_NAME), "")
+            .unwrap();
+    }
+
+    station.start_node(follower).await;
+
+    station.wait_until_converged().await;
 }

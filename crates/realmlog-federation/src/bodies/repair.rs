@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 use super::is_entitled_to_circle;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
+use crate::hedging::run_hedged;
 use crate::wire::{MAX_REQUEST_ITEMS, Message, PageRequest, Request, Response, STREAM_CHANNEL};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
@@ -346,21 +347,42 @@ impl Context {
         for source in sources.clone() {
             let mut unresolved = Vec::new();
             while !cursors.is_empty() {
-                let Ok(bodies) = self.request_bodies(source, realm, &cursors).await else {
+                let backups = sources.iter().copied().filter(|link| *link != source).collect();
+                let fetch_batch = |link| self.fetch_body_batch(link, realm, &cursors);
+                // What a backup lacks may be on its way from `source`.
+                let fetch_backup = |link| async move {
+                    let batch = fetch_batch(link).await.ok()??;
+                    batch.1.is_empty().then_some(Some(batch))
+                };
+                let batch = run_hedged(fetch_batch(source), backups, fetch_backup).await?;
+                let Some((answer_count, missing)) = batch else {
                     sources.retain(|link| *link != source);
                     break;
                 };
-                let byte_count =
-                    bodies.iter().flatten().map(|body| body.content.len() as u64).sum();
-                let _room = self.reserve_history_room(realm, byte_count).await?;
-                let answers: Vec<_> = cursors.drain(..bodies.len()).zip(bodies).collect();
-                let (context, is_large) = (self.clone(), answers.len() > MAX_INLINE_BODIES);
-                let store = move || context.store_answers(source, realm, answers);
-                unresolved.extend(self.workers.run_job(is_large, store).await?);
+                cursors.drain(..answer_count);
+                unresolved.extend(missing);
             }
             cursors.splice(..0, unresolved);
         }
         Ok(cursors.len() as u64)
+    }
+
+    /// Stores one response of `source`. Returns how many of the first `cursors` it answered and
+    /// which of those are still missing, or `None` if the request failed.
+    async fn fetch_body_batch(
+        self: &Arc<Self>,
+        source: Link,
+        realm: RealmId,
+        cursors: &[Cursor],
+    ) -> Result<Option<(usize, Vec<Cursor>)>> {
+        let Ok(bodies) = self.request_bodies(source, realm, cursors).await else { return Ok(None) };
+        let byte_count = bodies.iter().flatten().map(|body| body.content.len() as u64).sum();
+        let _room = self.reserve_history_room(realm, byte_count).await?;
+        let answers: Vec<_> = cursors.iter().copied().zip(bodies).collect();
+        let (context, answer_count) = (self.clone(), answers.len());
+        let store = move || context.store_answers(source, realm, answers);
+        let missing = self.workers.run_job(answer_count > MAX_INLINE_BODIES, store).await?;
+        Ok(Some((answer_count, missing)))
     }
 
     /// Returns one unchecked item for each of the first `cursors`, and at least one.

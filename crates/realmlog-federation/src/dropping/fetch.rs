@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashSet;
+use futures::FutureExt;
 use realmlog_core::{CommitSummary, SignaturePolicy, Verifier};
 use realmlog_ledger::{BodyStatus, DroppedBlock, RemoteCommit};
 use realmlog_protocol::{Action, CertifiedRun, CircleId, CommitCertificate, Entry, Hash, RealmId};
@@ -14,6 +15,7 @@ use crate::bodies::is_entitled_to_circle;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::head_probe::Probe;
+use crate::hedging::run_hedged;
 use crate::wire::{
     CommitReference, EvidenceRequest, PageRequest, Request, Response, RunWithBodies, decode_page,
 };
@@ -41,12 +43,22 @@ impl Context {
                 break;
             }
             let is_authority = station_links.contains(link);
-            if let Ok(copy) = self.fetch_second_copy(*link, realm, &block, is_authority).await {
+            let (first_copy, block, circles) = (&commits, &block, &circles);
+            let fetch_backup = |link| async move {
+                let copy = self.fetch_second_copy(link, realm, block, false).await.ok()?;
+                let mut merged = first_copy.clone();
+                merge_bodies(&mut merged, copy);
+                let is_complete = list_open_bodies(&mut merged, circles).next().is_none();
+                is_complete.then_some(merged)
+            };
+            let fetch = self.fetch_second_copy(*link, realm, block, is_authority);
+            let backups = self.list_backup_links(*link, &other_links);
+            if let Ok(copy) = run_hedged(fetch, backups, fetch_backup).await {
                 merge_bodies(&mut commits, copy);
-                if is_authority && list_open_bodies(&mut commits, &circles).next().is_some() {
+                if is_authority && list_open_bodies(&mut commits, circles).next().is_some() {
                     self.wait_for_redactions(*link, realm).await?;
-                    self.apply_own_erasures(&realm, &mut commits, &circles)?;
-                    list_open_bodies(&mut commits, &circles)
+                    self.apply_own_erasures(&realm, &mut commits, circles)?;
+                    list_open_bodies(&mut commits, circles)
                         .for_each(|(_, body)| *body = BodyStatus::Gone);
                 }
             }
@@ -118,16 +130,31 @@ impl Context {
         let (station_links, other_links) = self.list_block_sources(&realm);
         let mut sources = [&station_links[..], &other_links].concat();
         sources.sort_by_key(|link| self.transport.get_session(*link).is_none());
-        let mut result = Err(FederationError::NotFound);
-        for link in sources {
-            result = self.fetch_verified_commits(link, realm, block).await;
-            if let Ok(commits) = &result {
-                let sources = [&[link], &station_links[..], &other_links].concat();
-                self.restore_evidence(realm, commits, &sources).await?;
-                break;
+        let fetch_copy = |link| async move {
+            self.fetch_verified_commits(link, realm, block).await.map(|commits| (link, commits))
+        };
+        let mut last_error = FederationError::NotFound;
+        for link in &sources {
+            let backups = self.list_backup_links(*link, &sources);
+            let fetch_backup = |link| fetch_copy(link).map(Result::ok);
+            match run_hedged(fetch_copy(*link), backups, fetch_backup).await {
+                Ok((link, commits)) => {
+                    let sources = [&[link], &station_links[..], &other_links].concat();
+                    self.restore_evidence(realm, &commits, &sources).await?;
+                    return Ok(commits);
+                }
+                Err(error) => last_error = error,
             }
         }
-        result
+        Err(last_error)
+    }
+
+    /// Returns `sources` without `link`. Those that may share its slow uplink come last.
+    fn list_backup_links(&self, link: Link, sources: &[Link]) -> Vec<Link> {
+        let organization = self.get_link_organization(link);
+        let mut backups = Vec::from_iter(sources.iter().copied().filter(|other| *other != link));
+        backups.sort_by_key(|other| self.get_link_organization(*other) == organization);
+        backups
     }
 
     /// Fetches the bundles of `commits` that the mirror has released with them.

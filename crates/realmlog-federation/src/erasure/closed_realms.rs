@@ -94,8 +94,9 @@ impl Context {
             return Err(FederationError::Unavailable);
         }
         let request = encode(&RedactionRequest { realm, first_index });
-        let page: Option<RedactionPage> =
-            decode(&session.call(ERASURE_CHANNEL, &request, REQUEST_TIMEOUT).await?)?;
+        let page: Option<RedactionPage> = decode(
+            &session.call_with_idle_timeout(ERASURE_CHANNEL, &request, REQUEST_TIMEOUT).await?,
+        )?;
         let RedactionPage { entries, evidence } =
             page.filter(|page| !page.entries.is_empty()).ok_or(FederationError::NotFound)?;
         let named_by = Some(CommitReference { realm, number: 0 });

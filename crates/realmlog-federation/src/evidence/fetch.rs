@@ -1,15 +1,18 @@
 //! Fetches evidence objects: one request in flight per object, batched per source.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt, HashSet};
+use futures::future::select_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use realmlog_core::HashedEvidence;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 use realmlog_transport::Link;
 use tokio::sync::{Semaphore, SetOnce};
+use tokio::time::timeout;
 
 use super::large_resolutions::LargeResolutions;
 use super::push_queue::KeyQuota;
@@ -19,6 +22,7 @@ use super::{SharedObject, is_large_request};
 use crate::cache::{FingerprintCache, GenerationalCache, UseCounts};
 use crate::context::{Context, build_variant_error, decode_response};
 use crate::error::{FederationError, Result};
+use crate::hedging::HEDGE_DELAY;
 use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
 
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -37,7 +41,12 @@ pub(super) type ObjectMap = HashMap<EvidenceId, HashedEvidence>;
 struct Flight {
     source: Link,
     result: SetOnce<FlightResult>,
+    /// Set once a response is late. The flight continues, and its waiters also try other sources.
+    overdue: SetOnce<()>,
 }
+
+/// A flight, and the objects that one task awaits from it.
+type JoinedFlight = (Arc<Flight>, Vec<EvidenceId>);
 
 #[derive(Default)]
 struct FlightResult {
@@ -130,8 +139,16 @@ impl Context {
         sources: &[Link],
         objects: &mut ObjectMap,
     ) -> Result<()> {
-        let mut failed_sources = HashSet::default();
+        let (mut failed_sources, mut flights) = (HashSet::default(), Vec::<JoinedFlight>::new());
         loop {
+            flights.retain(|(flight, ids)| {
+                let Some(result) = flight.result.get() else { return true };
+                ids.iter().for_each(|id| copy_with_ancestors(*id, &result.objects, objects));
+                if result.has_failed && ids.iter().any(|id| !result.objects.contains_key(id)) {
+                    failed_sources.insert(flight.source);
+                }
+                false
+            });
             requests.retain(|request| !objects.contains_key(&request.id));
             self.evidence_fetcher.take_staged_objects(&mut requests, objects);
             let ids = Vec::from_iter(requests.iter().map(|request| request.id));
@@ -139,17 +156,27 @@ impl Context {
                 self.ledgers.mirror.list_missing_evidence(&ids)?.into_iter().peekable();
             requests.retain(|request| missing_ids.next_if_eq(&request.id).is_some());
             let Some(first_request) = requests.first() else { return Ok(()) };
-            let candidates = sources.iter().filter(|source| !failed_sources.contains(*source));
+            // The remaining flights are overdue.
+            let mut excluded_sources = failed_sources.clone();
+            excluded_sources.extend(flights.iter().map(|(flight, _)| flight.source));
+            let candidates = sources.iter().filter(|source| !excluded_sources.contains(*source));
             let source =
                 self.evidence_fetcher.select_source(candidates, is_large_request(&requests));
-            let source = source.ok_or(FederationError::EvidenceUnavailable(first_request.id))?;
-            for (flight, ids) in self.join_flights(&requests, source, &failed_sources) {
-                let FlightResult { objects: received, has_failed } = flight.result.wait().await;
-                for id in ids {
-                    if *has_failed && !received.contains_key(&id) {
-                        failed_sources.insert(flight.source);
+            if let Some(source) = source {
+                for (flight, ids) in self.join_flights(&requests, source, &excluded_sources) {
+                    tokio::select! {
+                        biased;
+                        _ = flight.result.wait() => {}
+                        _ = flight.overdue.wait() => {}
                     }
-                    copy_with_ancestors(id, received, objects);
+                    flights.push((flight, ids));
+                }
+            } else if !flights.iter().any(|(flight, _)| sources.contains(&flight.source)) {
+                return Err(FederationError::EvidenceUnavailable(first_request.id));
+            } else {
+                let results = flights.iter().map(|(flight, _)| Box::pin(flight.result.wait()));
+                if timeout(HEDGE_DELAY, select_all(results)).await.is_err() {
+                    failed_sources.clear();
                 }
             }
         }
@@ -161,9 +188,9 @@ impl Context {
         requests: &[EvidenceRequest],
         source: Link,
         failed_sources: &HashSet<Link>,
-    ) -> Vec<(Arc<Flight>, Vec<EvidenceId>)> {
+    ) -> Vec<JoinedFlight> {
         let state = &mut *self.evidence_fetcher.state.lock();
-        let mut joined = Vec::<(Arc<Flight>, Vec<EvidenceId>)>::new();
+        let mut joined = Vec::<JoinedFlight>::new();
         for request in requests {
             // Its flight may have ended since the caller looked.
             if state.staged.get(&request.id).is_some() {
@@ -174,7 +201,14 @@ impl Context {
             let flight = existing.cloned().unwrap_or_else(|| {
                 let (flight, batch) = state.open_flights.entry(source).or_insert_with(|| {
                     self.spawn_task(self.clone().run_flight(source));
-                    (Arc::new(Flight { source, result: SetOnce::new() }), Vec::new())
+                    (
+                        Arc::new(Flight {
+                            source,
+                            result: SetOnce::new(),
+                            overdue: SetOnce::new(),
+                        }),
+                        Vec::new(),
+                    )
                 });
                 batch.push(*request);
                 state.flights_by_id.insert(request.id, flight.clone());
@@ -200,7 +234,7 @@ impl Context {
             (FlightResult { objects, has_failed: false }, Instant::now());
         let chunks = requests.chunks(MAX_REQUEST_ITEMS);
         let calls: Vec<_> =
-            chunks.map(|chunk| self.fetch_chunk(source, chunk, start_time)).collect();
+            chunks.map(|chunk| self.fetch_chunk(&flight, chunk, start_time)).collect();
         let mut responses = stream::iter(calls).buffer_unordered(LARGE_REQUESTS_PER_SOURCE);
         while let Some(response) = responses.next().await {
             result.objects.extend(response.objects);
@@ -212,24 +246,33 @@ impl Context {
         let _ = flight.result.set(result);
     }
 
-    /// Sends nothing if `source` has been penalized since `start_time`, so that the waiting tasks
+    /// Sends nothing if the source has been penalized since `start_time`, so that the waiting tasks
     /// select a source again.
     async fn fetch_chunk(
         self: &Arc<Self>,
-        source: Link,
+        flight: &Flight,
         requests: &[EvidenceRequest],
         start_time: Instant,
     ) -> FlightResult {
-        let fetcher = &self.evidence_fetcher;
+        let (fetcher, source) = (&self.evidence_fetcher, flight.source);
+        let report_overdue = || _ = flight.overdue.set(());
         let _permit = match is_large_request(requests) {
-            true => fetcher.get_request_window(source).acquire_owned().await.ok(),
+            true => {
+                let permit = fetcher.get_request_window(source).acquire_owned();
+                wait_with_timeout_callback(permit, HEDGE_DELAY, report_overdue).await.ok()
+            }
             false => None,
         };
         if fetcher.state.lock().penalty_times.get(&source) > Some(&start_time) {
             return FlightResult::default();
         }
         let request_time = Instant::now();
-        let objects = self.request_objects(source, requests).await.unwrap_or_default();
+        let response = self.request_objects(source, requests);
+        let response = wait_with_timeout_callback(response, select_timeout(requests), || {
+            fetcher.penalize_source(source);
+            report_overdue();
+        });
+        let objects = response.await.unwrap_or_default();
         let has_failed = requests.iter().any(|request| !objects.contains_key(&request.id));
         if has_failed || request_time.elapsed() > select_timeout(requests) * 2 / 3 {
             fetcher.penalize_source(source);
@@ -287,6 +330,20 @@ impl Context {
         }
         objects
     }
+}
+
+/// Awaits `future`, and calls `on_timeout` if it is still pending after `duration`.
+async fn wait_with_timeout_callback<T>(
+    future: impl Future<Output = T>,
+    duration: Duration,
+    on_timeout: impl FnOnce(),
+) -> T {
+    let mut future = pin!(future);
+    if let Ok(output) = timeout(duration, &mut future).await {
+        return output;
+    }
+    on_timeout();
+    future.await
 }
 
 fn select_timeout(requests: &[EvidenceRequest]) -> Duration {

@@ -19,6 +19,7 @@ use super::fetch::LARGE_REQUEST_TIMEOUT;
 use super::quota::{Payer, estimate_stored_bytes};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
+use crate::hedging::run_hedged;
 use crate::wire::{EvidenceRequest, MAX_SEGMENT_LENGTH, Request, Response, RevocationSegment};
 
 /// Bounds the length of a log that can be fetched at once to 268 million entries.
@@ -112,7 +113,13 @@ impl Context {
         sources: &mut Vec<Link>,
     ) -> Result<RevocationSegment> {
         while let Some(source) = self.evidence_fetcher.select_source(sources.iter(), true) {
-            match self.request_segment(source, request).await {
+            let backups = sources.iter().copied().filter(|other| *other != source).collect();
+            let request_backup = |backup| async move {
+                let segment = self.request_segment(backup, request).await.ok()?;
+                self.evidence_fetcher.penalize_source(source);
+                Some(segment)
+            };
+            match run_hedged(self.request_segment(source, request), backups, request_backup).await {
                 Ok(segment) => return Ok(segment),
                 Err(error) => tracing::debug!(?source, %error, "cannot fetch revocation entries"),
             }

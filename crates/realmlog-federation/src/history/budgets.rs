@@ -4,18 +4,15 @@
 //! about what it takes once decoded. A second instance counts the pages that this node serves, by
 //! caller, until they are sent.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::OrganizationId;
-use realmlog_transport::{Link, TransportError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use crate::error::Result;
 use crate::wire::MAX_PAGE_BYTES;
 
 const SHARED_BYTES: usize = 128 << 20;
@@ -59,8 +56,8 @@ pub(crate) struct PageBudgets {
     shared: Arc<Semaphore>,
     pub(super) small_page_writers: Semaphore,
     by_source: Mutex<HashMap<OrganizationId, SourceBudget>>,
-    /// When the last page arrived on each link.
-    arrival_times: Mutex<HashMap<Link, Instant>>,
+    /// When the last page arrived from each source.
+    arrival_times: Mutex<HashMap<OrganizationId, Instant>>,
 }
 
 impl Default for PageBudgets {
@@ -127,24 +124,12 @@ impl PageBudgets {
         self.by_source.lock().entry(source).or_default().clone()
     }
 
-    /// Awaits `call`, which requests a page on `link`, until no page has arrived on that link for
-    /// `timeout`. Pages arrive one after another, so a slow link delays the later ones but loses none.
-    pub(super) async fn wait_for_page<T>(
-        &self,
-        link: Link,
-        timeout: Duration,
-        call: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        let (mut call, mut deadline) = (pin!(call), Instant::now() + timeout);
-        while Instant::now() < deadline {
-            if let Ok(result) = timeout_at(deadline, &mut call).await {
-                return result
-                    .inspect(|_| _ = self.arrival_times.lock().insert(link, Instant::now()));
-            }
-            deadline =
-                self.arrival_times.lock().get(&link).map_or(deadline, |time| *time + timeout);
-        }
-        Err(TransportError::Timeout(timeout).into())
+    pub(super) fn record_arrival(&self, source: OrganizationId) {
+        self.arrival_times.lock().insert(source, Instant::now());
+    }
+
+    pub(super) fn has_recent_arrival(&self, source: OrganizationId, max_age: Duration) -> bool {
+        self.arrival_times.lock().get(&source).is_some_and(|time| time.elapsed() < max_age)
     }
 }
 
@@ -161,8 +146,6 @@ async fn acquire_bytes(
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-    use futures::future::join_all;
     use realmlog_protocol::Hash;
 
     use super::*;
@@ -179,16 +162,5 @@ mod tests {
             assert!(reservations.len() > count_before);
         }
         assert_eq!(reservations.len(), 10 + SHARED_BYTES / MAX_PAGE_BYTES as usize);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_page_times_out_only_if_no_other_arrives_on_its_link() {
-        let (budgets, timeout) = (PageBudgets::default(), Duration::from_secs(8));
-        let receive_after = |(index, seconds)| {
-            let call = tokio::time::sleep(Duration::from_secs(seconds)).map(Ok);
-            budgets.wait_for_page(Link::Sibling(index), timeout, call).map(|result| result.is_ok())
-        };
-        let results = join_all([(0, 7), (0, 14), (0, 21), (0, 30), (1, 14)].map(receive_after));
-        assert_eq!(results.await, [true, true, true, false, false]);
     }
 }

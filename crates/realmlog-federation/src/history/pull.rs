@@ -29,11 +29,9 @@ const MAX_PAGES_PER_THREAD: usize = 24;
 /// The window after the first page. It then doubles with each page that arrives.
 const INITIAL_WINDOW: usize = 8;
 const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
-/// How long a link may deliver no page at all.
+/// How long a source may take to start a page.
 const SMALL_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const LARGE_PAGE_TIMEOUT: Duration = Duration::from_secs(8);
-/// How long a page may wait behind others.
-const MAX_PAGE_DURATION: Duration = Duration::from_secs(60);
 
 /// What is known of a page before it is verified.
 struct Arrival {
@@ -134,10 +132,9 @@ impl Context {
                 Priority::Low
             });
             let session = self.get_call_session(origin.link, timeout).await?;
-            let call =
-                session.call(channel, &encode(&Request::History(request)), MAX_PAGE_DURATION);
-            let call = async { extract_page(call.await?) };
-            self.page_budgets.wait_for_page(origin.link, timeout, call).await?
+            let request = encode(&Request::History(request));
+            let response = session.call_with_idle_timeout(channel, &request, timeout).await?;
+            extract_page(response).inspect(|_| self.page_budgets.record_arrival(source))?
         };
         self.counters.history_pages_fetched.add(1);
         let is_large = bytes.len() > MAX_INLINE_PAGE_BYTES || self.catch_up.is_busy();

@@ -20,6 +20,8 @@ use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long content may be in transit before its outcome is unknown. It is delivered all the same.
+const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(60);
 
 /// Events of different classes travel in separate messages, because a message is answered whole.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,12 +89,17 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         (jobs.iter().map(convert_to_wire_item).collect(), estimate_job_bytes(&jobs));
     items.extend(build_batch_item(&jobs));
     let payload = encode_with_capacity(&items, byte_count);
-    let response = session.call(channel, &payload, node.config.request_timeout);
+    let response = session.call_with_idle_timeout(channel, &payload, node.config.request_timeout);
+    let max_duration = match route.class {
+        Class::Urgent => node.config.request_timeout,
+        Class::Content | Class::Relay => node.config.request_timeout + MAX_TRANSFER_DURATION,
+    };
     node.counters.events_forwarded.add(jobs.len());
     let (node, start_time) = (node.clone(), Instant::now());
     let deadline = node.transport.ticker().get_response_deadline();
     tokio::spawn(async move {
-        let response = response.await;
+        let response = tokio::time::timeout(max_duration, response).await;
+        let response = response.unwrap_or(Err(TransportError::Timeout(max_duration)));
         if response.is_ok() && route.class == Class::Content {
             node.send_windows.record_answer(organization, byte_count, start_time.elapsed());
         }

@@ -73,7 +73,12 @@ impl Node {
     ) -> Option<StationHeads> {
         let mut is_older_build = false;
         for node in self.list_nodes_to_call(&station) {
-            match self.transport.call(Link::Bulk(node), HEADS_CHANNEL, &[], CALL_TIMEOUT).await {
+            let link = Link::Bulk(node);
+            match self
+                .transport
+                .call_with_idle_timeout(link, HEADS_CHANNEL, &[], CALL_TIMEOUT)
+                .await
+            {
                 Ok(response) => {
                     if let Ok(Some(heads)) = decode(&response) {
                         return Some(heads);

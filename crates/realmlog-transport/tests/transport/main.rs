@@ -6,3 +6,4 @@ mod gateway;
 mod lineages;
 mod sessions;
 mod support;
+mod transfers;

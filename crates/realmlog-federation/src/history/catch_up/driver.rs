@@ -115,8 +115,14 @@ impl Context {
                 let link = Link::Bulk(self.transport.local_node());
                 self.pull_commits(realm, link.into(), last_number).await
             }
-            PullRoute::Bulk(source) => self.pull_from_nodes(realm, source, last_number).await,
-            PullRoute::Direct(source) => self.pull_commits(realm, source.into(), last_number).await,
+            PullRoute::Bulk(source) => {
+                let pull = self.pull_from_nodes(realm, source, last_number);
+                self.pull_with_backups(realm, source, last_number, pull).await
+            }
+            PullRoute::Direct(source) => {
+                let pull = self.pull_commits(realm, source.into(), last_number);
+                self.pull_with_backups(realm, source, last_number, pull).await
+            }
             PullRoute::Retired(source) => {
                 self.pull_retired_commits(realm, source.into(), last_number).await
             }

@@ -23,7 +23,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long a source that is not authoritative may pull. It doubles with each round without progress.
 const MIN_PULL_DURATION: Duration = Duration::from_secs(2);
-const MAX_PULL_DURATION: Duration = Duration::from_secs(32);
+const MAX_PULL_DURATION: Duration = Duration::from_secs(512);
 /// Such a pull is not cancelled before this while it applies [`MIN_FAST_EVENTS`] per
 /// [`MIN_PULL_DURATION`], since that would discard its pages in flight.
 const MAX_FAST_PULL_DURATION: Duration = Duration::from_secs(8);

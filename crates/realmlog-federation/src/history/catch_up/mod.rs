@@ -2,6 +2,7 @@
 //! This file holds the machines, passes them the peers' heads, and reports on them.
 
 mod announcements;
+mod backup_pulls;
 mod driver;
 mod machine;
 #[cfg(test)]
