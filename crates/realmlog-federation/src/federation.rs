@@ -9,7 +9,7 @@ use realmlog_protocol::{
     Body, CommitCertificate, Cursor, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Resume, Signed,
 };
-use realmlog_transport::{Link, Transport};
+use realmlog_transport::{Link, NodeId, Transport};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -179,7 +179,17 @@ impl Federation {
         peer: OrganizationId,
         min_key_epoch: KeyEpoch,
     ) -> Result<Vec<(RealmId, u64)>> {
-        self.0.recover_from_peer(peer, min_key_epoch).await
+        self.0.recover_from_link(Link::Organization(peer), min_key_epoch, None).await
+    }
+
+    /// Like [`Self::recover_from_peer`], from `node` instead of its gateway, and only for `realms` if given.
+    pub async fn recover_from_node(
+        &self,
+        node: NodeId,
+        min_key_epoch: KeyEpoch,
+        realms: Option<&[RealmId]>,
+    ) -> Result<Vec<(RealmId, u64)>> {
+        self.0.recover_from_link(Link::Bulk(node), min_key_epoch, realms).await
     }
 
     /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the

@@ -98,13 +98,22 @@ impl Context {
         }
     }
 
-    /// A copy that gets no more commits would keep bodies that are redacted later.
+    /// A copy that gets no more commits would keep bodies that are redacted later. A member's lost
+    /// commits conflict with those that a reopened realm took while a recovery pulled them.
     fn drop_imported_mirrors(&self) -> Result<()> {
         let Ok(_no_recovery) = self.recovery_lock.try_write() else { return Ok(()) };
         for mirrored in self.ledgers.mirror.list_heads() {
             let governed = self.ledgers.governed.get_head(&mirrored.realm);
             if governed.is_some_and(|head| {
-                head.station == self.organization && head.number > mirrored.number
+                let has_conflict = || match head.number == mirrored.number {
+                    true => head.commit_hash != mirrored.commit_hash,
+                    false => {
+                        let header = self.ledgers.mirror.read_commit_header(&head.realm, head.number);
+                        matches!(header, Ok(Some(header)) if header.compute_hash() != head.commit_hash)
+                    }
+                };
+                head.station == self.organization
+                    && (head.number > mirrored.number || has_conflict())
             }) {
                 let mut batch = self.ledgers.mirror.begin_batch();
                 batch.drop_realm(&mirrored.realm)?;

@@ -39,12 +39,14 @@ impl Context {
         }
     }
 
-    /// Tells the station of each genuine own certificate for a commit beyond its ledger.
+    /// Tells the station of each genuine own certificate for a commit beyond its ledger. A log that a
+    /// retired key has certified may instead conflict with a recovered one.
     pub async fn receive_certificates_ahead(
         self: &Arc<Self>,
         source: Link,
         chains: Vec<CertifiedHeaders>,
     ) -> Result<()> {
+        let mut retired_heads = Vec::new();
         for chain in chains.iter().take(MAX_CERTIFICATES_AHEAD) {
             let Some(header) = chain.headers.last() else { continue };
             self.resolve_certificates(
@@ -61,15 +63,19 @@ impl Context {
                 && certifier.organization == self.organization
                 && !self.key_epochs.is_conflicting(&certifier)
                 && header.realm != self.organization.derive_control_realm()
-                && self
-                    .ledgers
-                    .governed
-                    .get_head(&header.realm)
-                    .is_none_or(|head| head.number < header.number)
                 && let Some(station) = self.station.get()
             {
-                station.report_peer_ahead(header.realm, header.number, certifier.key_epoch);
+                if self.ledgers.governed.get_commit_count(&header.realm) <= header.number {
+                    station.report_peer_ahead(header.realm, header.number, certifier.key_epoch);
+                }
+                if self.key_epochs.is_retired(&certifier) {
+                    retired_heads.push((header.realm, header.number, certifier.key_epoch));
+                }
             }
+        }
+        for (realm, number, min_key_epoch) in retired_heads {
+            let origin = Origin { link: source, route: Route::Recovery { min_key_epoch } };
+            self.detect_member_fork(realm, origin, number).await?;
         }
         Ok(())
     }
@@ -95,27 +101,28 @@ impl Context {
             .collect()
     }
 
-    /// Copies what `peer` holds beyond the governed ledger into the mirror, fully verified. Returns
-    /// the head of each realm whose commits it has dropped instead.
-    pub async fn recover_from_peer(
+    /// Copies what the node at `link` holds beyond the governed ledger into the mirror, fully verified.
+    /// Returns the head of each realm whose commits it has dropped instead. `realms` selects realms.
+    pub async fn recover_from_link(
         self: &Arc<Self>,
-        peer: OrganizationId,
+        link: Link,
         min_key_epoch: KeyEpoch,
+        realms: Option<&[RealmId]>,
     ) -> Result<Vec<(RealmId, u64)>> {
-        let _recovering = self.recovery_lock.read().await;
-        let link = Link::Organization(peer);
         self.transport.connect(link, HEADS_TIMEOUT).await?;
-        let Response::MirroredHeads(heads) =
+        let Response::MirroredHeads(mut heads) =
             self.call_peer(link, &Request::MirroredHeads, HEADS_TIMEOUT).await?
         else {
             return Err(build_variant_error());
         };
+        heads.retain(|(realm, _)| realms.is_none_or(|realms| realms.contains(realm)));
+        let _recovering = self.recovery_lock.read().await;
         let recoveries = stream::iter(heads).map(|(realm, number)| async move {
             match self.clone().recover_realm(link, realm, number, min_key_epoch).await {
                 Err(FederationError::Dropped) => {
                     let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
-                    self.verify_own_certificate(realm, origin, number).await?;
-                    Ok(Some((realm, number)))
+                    let is_lost = self.verify_own_certificate(realm, origin, number).await?;
+                    Ok(is_lost.then_some((realm, number)))
                 }
                 result => result.map(|()| None),
             }
@@ -203,18 +210,21 @@ impl Context {
     }
 
     /// Fails unless the peer shows that this station certified commit `number`. A realm stays closed
-    /// until it has that commit, so the peer's word is not enough.
+    /// until it has that commit, so the peer's word is not enough. Returns `false` for a key that the
+    /// recovery refuses: an earlier recovery may already await that commit.
     async fn verify_own_certificate(
         self: &Arc<Self>,
         realm: RealmId,
         origin: Origin,
         number: u64,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
-        let page = self.clone().fetch_page(origin, request).await;
-        let is_certified =
-            page.is_ok_and(|page| self.covers_history(origin.route, &page.run.certifier));
-        is_certified.then_some(()).ok_or_else(|| {
+        let certifier =
+            self.clone().fetch_page(origin, request).await.map(|page| page.run.certifier);
+        let own_key = certifier.ok().filter(|key| {
+            key.organization == self.organization && !self.key_epochs.is_conflicting(key)
+        });
+        own_key.map(|key| self.covers_history(origin.route, &key)).ok_or_else(|| {
             FederationError::InvalidResponse(format!(
                 "it has dropped commits of realm {realm}, and shows no valid certificate of commit {number}"
             ))
@@ -238,10 +248,12 @@ impl Context {
         number: u64,
         min_key_epoch: KeyEpoch,
     ) -> Result<()> {
-        if self.ledgers.governed.get_head(&realm).is_some_and(|head| head.number >= number) {
+        let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
+        if self.detect_member_fork(realm, origin, number).await?
+            || self.ledgers.governed.get_commit_count(&realm) > number
+        {
             return Ok(());
         }
-        let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
         loop {
             match self.pull_commits(realm, origin, number).await {
                 Err(FederationError::RetiredKey) => {}

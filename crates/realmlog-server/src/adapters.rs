@@ -103,6 +103,21 @@ impl PeerServices for FederationAdapter {
         }
         .boxed()
     }
+
+    fn recover_from_node(
+        &self,
+        node: NodeId,
+        min_key_epoch: KeyEpoch,
+        realms: Option<Vec<RealmId>>,
+    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>> {
+        let federation = self.0.clone();
+        async move {
+            let recovered = federation.recover_from_node(node, min_key_epoch, realms.as_deref());
+            let log_error = |error: &_| tracing::info!(%node, %error, "cannot recover from a node");
+            recovered.await.inspect_err(log_error).ok()
+        }
+        .boxed()
+    }
 }
 
 impl NodeView for Node {

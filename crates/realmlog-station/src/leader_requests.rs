@@ -14,7 +14,7 @@ use realmlog_transport::{Channel, Link, NodeIndex, Priority, TransportError, cre
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ClientId;
-use crate::generations::GenerationEntry;
+use crate::generations::{GenerationEntry, Reopening};
 use crate::machine::RecoveryProgress;
 use crate::node::Node;
 
@@ -35,6 +35,7 @@ pub(crate) enum LeaderRequest {
     AcceptTransfer(RealmId),
     StoreGenerations(Vec<GenerationEntry>),
     SkipArchiveFailure,
+    ReopenRealms(Reopening),
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -110,6 +111,9 @@ impl Node {
                 encode(&self.store_generations(&entries).await?)
             }
             LeaderRequest::SkipArchiveFailure => encode(&self.skip_archive_failure().await?),
+            LeaderRequest::ReopenRealms(reopening) => {
+                encode(&self.reopen_realms(&reopening).await?)
+            }
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
         })
     }

@@ -38,6 +38,7 @@ mod workers;
 pub use config::StationConfig;
 pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationReport};
 pub use counters::StationCounters;
+pub use generations::Reopening;
 pub use keys::StationKeys;
 pub use peers::PeerServices;
 pub use scheduling::{ClientId, encode_outcomes};

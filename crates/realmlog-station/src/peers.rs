@@ -3,7 +3,7 @@
 use futures::future::BoxFuture;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{Body, Cursor, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection};
-use realmlog_transport::Transport;
+use realmlog_transport::{NodeId, Transport};
 
 /// Exchanges with other organizations. Only the leader calls the methods that send data.
 pub trait PeerServices: Send + Sync + 'static {
@@ -58,5 +58,13 @@ pub trait PeerServices: Send + Sync + 'static {
         &self,
         peer: OrganizationId,
         min_key_epoch: KeyEpoch,
+    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>>;
+
+    /// Like [`Self::recover_from_peer`], from `node` instead of its gateway, and only for `realms` if given.
+    fn recover_from_node(
+        &self,
+        node: NodeId,
+        min_key_epoch: KeyEpoch,
+        realms: Option<Vec<RealmId>>,
     ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>>;
 }

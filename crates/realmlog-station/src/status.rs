@@ -2,6 +2,7 @@
 
 use realmlog_consensus::NodeIndex;
 use realmlog_protocol::{AuthorityCheckpoint, KeyEpoch, OrganizationId, RealmId, Timestamp};
+use realmlog_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::StationState;
@@ -45,13 +46,23 @@ pub struct StationStatus {
 }
 
 /// The progress of a recovery.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryStatus {
     /// The organizations whose copies are not yet imported. Their realms take no commits.
     pub unreported_organizations: Vec<OrganizationId>,
     /// Present until the archive has been read, which comes first.
     #[serde(default)]
     pub archive: Option<AdoptionStatus>,
+    /// The nodes for which an organization counts as unreported. Only the leader knows.
+    #[serde(default)]
+    pub absent_nodes: Vec<NodeId>,
+    /// The realms of this station that the recovery has not opened.
+    #[serde(default)]
+    pub closed_realms: Vec<RealmId>,
+    /// The revocations that the nodes have applied and the recovery has not found. Only the leader
+    /// knows, and only from complete logs of heads once it is about to sign.
+    #[serde(default)]
+    pub lost_revocation_count: u64,
 }
 
 /// How far a recovery has read the archive. Only the leader knows.
@@ -66,9 +77,7 @@ pub struct AdoptionStatus {
 impl Node {
     pub fn get_status(&self) -> StationStatus {
         let health = self.consensus.get_health();
-        let recovery = self.list_unreported_organizations().map(|unreported_organizations| {
-            RecoveryStatus { unreported_organizations, archive: self.get_adoption_status() }
-        });
+        let recovery = self.get_recovery_status();
         let station_time = self.consensus.get_status().time_ms;
         let is_upgrade_complete =
             self.has_machine_version(StationState::LATEST_VERSION) == Ok(true);

@@ -76,7 +76,7 @@ impl Client {
             (header.realm, self.connection.get_station_authority(certificate).await?);
         // A receipt names no generation. Only a recovery starts one, always under a new key.
         if station.key_epoch != KeyEpoch::default()
-            && self.get_position(realm).is_some_and(|known| known.certificate != Some(certificate))
+            && self.get_position(realm).is_none_or(|known| known.certificate != Some(certificate))
         {
             self.refresh_generation(realm).await;
         }

@@ -2,6 +2,7 @@
 
 mod forks;
 mod incidents;
+mod member_forks;
 mod proofs;
 mod resume;
 mod voiding;

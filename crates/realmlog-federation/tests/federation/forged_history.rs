@@ -541,6 +541,13 @@ async fn expect_failed_recovery(fixture: &Fixture, pages: &[&CertifiedRun]) -> S
                 Request::MirroredHeads => {
                     Response::MirroredHeads(vec![(realm.id, realm.get_head().header.number)])
                 }
+                // The station first compares its own head with the peer's log.
+                Request::History(request)
+                    if request.first_number
+                        < station.ledgers.governed.get_commit_count(&realm.id) =>
+                {
+                    Response::NotFound
+                }
                 Request::History(_) if let Some(run) = pages.next() => {
                     let (certified, bodies) = ((*run).clone(), vec![None; run.run.commits.len()]);
                     Response::History(encode_page(&RunWithBodies { certified, bodies }))
@@ -710,6 +717,8 @@ async fn report_of_dropped_commits_needs_a_key_that_the_recovery_accepts() {
         ][case_index];
 
         match report_dropped_commits(&fixture, keys, min_key_epoch).await {
+            // The peer has reported, and its claim closes nothing.
+            Ok(heads) if case_index == 0 => assert_eq!(heads, []),
             Ok(heads) => assert!(is_accepted && heads == [(realm.id, 1_000)], "{case_index}"),
             Err(error) => assert!(
                 !is_accepted && error.to_string().contains("shows no valid certificate"),

@@ -214,8 +214,12 @@ fn check_preserved_files(node: &Node) -> Option<Finding> {
 }
 
 fn check_realms(node: &Node) -> Vec<Finding> {
-    let FederationStatus { realms: mut statuses, refused_histories, .. } =
-        node.federation.get_status();
+    let FederationStatus {
+        realms: mut statuses,
+        refused_histories,
+        realms_with_diverged_members,
+        ..
+    } = node.federation.get_status();
     let stalls = node.stalls.list_stalls();
     statuses.retain(|status| !stalls.contains_key(&status.realm));
     let stalled = stalls.into_iter().map(|(realm, stall)| {
@@ -233,7 +237,11 @@ fn check_realms(node: &Node) -> Vec<Finding> {
         let name = node.get_organization_name(&source);
         Finding::new("realms", Warning, format!("{realm} refuses the history of {name}: {reason}"))
     });
-    let mut findings: Vec<_> = stalled.chain(others).chain(refused).collect();
+    let forked = realms_with_diverged_members.into_iter().map(|realm| {
+        let message = format!("{realm} has forked: a member has diverged from its station, and needs a successor realm");
+        Finding::new("realms", Warning, message)
+    });
+    let mut findings: Vec<_> = stalled.chain(others).chain(refused).chain(forked).collect();
     if findings.is_empty() {
         let message = "no realm is stopped, stalled or known to be behind";
         findings.push(Finding::new("realms", Severity::Ok, message));

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::{
     KeyEpoch, RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject,
 };
+use realmlog_station::Reopening;
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -42,6 +43,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/data-loss", post(declare_data_loss))
         .route("/archive-skip", post(skip_archive_failure))
         .route("/recovery-skip", post(skip_unreachable_organizations))
+        .route("/reopening", post(reopen_realms))
 }
 
 async fn get_identity(State(node): NodeState) -> Json<StationIdentity> {
@@ -128,6 +130,14 @@ async fn skip_archive_failure(State(node): NodeState) -> RouteResult<()> {
 
 async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {
     Ok(Json(node.station.skip_unreachable_organizations().await?))
+}
+
+async fn reopen_realms(
+    State(node): NodeState,
+    Json(reopening): Json<Reopening>,
+) -> RouteResult<()> {
+    tracing::warn!(?reopening, "an operator has opened realms that may lack commits");
+    Ok(Json(node.station.reopen_realms(reopening).await?))
 }
 
 #[derive(Deserialize)]

@@ -93,15 +93,44 @@ impl Node {
         Ok(own_entries)
     }
 
-    /// Returns the generations of `realms` that `peer` holds, once both sides have stored theirs.
-    /// A build that lacks the call holds none.
+    /// Like [`Self::exchange_generations`] with all nodes of `peer`. If one does not answer, it may be
+    /// the only one that holds a realm, so another must show that the organization has the generation.
+    pub(super) async fn deliver_generations(
+        &self,
+        peer: OrganizationId,
+        realms: &[RealmId],
+    ) -> Result<Vec<GenerationEntry>, Rejection> {
+        let (entries, has_all_answers) =
+            self.exchange_generations(peer, realms, Recipients::AllReachableNodes).await?;
+        if has_all_answers {
+            return Ok(entries);
+        }
+        let (stored, _) = self.exchange_generations(peer, realms, Recipients::AnyNode).await?;
+        let stored: HashMap<_, _> =
+            stored.iter().map(|entry| (entry.realm, entry.generation)).collect();
+        for realm in realms {
+            let GenerationEntry { generation, is_governed, .. } = self.describe_generation(*realm);
+            require!(
+                generation.is_original()
+                    || !is_governed
+                    || stored.get(realm) == Some(&generation)
+                    || !self.ledgers.governed.has_current_organization(realm, &peer),
+                AuthorityUnavailable,
+                "no reachable node of organization {peer} has stored the generation of realm {realm}"
+            );
+        }
+        Ok(entries)
+    }
+
+    /// Returns the generations of `realms` that `peer` holds, once both sides have stored theirs, and
+    /// whether every called node has answered. A build that lacks the call holds none.
     pub(super) async fn exchange_generations(
         &self,
         peer: OrganizationId,
         realms: &[RealmId],
         recipients: Recipients,
-    ) -> Result<Vec<GenerationEntry>, Rejection> {
-        let mut peer_entries = Vec::new();
+    ) -> Result<(Vec<GenerationEntry>, bool), Rejection> {
+        let (mut peer_entries, mut has_all_answers) = (Vec::new(), true);
         for realms in realms.chunks(MAX_ENTRY_COUNT) {
             let entries = realms.iter().map(|realm| self.describe_generation(*realm));
             let (request, mut is_answered) = (encode(&Vec::from_iter(entries)), false);
@@ -109,9 +138,11 @@ impl Node {
                 let link = Link::Bulk(node);
                 let response = self.transport.call(link, EXCHANGE_CHANNEL, &request, CALL_TIMEOUT);
                 let response = response.await;
-                is_answered |= response == Err(TransportError::NoResponse);
+                let is_older_build = response == Err(TransportError::NoResponse);
+                is_answered |= is_older_build;
                 let entries: Option<Vec<GenerationEntry>> =
                     response.ok().and_then(|response| decode_payload(&response).ok()?);
+                has_all_answers &= is_older_build || entries.is_some();
                 let Some(entries) = entries else { continue };
                 is_answered = true;
                 peer_entries.extend(entries);
@@ -126,7 +157,7 @@ impl Node {
             );
         }
         self.accept_generations(peer, peer_entries.clone()).await?;
-        Ok(peer_entries)
+        Ok((peer_entries, has_all_answers))
     }
 
     fn describe_generation(&self, realm: RealmId) -> GenerationEntry {

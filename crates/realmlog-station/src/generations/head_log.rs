@@ -1,4 +1,5 @@
 //! A file outside the data directory with the commit count of each realm that this node has governed.
+//! The count of the control realm is the length of the revocation log.
 //!
 //! It is never synced, so it counts only in the kernel boot that wrote it, and never as a copy: its
 //! change time must be that of its last frame. Whatever goes wrong with it makes it incomplete.
@@ -90,6 +91,13 @@ impl HeadLog {
         }
     }
 
+    /// Sets the count of `realm`, also to a lower one.
+    pub fn replace_count(&self, realm: &RealmId, count: u64) {
+        let state = &mut *self.0.lock();
+        state.commit_counts.insert(compute_key(realm), count);
+        state.append_frame(vec![(compute_key(realm), count)]);
+    }
+
     pub fn set_complete(&self, is_complete: bool) {
         let state = &mut *self.0.lock();
         state.is_complete = is_complete;
@@ -101,6 +109,25 @@ impl HeadLog {
         let state = self.0.lock();
         let get_count = |realm| state.commit_counts.get(&compute_key(realm)).copied().unwrap_or(0);
         (state.is_complete && state.file.is_some()).then(|| realms.iter().map(get_count).collect())
+    }
+
+    /// Returns the key of each realm that has a count, or `None` if the log is incomplete.
+    pub fn list_keys(&self) -> Option<Vec<RealmKey>> {
+        let state = self.0.lock();
+        (state.is_complete && state.file.is_some())
+            .then(|| state.commit_counts.keys().copied().collect())
+    }
+
+    /// Returns the id that has `key` and otherwise zeros.
+    pub fn expand_key(key: RealmKey) -> RealmId {
+        let mut realm = RealmId::default();
+        realm.0.0[..key.len()].copy_from_slice(&key);
+        realm
+    }
+
+    /// Returns the id that [`Self::expand_key`] gives for the key of `realm`.
+    pub fn truncate_id(realm: &RealmId) -> RealmId {
+        Self::expand_key(compute_key(realm))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeps the tokens of a lost history from naming other events. `docs/reads.md` states the rule.
 //!
-//! 1. `head_log` lets a station that has lost its data prove that a realm has lost no commit.
+//! 1. `head_log` and `loss_proofs` let a station that has lost its data prove that a realm has lost no commit.
 //! 2. `resumption` starts a generation in every other realm, and has the member organizations store
 //!    it before the realm takes a commit.
 //! 3. `confirmation` has an organization that joins later ask for it before it serves the realm.
@@ -10,6 +10,7 @@
 mod confirmation;
 mod exchange;
 mod head_log;
+mod loss_proofs;
 mod resumption;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::task::JoinSet;
 
 pub(crate) use self::exchange::GenerationEntry;
 pub(crate) use self::head_log::HeadLog;
+pub use self::resumption::Reopening;
 use crate::Station;
 use crate::machine::read_generation;
 use crate::node::Node;
@@ -44,9 +46,9 @@ impl Generations {
 
 pub(crate) fn start_generations(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     exchange::register_exchange_handler(node);
-    resumption::register_head_log_handler(node);
+    loss_proofs::register_head_log_handlers(node);
     confirmation::register_mirror_listener(node);
-    tasks.spawn(resumption::complete_head_log(node.clone()));
+    tasks.spawn(loss_proofs::complete_head_log(node.clone()));
     tasks.spawn(confirmation::run_confirmations(node.clone()));
 }
 

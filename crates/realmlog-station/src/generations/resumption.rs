@@ -1,102 +1,216 @@
-//! Advances a recovery so that no realm takes a commit at a position that clients may know from a
-//! lost history, unless its station and all its member organizations have stored a new generation.
+//! Decides when a recovering station opens a realm. `docs/station-operations.md` lists the proofs.
+//!
+//! No realm takes a commit at a position that clients may know from a lost history, unless its
+//! station and all its member organizations have stored a new generation.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use futures::{StreamExt, stream};
-use realmlog_consensus::{NodeIndex, Priority};
-use realmlog_core::RealmState;
-use realmlog_protocol::{OrganizationId, RealmId, Rejection, decode, encode};
-use realmlog_transport::{Channel, Link, create_call_handler};
+use realmlog_consensus::Priority;
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, require};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::GenerationEntry;
-use super::exchange::Recipients;
-use crate::machine::{Command, Recovery, RecoveryProgress};
+use super::loss_proofs::{CALL_TIMEOUT, RETRY_DELAY};
+use crate::Station;
+use crate::leader_requests::LeaderRequest;
+use crate::machine::{
+    ANY_REALM, Command, MarkKind, RealmMark, Recovery, RecoveryProgress, StationState,
+};
 use crate::node::Node;
 
-/// A list of realms to a sibling, which answers with their counts in its head log, if that is complete.
-const HEAD_LOG_CHANNEL: Channel = Channel::new(28, realmlog_transport::Priority::Normal);
-const MAX_REALMS_PER_CALL: usize = 1 << 16;
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a recovery waits for the head log of a sibling before it does without any.
+/// How long the end of a recovery waits for the head log of a sibling before it does without any.
 const HEAD_LOG_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_PEERS: usize = 32;
+const MAX_MARKS_PER_PROPOSAL: usize = 4_096;
 
-pub(super) fn register_head_log_handler(node: &Arc<Node>) {
-    let handler = create_call_handler(node, |node, _, realms: Vec<RealmId>, responder| {
-        responder.respond(&encode(&node.generations.head_log.list_counts(&realms)));
-    });
-    node.transport.register_internal(HEAD_LOG_CHANNEL, handler);
+/// The realms that an operator opens although an unreported node may hold later commits of them.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Reopening {
+    /// They also open without members that are not in the directory, and without the absent nodes
+    /// of a member whose other nodes have reported.
+    pub realms: Vec<RealmId>,
+    /// Whether to open every realm all of whose known members have reported.
+    pub includes_all_reported: bool,
 }
 
-/// Marks the head log as complete whenever this node has applied all commits of a whole station.
-pub(super) async fn complete_head_log(node: Arc<Node>) {
-    let (mut health, mut mode) =
-        (node.consensus.watch_health(), node.shared_state.mode.subscribe());
-    loop {
-        let _ = mode.wait_for(|mode| mode.is_whole()).await;
-        let _ = health.wait_for(|health| health.leader.is_some()).await;
-        if node.wait_for_barrier().await.is_ok() && mode.borrow().is_whole() {
-            node.generations.head_log.set_complete(true);
-            let _ = mode.wait_for(|mode| !mode.is_whole()).await;
-        }
-        sleep(RETRY_DELAY).await;
+impl Station {
+    /// Opens the realms of `reopening` in a recovering station that signs again.
+    pub async fn reopen_realms(&self, reopening: Reopening) -> Result<(), Rejection> {
+        self.node.call_leader(LeaderRequest::ReopenRealms(reopening)).await
     }
 }
 
 impl Node {
     /// Commits `progress`, after it has protected the tokens of the realms that this opens.
     pub async fn advance_recovery(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
-        let is_signing =
-            || self.read_state().recovery.as_ref().is_some_and(|state| state.is_authority_restored);
         let _guard = self.generations.resumption_lock.lock().await;
         self.require_adopted_archive()?;
-        if is_signing() || !matches!(progress, RecoveryProgress::OrganizationReported(_)) {
+        let Some(before) = self.read_state().recovery.clone() else { return Ok(()) };
+        let is_report = matches!(progress, RecoveryProgress::OrganizationReported(_));
+        if before.is_authority_restored || !is_report {
             self.require_generation_version()?;
             // A node that leads has applied every earlier step, also one that it had abandoned.
             self.require_leadership()?;
-            self.prepare_realms(progress).await?;
+            let after = before.clone().advance(progress);
+            let deadline =
+                Instant::now() + if after.is_none() { HEAD_LOG_TIMEOUT } else { CALL_TIMEOUT };
+            if !before.is_authority_restored {
+                self.prepare_signing(after.is_some(), deadline).await?;
+            }
+            self.open_realms(&before, after.as_ref(), &Reopening::default(), deadline).await?;
         }
         self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await.map(drop)
     }
 
-    async fn prepare_realms(&self, progress: RecoveryProgress) -> Result<(), Rejection> {
-        let Some(before) = self.read_state().recovery.clone() else { return Ok(()) };
-        let after = before.clone().advance(progress);
-        let mut heads = self.ledgers.governed.list_heads();
+    /// Opens the realms of `reopening`, and those that need no further report.
+    pub async fn reopen_realms(&self, reopening: &Reopening) -> Result<(), Rejection> {
+        let _guard = self.generations.resumption_lock.lock().await;
+        let recovery = self.read_state().recovery.clone();
+        let Some(recovery) = recovery.filter(|recovery| recovery.is_authority_restored) else {
+            return Ok(());
+        };
+        self.require_leadership()?;
+        self.open_realms(&recovery, Some(&recovery), reopening, Instant::now() + CALL_TIMEOUT).await
+    }
+
+    /// Records what may be lost before the station signs again. Without `is_skip`, the operator has
+    /// accepted no loss, so this fails if revocations are known to be lost.
+    async fn prepare_signing(&self, is_skip: bool, deadline: Instant) -> Result<(), Rejection> {
+        let lost_count = self.count_lost_revocations(deadline).await;
+        self.set_lost_revocation_count(lost_count.unwrap_or(0));
+        require!(
+            is_skip || lost_count.unwrap_or(0) == 0,
+            AuthorityUnavailable,
+            "{} revocations have reached neither a peer nor the archive",
+            lost_count.unwrap_or(0)
+        );
+        // A restored backup enables the version only once every replica has answered.
+        let version_deadline = Instant::now() + CALL_TIMEOUT;
+        while !self.has_machine_version(StationState::INTEGRITY_VERSION)? {
+            if Instant::now() >= version_deadline {
+                require!(
+                    !is_skip,
+                    UpgradeRequired,
+                    "a recovery can skip organizations or revocations only once every node of the station runs this version"
+                );
+                return Ok(());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        let lost_realms = self.list_lost_realms(deadline).await.unwrap_or(vec![ANY_REALM]);
+        let head_number = self.read_state().control.get_head().map(|head| head.header.number);
+        self.add_marks(RealmMark::Lost(head_number.map_or(0, |number| number + 1)), &lost_realms)
+            .await?;
+        if is_skip {
+            let control_realm = [self.organization.derive_control_realm()];
+            if lost_count != Some(0) {
+                self.add_marks(RealmMark::UnprovenRevocations, &control_realm).await?;
+            }
+            self.add_marks(RealmMark::Open, &control_realm).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn add_marks(&self, mark: RealmMark, realms: &[RealmId]) -> Result<(), Rejection> {
+        for realms in realms.chunks(MAX_MARKS_PER_PROPOSAL) {
+            let command = Command::AddRealmMarks(mark, realms.to_vec());
+            self.replicate_command(command, Priority::High).await?;
+        }
+        Ok(())
+    }
+
+    /// Prepares the realms that may open once the recovery is `after`, which is `None` at its end.
+    async fn open_realms(
+        &self,
+        before: &Recovery,
+        after: Option<&Recovery>,
+        reopening: &Reopening,
+        deadline: Instant,
+    ) -> Result<(), Rejection> {
+        let (governed, control_realm) =
+            (&self.ledgers.governed, self.organization.derive_control_realm());
+        // An earlier build has begun to sign without marks.
+        let needs_marks = after.is_some() && MarkKind::Open.has_mark(governed, &control_realm);
+        let mut peers = after.unwrap_or(before).reported_organizations.clone();
+        let partial_peers =
+            BTreeSet::from_iter(self.list_absent_nodes().iter().map(|node| node.organization));
+        let is_listed = |realm: &RealmId| needs_marks && reopening.realms.contains(realm);
+        let has_reported = |realm: &RealmId, member: &OrganizationId| {
+            peers.contains(member)
+                || (is_listed(realm)
+                    && (partial_peers.contains(member)
+                        || self.transport.directory().get_organization(member).is_none()))
+        };
         let awaiting_realms = self.list_realms_awaiting_commits();
+        let mut heads = governed.list_heads();
         heads.retain(|head| {
+            let realm = &head.realm;
+            let has_all_reports = || {
+                let members = governed.list_current_organizations(realm);
+                members.iter().all(|member| has_reported(realm, member))
+            };
             head.station == self.organization
-                && !awaiting_realms.contains(&head.realm)
-                && !self.is_realm_open(Some(&before), &head.realm)
-                && self.is_realm_open(after.as_ref(), &head.realm)
+                && !awaiting_realms.contains(realm)
+                && !(before.is_authority_restored
+                    && before.check_realm_open(governed, &control_realm, realm).is_ok())
+                && (after.is_none() || has_all_reports())
+                && !(needs_marks && self.read_state().incomplete_realms.contains_key(realm))
         });
         let mut commit_counts: HashMap<_, _> =
             heads.iter().map(|head| (head.realm, head.number + 1)).collect();
-        let is_skip = matches!(progress, RecoveryProgress::UnreachableOrganizationsSkipped);
-        self.remove_intact_realms(
-            &mut commit_counts,
-            if is_skip { CALL_TIMEOUT } else { HEAD_LOG_TIMEOUT },
-        )
-        .await;
+        self.remove_intact_realms(&mut commit_counts, deadline).await;
 
-        let peers = &after.as_ref().unwrap_or(&before).reported_organizations;
+        let mut realms = BTreeSet::from_iter(heads.iter().map(|head| head.realm));
+        if needs_marks && !reopening.includes_all_reported {
+            // An unreported organization may have joined in the lost commits, or hold a revocation.
+            let has_revocations = !MarkKind::UnprovenRevocations.has_mark(governed, &control_realm);
+            realms.retain(|realm| {
+                is_listed(realm) || (has_revocations && !commit_counts.contains_key(realm))
+            });
+            commit_counts.retain(|realm, _| realms.contains(realm));
+        }
+        let late_peers = Vec::from_iter(peers.difference(&before.reported_organizations).copied());
+        peers.extend(partial_peers.into_iter().filter(|_| !reopening.realms.is_empty()));
+        self.start_generations(commit_counts, &peers, &late_peers).await?;
+        match needs_marks {
+            true => self.add_marks(RealmMark::Open, &Vec::from_iter(realms)).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Starts a generation after the given commits of each realm, and has its members among `peers`
+    /// store it. Those in `late_peers` also get the generations of the realms that are already open.
+    pub async fn start_generations(
+        &self,
+        commit_counts: HashMap<RealmId, u64>,
+        peers: &BTreeSet<OrganizationId>,
+        late_peers: &[OrganizationId],
+    ) -> Result<(), Rejection> {
+        if commit_counts.is_empty() && late_peers.is_empty() {
+            return Ok(());
+        }
         let is_affected = |peer: &OrganizationId, realm: &RealmId| {
-            // A former member that reports late has missed the generations of the open realms.
             commit_counts.contains_key(realm)
-                || !(before.reported_organizations.contains(peer)
-                    || self.get_generation(realm).is_original())
+                || (late_peers.contains(peer) && !self.get_generation(realm).is_original())
         };
-        // The members remember the earlier generations that the backup lacks.
+        // The members remember the earlier generations that the backup lacks. Their word is unsigned.
         let mut first_commits = commit_counts.clone();
-        for entry in self.exchange_with_members(&before, peers, is_affected).await? {
-            if let Some(first_commit) = first_commits.get_mut(&entry.realm) {
-                *first_commit = entry.generation.first_commit.min(*first_commit);
+        let may_lack_generations = self.may_lack_generations()?;
+        for GenerationEntry { realm, generation, .. } in
+            self.exchange_with_members(peers, is_affected).await?
+        {
+            // No recovery keeps a realm without its genesis.
+            if may_lack_generations
+                && generation.is_successor()
+                && generation.first_commit > 0
+                && let Some(first_commit) = first_commits.get_mut(&realm)
+            {
+                *first_commit = generation.first_commit.min(*first_commit);
             }
         }
         // Each recovery has a new station key, so repeating this step changes nothing.
@@ -107,7 +221,7 @@ impl Node {
         };
         self.store_generations(&Vec::from_iter(first_commits.into_iter().map(create_entry)))
             .await?;
-        self.exchange_with_members(&before, peers, is_affected).await?;
+        self.exchange_with_members(peers, is_affected).await?;
         if !commit_counts.is_empty() {
             let realm_count = commit_counts.len();
             tracing::warn!(realm_count, "realms that may have lost commits have a new generation");
@@ -115,30 +229,28 @@ impl Node {
         Ok(())
     }
 
-    fn is_realm_open(&self, recovery: Option<&Recovery>, realm: &RealmId) -> bool {
-        recovery.is_none_or(|recovery| {
-            let find_member = |state: &RealmState| recovery.find_unreported_member(state);
-            recovery.is_authority_restored
-                && self.ledgers.governed.read_membership(realm, find_member).flatten().is_none()
-        })
+    /// Returns whether the station can have had a key, and so a recovery, between the restored state
+    /// and its current key.
+    fn may_lack_generations(&self) -> Result<bool, Rejection> {
+        let halt_epoch = self.read_halt_key_epoch()?;
+        let next_epoch = KeyEpoch { counter: halt_epoch.counter.saturating_add(1), ..halt_epoch };
+        Ok(self.read_state().get_key_epoch() > Some(next_epoch))
     }
 
     /// Exchanges with each of `peers` the generations of its realms for which `is_affected` holds.
     /// Until the station signs again, a peer that fails counts as unreported, so it can be skipped.
     async fn exchange_with_members(
         &self,
-        recovery: &Recovery,
         peers: &BTreeSet<OrganizationId>,
         is_affected: impl Fn(&OrganizationId, &RealmId) -> bool + Copy,
     ) -> Result<Vec<GenerationEntry>, Rejection> {
         let exchange = |peer: OrganizationId| async move {
             let mut realms = self.ledgers.governed.list_realms_of_organization(&peer);
             realms.retain(|realm| is_affected(&peer, realm));
-            let result = self.exchange_generations(peer, &realms, Recipients::AllReachableNodes);
-            let mut result = result.await;
+            let mut result = self.deliver_generations(peer, &realms).await;
             if let Ok(entries) = &mut result {
                 entries.retain(|entry| realms.binary_search(&entry.realm).is_ok());
-            } else if !recovery.is_authority_restored {
+            } else if !self.shared_state.mode.borrow().is_operational {
                 let progress = RecoveryProgress::OrganizationLost(peer);
                 self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await?;
             }
@@ -148,56 +260,5 @@ impl Node {
         let exchanges = stream::iter(peers).map(exchange).buffer_unordered(MAX_CONCURRENT_PEERS);
         let results: Vec<_> = exchanges.collect().await;
         Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
-    }
-
-    /// Removes the realms of which no node has ever applied more commits than `commit_counts` gives.
-    /// That takes the complete head log of every node, each of which has until `timeout` to answer.
-    async fn remove_intact_realms(
-        &self,
-        commit_counts: &mut HashMap<RealmId, u64>,
-        timeout: Duration,
-    ) {
-        let members = self.consensus.get_status().members;
-        let published = self.transport.directory().list_nodes(&self.organization);
-        let mut indexes = BTreeSet::from_iter(published.iter().map(|node| node.index));
-        indexes.extend(members.iter().map(|member| member.node_index));
-        let (realms, deadline) =
-            (Vec::from_iter(commit_counts.keys().copied()), Instant::now() + timeout);
-        let mut shortened_realms = HashMap::default();
-        for realms in realms.chunks(MAX_REALMS_PER_CALL) {
-            for index in &indexes {
-                let Some(counts) = self.request_logged_counts(*index, realms, deadline).await
-                else {
-                    return tracing::info!(
-                        node_index = index,
-                        "a node has no complete log of heads"
-                    );
-                };
-                let kept_counts = realms.iter().map(|realm| (*realm, commit_counts[realm]));
-                let pairs = kept_counts.zip(counts);
-                shortened_realms
-                    .extend(pairs.filter(|(kept, logged)| *logged > kept.1).map(|pair| pair.0));
-            }
-        }
-        *commit_counts = shortened_realms;
-    }
-
-    async fn request_logged_counts(
-        &self,
-        index: NodeIndex,
-        realms: &[RealmId],
-        deadline: Instant,
-    ) -> Option<Vec<u64>> {
-        if index == self.transport.local_node().index {
-            return self.generations.head_log.list_counts(realms);
-        }
-        let (link, request) = (Link::Sibling(index), encode(&realms));
-        loop {
-            match self.transport.call(link, HEAD_LOG_CHANNEL, &request, CALL_TIMEOUT).await {
-                Ok(response) => return decode(&response).ok()?,
-                Err(_) if Instant::now() < deadline && self.is_leader() => sleep(RETRY_DELAY).await,
-                Err(_) => return None,
-            }
-        }
     }
 }

@@ -31,6 +31,9 @@ impl Machine {
             verdicts_by_group.push((applied.commits.len(), outcome.verdicts.into_iter()));
             if let Some(commit) = outcome.commit {
                 self.account_for_commit(&commit);
+                if commit.commit.get_header().number == 0 {
+                    self.mark_created_realm(batch, &commit)?;
+                }
                 applied.commits.push(commit);
             }
         }

@@ -3,7 +3,7 @@
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{Generation, RealmId, decode, encode};
 
-use super::Machine;
+use super::{Machine, RecoveryProgress};
 use crate::generations::HeadLog;
 
 /// The realm metadata of the governed ledger. It outlives a transfer, as clients' tokens do.
@@ -26,6 +26,30 @@ impl Machine {
         generations.iter().try_for_each(|(realm, generation)| {
             batch.set_realm_metadata(realm, METADATA_NAME, Some(encode(generation).into()))
         })
+    }
+
+    /// Commits `progress`. From the end of a recovery on, the head log counts the recovered revocations.
+    pub(super) fn advance_recovery(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        progress: RecoveryProgress,
+    ) -> Result<(), LedgerError> {
+        let mut state = self.shared.state.write();
+        let was_recovering = state.recovery.is_some();
+        state.advance_recovery(progress);
+        if was_recovering && state.recovery.is_none() {
+            let revocation_count = state.control.get_checkpoint().revocation_count;
+            self.head_log
+                .replace_count(&self.organization.derive_control_realm(), revocation_count);
+        }
+        drop(state);
+        self.remove_recovery_marks(batch)
+    }
+
+    /// Brings the head log up to the length of the revocation log.
+    pub(super) fn log_revocation_count(&self) {
+        let revocation_count = self.shared.state.read().control.get_checkpoint().revocation_count;
+        self.head_log.raise_counts([(self.organization.derive_control_realm(), revocation_count)]);
     }
 
     /// Brings the head log up to a checkpoint that has been loaded.

@@ -9,6 +9,7 @@ mod generations;
 mod grouping;
 mod import;
 mod proposal;
+mod realm_marks;
 mod records;
 mod signed_checkpoint;
 mod state;
@@ -25,6 +26,7 @@ pub(crate) use grouping::GroupedEntries;
 pub(crate) use proposal::{
     Applied, Command, EntryPosition, EntryWithBody, Proposal, ProposalContext, list_entry_evidence,
 };
+pub(crate) use realm_marks::{ANY_REALM, MarkKind, RealmMark};
 use realmlog_consensus::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
@@ -146,6 +148,7 @@ impl Machine {
         state.control.set_revocation_history(Arc::new(history));
         self.log_all_heads();
         *self.shared.state.write() = state;
+        self.log_revocation_count();
         self.shared.publish_changes();
         Ok(())
     }
@@ -228,6 +231,7 @@ impl Machine {
         let commits = batch.finish().map_err(convert_storage_error)?;
         let heads = commits.runs.iter().map(|run| &run.head);
         self.head_log.raise_counts(heads.map(|head| (head.realm, head.number + 1)));
+        self.log_revocation_count();
         self.shared.publish_changes();
         Ok(commits)
     }
@@ -303,10 +307,13 @@ impl Machine {
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)
             }
-            Command::Halt { max_key_epoch } => self.halt_station(batch, max_key_epoch)?,
-            Command::AdvanceRecovery(progress) => {
-                self.shared.state.write().advance_recovery(progress)
+            Command::Halt { max_key_epoch } => {
+                self.halt_station(batch, max_key_epoch)?;
+                self.remove_recovery_marks(batch)?
             }
+            Command::AdvanceRecovery(progress) => self.advance_recovery(batch, progress)?,
+            Command::AddRealmMarks(mark, realms) => self.add_marks(batch, mark, &realms)?,
+            Command::RemoveRealmMarks(kind, realms) => self.remove_marks(batch, kind, &realms)?,
         }
         Ok(())
     }

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use super::entry_list::{ProposalFormat, encode_entries};
 use super::state::RecoveryProgress;
-use super::{GroupedEntries, RecordKey, SignedCheckpoint};
+use super::{GroupedEntries, MarkKind, RealmMark, RecordKey, SignedCheckpoint};
 
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;
@@ -96,6 +96,9 @@ pub(crate) enum Command {
     ImportArchivedRuns(Vec<ArchivedRun>),
     /// Opens a realm whose last run was imported without `is_last`.
     CompleteImport(RealmId),
+    /// Gives each realm the mark, in place of one of the same kind.
+    AddRealmMarks(RealmMark, Vec<RealmId>),
+    RemoveRealmMarks(MarkKind, Vec<RealmId>),
 }
 
 impl From<Command> for Proposal {

@@ -14,7 +14,8 @@ use realmlog_protocol::{
 };
 use tokio::sync::watch;
 
-use super::{RecordKey, SignedCheckpoint};
+use super::{MarkKind, RecordKey, SignedCheckpoint};
+use crate::generations::HeadLog;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StationState {
@@ -71,9 +72,36 @@ impl Recovery {
         Some(self)
     }
 
-    pub fn find_unreported_member(&self, state: &RealmState) -> Option<OrganizationId> {
-        let members = state.list_organizations();
-        members.filter(|member| !self.reported_organizations.contains(member)).min().copied()
+    /// Fails while this recovery keeps `realm` closed, also after the station has begun to sign.
+    pub fn check_realm_open(
+        &self,
+        governed: &Ledger,
+        control_realm: &RealmId,
+        realm: &RealmId,
+    ) -> Result<(), Rejection> {
+        if MarkKind::Open.has_mark(governed, realm) {
+            return Ok(());
+        }
+        let find_unreported_member = |state: &RealmState| {
+            let members = state.list_organizations();
+            members.filter(|member| !self.reported_organizations.contains(member)).min().copied()
+        };
+        if let Some(member) = governed.read_membership(realm, find_unreported_member).flatten() {
+            return Err(reject!(
+                StationUnavailable,
+                "the station is recovering, and organization {member} has not reported its head of realm {realm}"
+            ));
+        }
+        let is_known = match governed.get_head(realm) {
+            Some(_) => true,
+            None => MarkKind::Lost.has_mark(governed, &HeadLog::truncate_id(realm)),
+        };
+        require!(
+            !(is_known && MarkKind::Open.has_mark(governed, control_realm)),
+            StationUnavailable,
+            "the station is recovering, and a skipped organization may hold later commits of realm {realm} or a revocation"
+        );
+        Ok(())
     }
 }
 
@@ -128,15 +156,14 @@ impl StationState {
             StationUnavailable,
             "this station does not hold the whole log of realm {realm}"
         );
+        self.check_recovery_allows(ledger, realm)
+    }
+
+    /// Fails while an unfinished recovery keeps `realm` closed.
+    pub fn check_recovery_allows(&self, ledger: &Ledger, realm: &RealmId) -> Result<(), Rejection> {
         let Some(recovery) = &self.recovery else { return Ok(()) };
-        let find_unreported = |state: &RealmState| recovery.find_unreported_member(state);
-        match ledger.read_state(realm, find_unreported).flatten() {
-            Some(member) => Err(reject!(
-                StationUnavailable,
-                "the station is recovering, and organization {member} has not reported its head of realm {realm}"
-            )),
-            None => Ok(()),
-        }
+        let control_realm = self.control.get_organization().derive_control_realm();
+        recovery.check_realm_open(ledger, &control_realm, realm)
     }
 
     /// Returns whether a log of `realm` through `commit_number` covers every tenure of this station.

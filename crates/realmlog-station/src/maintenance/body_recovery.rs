@@ -14,21 +14,28 @@ use crate::node::Node;
 impl Node {
     /// Returns once the governed ledger holds every body that `peer` can supply.
     pub(super) async fn recover_bodies(&self, peer: OrganizationId) -> Result<(), Rejection> {
-        let ledger = &self.ledgers.governed;
-        for realm in ledger.list_realms_of_organization(&peer) {
-            let plan = ledger
-                .plan_body_repair(&realm, RepairScope::All, |_, _| true)
-                .map_err(convert_ledger_error)?;
-            let commits = plan.map_or(0..0, |plan| plan.get_commit_range());
-            self.import_bodies(peer, realm, commits.clone()).await?;
-            // After the import, which is refused for the commits that have been archived meanwhile.
-            let commits = match self.count_commits_before_departure(&realm) {
-                0 => commits,
-                count => 0..commits.end.max(count),
-            };
-            self.supplement_archive(peer, realm, commits).await?;
+        for realm in self.ledgers.governed.list_realms_of_organization(&peer) {
+            self.recover_realm_bodies(peer, realm).await?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::recover_bodies`], for one realm.
+    pub(super) async fn recover_realm_bodies(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+    ) -> Result<(), Rejection> {
+        let plan = self.ledgers.governed.plan_body_repair(&realm, RepairScope::All, |_, _| true);
+        let commits =
+            plan.map_err(convert_ledger_error)?.map_or(0..0, |plan| plan.get_commit_range());
+        self.import_bodies(peer, realm, commits.clone()).await?;
+        // After the import, which is refused for the commits that have been archived meanwhile.
+        let commits = match self.count_commits_before_departure(&realm) {
+            0 => commits,
+            count => 0..commits.end.max(count),
+        };
+        self.supplement_archive(peer, realm, commits).await
     }
 
     async fn import_bodies(

@@ -2,12 +2,14 @@
 
 mod archive_adoption;
 mod archived_bodies;
+mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;
 mod import_room;
 mod key_epochs;
 mod recovery;
 mod recovery_order;
+mod recovery_progress;
 mod transfer_records;
 mod transfers;
 mod versions;
@@ -39,6 +41,7 @@ pub(crate) struct Maintenance {
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
     head_checks: Arc<Semaphore>,
+    observations: recovery_progress::RecoveryObservations,
 }
 
 impl Default for Maintenance {
@@ -52,6 +55,7 @@ impl Default for Maintenance {
             archive_gaps: Default::default(),
             transfer_failures: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
+            observations: Default::default(),
         }
     }
 }
@@ -76,6 +80,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     ));
     tasks.spawn(repeat_on_change(node.clone(), "realm transfer", transfers::complete_transfers));
     tasks.spawn(repeat_on_change(node.clone(), "recovery", recovery::recover_from_peers));
+    tasks.spawn(awaited_commits::poll_awaited_commits(node.clone()));
 }
 
 /// Runs the idempotent `step` after each change of leader, mode or requested work, until it succeeds.

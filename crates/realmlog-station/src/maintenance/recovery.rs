@@ -13,6 +13,7 @@ use realmlog_protocol::{
 use realmlog_transport::{Channel, Link, create_call_handler};
 
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
+use crate::generations::Reopening;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
     Command, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint, StationState,
@@ -44,14 +45,26 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
     {
         node.adopt_archive().await?;
         if organizations.is_empty() {
-            tracing::info!("the station has recovered from all its peers");
+            node.recover_awaited_commits().await?;
+            // The awaited commits can name further members.
+            if node.list_unreported_organizations().is_some_and(|list| !list.is_empty()) {
+                continue;
+            }
             node.advance_recovery(RecoveryProgress::Completed).await?;
+            tracing::info!("the station has recovered from all its peers");
             break;
         }
         node.recover_latest_key_first(&organizations).await?;
         let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
         let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
-        results.into_iter().collect::<Result<(), _>>()?;
+        if let Err(rejection) = results.into_iter().collect::<Result<(), _>>() {
+            // A skipped organization may never return, so the other realms must go on without it.
+            if node.shared_state.mode.borrow().is_operational {
+                let result = node.recover_awaited_commits().await;
+                node.reopen_realms(&Reopening::default()).await.and(result)?;
+            }
+            return Err(rejection);
+        }
     }
     node.maintenance.archive_gaps.clear().await;
     Ok(())
@@ -65,23 +78,6 @@ impl StationState {
 }
 
 impl Node {
-    /// Returns `None` unless the station is recovering.
-    pub fn list_unreported_organizations(&self) -> Option<Vec<OrganizationId>> {
-        let reported = self.read_state().recovery.as_ref()?.reported_organizations.clone();
-        let mut organizations: Vec<_> = self
-            .transport
-            .directory()
-            .list_organizations()
-            .iter()
-            .map(|record| record.id)
-            .collect();
-        organizations.extend(self.peers.get()?.list_partner_organizations());
-        organizations.retain(|organization| !reported.contains(organization));
-        organizations.sort_unstable();
-        organizations.dedup();
-        Some(organizations)
-    }
-
     pub async fn halt(&self, max_key_epoch: Option<KeyEpoch>) -> Result<(), Rejection> {
         if self.shared_state.mode.borrow().is_whole() {
             // This loss went unnoticed, so the logs of heads may have begun after it.
@@ -92,7 +88,7 @@ impl Node {
 
     /// Returns the lowest key epoch that can have signed lost data. The station had retired the
     /// earlier keys before the loss, so it holds everything that it signed with them.
-    pub(super) fn read_halt_key_epoch(&self) -> Result<KeyEpoch, Rejection> {
+    pub fn read_halt_key_epoch(&self) -> Result<KeyEpoch, Rejection> {
         let value = RecordKey::HaltKeyEpoch.read_value(&self.ledgers.governed);
         value.map_err(convert_ledger_error)?.map_or(Ok(KeyEpoch::default()), |value| decode(&value))
     }
@@ -120,16 +116,26 @@ impl Node {
         Ok(key_epochs)
     }
 
+    /// Counts `peer` as reported once all its nodes have: any one of them can alone hold a commit.
     async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
         self.recover_revocations(peer).await?;
         let peers = self.peers.get().expect("recovery starts once peer services are set");
-        let dropped_heads = peers.recover_from_peer(peer, self.read_halt_key_epoch()?).await;
-        let dropped_heads = dropped_heads.ok_or_else(|| {
-            reject!(
-                StationUnavailable,
-                "organization {peer} has not returned this station's commits"
-            )
-        })?;
+        let min_key_epoch = self.read_halt_key_epoch()?;
+        let mut dropped_heads =
+            peers.recover_from_peer(peer, min_key_epoch).await.ok_or_else(|| {
+                reject!(
+                    StationUnavailable,
+                    "organization {peer} has not returned this station's commits"
+                )
+            })?;
+        let (nodes, mut absent_nodes) = (self.transport.directory().list_nodes(&peer), Vec::new());
+        // A single node is the gateway.
+        for &node in nodes.iter().filter(|_| nodes.len() > 1) {
+            match peers.recover_from_node(node, min_key_epoch, None).await {
+                Some(heads) => dropped_heads.extend(heads),
+                None => absent_nodes.push(node),
+            }
+        }
         // The lost data may hold a whole tenure, which must be known so that it is not begun again.
         let has_unknown_tenure = |head: &RealmHead| {
             let known_end =
@@ -143,14 +149,7 @@ impl Node {
             self.ledgers.mirror.read_state(&head.realm, has_tenure) == Some(true)
         };
         for head in self.list_mirrors_ahead(has_unknown_tenure) {
-            // Admissions in the lost commits prove revocations too.
-            let frontier = self
-                .ledgers
-                .mirror
-                .read_state(&head.realm, |state| state.get_frontier(&self.organization).copied());
-            if let Some(frontier) = frontier.flatten() {
-                self.recover_checkpoint(&frontier.checkpoint).await?;
-            }
+            self.recover_own_frontier(&head.realm).await?;
             self.import_realm(head).await?;
             let awaits_next_station =
                 self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);
@@ -164,38 +163,23 @@ impl Node {
         if !is_bug_planted("bodies_from_first_peer") {
             self.recover_bodies(peer).await?;
         }
+        self.set_absent_nodes(peer, absent_nodes.clone());
+        if let Some(node) = absent_nodes.first() {
+            return Err(reject!(
+                StationUnavailable,
+                "{node} has not returned this station's commits"
+            ));
+        }
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 
-    /// Closes `realm` until it has been imported through `last_number`, so that `peer` can count as
-    /// reported and its other realms can go on.
-    async fn await_dropped_commits(
-        &self,
-        peer: OrganizationId,
-        realm: RealmId,
-        last_number: u64,
-    ) -> Result<(), Rejection> {
-        tracing::error!(%peer, %realm, last_number, "a member has dropped commits that this station has lost");
-        let governed = &self.ledgers.governed;
-        if governed.get_head(&realm).is_some_and(|head| head.number >= last_number) {
-            return Ok(());
+    /// Admissions in the lost commits prove revocations too.
+    pub(super) async fn recover_own_frontier(&self, realm: &RealmId) -> Result<(), Rejection> {
+        let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
+        match self.ledgers.mirror.read_state(realm, read_frontier).flatten() {
+            Some(frontier) => self.recover_checkpoint(&frontier.checkpoint).await,
+            None => Ok(()),
         }
-        require!(
-            self.has_machine_version(StationState::ARCHIVE_VERSION)?,
-            StationUnavailable,
-            "organization {peer} has dropped the lost commits of realm {realm}"
-        );
-        let command = Command::AwaitCommits { realm, last_number };
-        self.replicate_command(command, Priority::High).await.map(drop)
-    }
-
-    /// Lists the realms that wait for lost commits which a member has dropped.
-    pub fn list_realms_awaiting_commits(&self) -> Vec<RealmId> {
-        let incomplete_realms = self.read_state().incomplete_realms.clone();
-        let is_awaiting = |(realm, min_number): &(RealmId, u64)| {
-            self.ledgers.governed.get_head(realm).is_some_and(|head| head.number < *min_number)
-        };
-        incomplete_realms.into_iter().filter(is_awaiting).map(|(realm, _)| realm).collect()
     }
 
     async fn verify_own_checkpoint(

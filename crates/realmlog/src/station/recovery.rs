@@ -3,21 +3,22 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use realmlog_client::files::read_json_file;
-use realmlog_protocol::OrganizationId;
-use realmlog_server::operator::{MemberView, OperatorClient};
+use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_server::operator::{MemberView, OperatorClient, RecoveryStatus, Reopening};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::certification::CertifiedKey;
-use super::nodes::{StationNodes, get_station_status};
+use super::nodes::StationNodes;
 use crate::output::{Output, escape_text};
 use crate::setup::ConfigArgument;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_LISTED_REALMS: usize = 20;
 /// Longer than the station's delay between two attempts.
 const MIN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -28,10 +29,19 @@ pub struct Arguments {
     /// How long to wait for the other organizations, and for an archive that fails
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
-    /// Then sign without those that have not reported. Their realms take no commits, and
-    /// revocations known only to them are not in force, until they do
+    /// Then sign without those that have not reported. Realms of which they may hold later commits
+    /// stay closed, and revocations known only to them are not in force, until they do
     #[arg(long)]
     skip_unreachable: bool,
+    /// Open this realm although a skipped node may hold later commits of it, and would then diverge
+    #[arg(long, value_name = "REALM_ID", requires = "skip_unreachable")]
+    reopen: Vec<RealmId>,
+    /// Like --reopen, for every realm all of whose known members have reported
+    #[arg(long, requires = "skip_unreachable")]
+    reopen_all: bool,
+    /// Sign although revocations are known to be lost. Repeat them at once
+    #[arg(long)]
+    skip_revocations: bool,
     /// Go on without what cannot be read from the archive. Commits that no member holds are lost
     #[arg(long)]
     skip_archive: bool,
@@ -69,19 +79,49 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         eprintln!("skipping: {}", escape_text(&error));
         node.post::<()>("/operator/station/archive-skip", &()).await?;
     }
-    let unreported = wait_for_reports(node, timeout).await?;
-    let names = format_organizations(node, &unreported).await?;
     let mut text = format!("the station signs again in key epoch {key_epoch}");
-    if !unreported.is_empty() {
+    let mut lost_revocation_count = 0;
+    while let Some(recovery) = wait_for_reports(&nodes, timeout).await? {
+        lost_revocation_count = recovery.lost_revocation_count;
+        if !recovery.unreported_organizations.is_empty() {
+            let names = format_unreported(node, &recovery).await?;
+            ensure!(
+                arguments.skip_unreachable,
+                "the station signs nothing until these organizations have reported: {names}; it keeps trying, or add --skip-unreachable"
+            );
+            node.post::<()>("/operator/station/recovery-skip", &()).await?;
+            text += &format!("; it still waits for these organizations: {names}");
+            break;
+        }
         ensure!(
-            arguments.skip_unreachable,
-            "the station signs nothing until these organizations have reported: {names}; it keeps trying, or add --skip-unreachable"
+            arguments.skip_revocations,
+            "the station signs nothing: {lost_revocation_count} revocations after the backup have reached neither a peer nor the archive; add --skip-revocations, and repeat them at once"
         );
         node.post::<()>("/operator/station/recovery-skip", &()).await?;
-        text += &format!("; realms shared with these organizations wait for them: {names}");
+    }
+    let reopening =
+        Reopening { realms: arguments.reopen, includes_all_reported: arguments.reopen_all };
+    if reopening.includes_all_reported || !reopening.realms.is_empty() {
+        node.post::<()>("/operator/station/reopening", &reopening).await?;
     }
     nodes.submit_resumes(&key).await?;
-    let awaiting_realms = get_station_status(node).await?.realms_awaiting_commits;
+    let status = nodes.get_leader_status().await?;
+    let (recovery, awaiting_realms) =
+        (status.recovery.unwrap_or_default(), status.realms_awaiting_commits);
+    let lost_revocation_count = recovery.lost_revocation_count.max(lost_revocation_count);
+    let is_closed = |realm: &&RealmId| {
+        recovery.closed_realms.contains(realm) || awaiting_realms.contains(realm)
+    };
+    if let Some(realm) = reopening.realms.iter().find(is_closed) {
+        bail!(
+            "realm {realm} stays closed: no node of one of its members has reported, or it awaits dropped commits"
+        );
+    }
+    text += &format_closed_realms(&recovery.closed_realms);
+    text += &match lost_revocation_count {
+        0 => "\na revocation after the backup is in force only if a peer that has reported or the archive had it; check recent ones".to_owned(),
+        count => format!("\n{count} revocations after the backup are not in force; repeat them now"),
+    };
     for realm in &awaiting_realms {
         text += &format!(
             "\nrealm {realm} takes no commits and serves no reads: it has commits after the backup, which its members have dropped"
@@ -89,7 +129,9 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     }
     let result = json!({
         "key_epoch": key_epoch,
-        "unreported_organizations": unreported,
+        "unreported_organizations": recovery.unreported_organizations,
+        "closed_realms": recovery.closed_realms,
+        "lost_revocation_count": lost_revocation_count,
         "realms_awaiting_commits": awaiting_realms,
     });
     output.print(&result, text)
@@ -120,31 +162,54 @@ async fn wait_for_archive(nodes: &StationNodes, timeout: Duration) -> Result<Opt
     Ok(None)
 }
 
-/// Returns the organizations that have not reported after `timeout`.
-async fn wait_for_reports(node: &OperatorClient, timeout: Duration) -> Result<Vec<OrganizationId>> {
+/// Returns the state of a recovery that needs the operator's decision, or `None` once it has ended.
+async fn wait_for_reports(
+    nodes: &StationNodes,
+    timeout: Duration,
+) -> Result<Option<RecoveryStatus>> {
     let deadline = Instant::now() + timeout;
     loop {
-        let status = get_station_status(node).await?;
+        let status = nodes.get_leader_status().await?;
         ensure!(
             !status.is_halted,
             "the station halted after this key committed; repeat the recovery with a new key"
         );
-        let Some(recovery) = status.recovery else { return Ok(Vec::new()) };
-        if Instant::now() >= deadline && !recovery.unreported_organizations.is_empty() {
-            return Ok(recovery.unreported_organizations);
+        let Some(recovery) = status.recovery else { return Ok(None) };
+        let is_blocked = match recovery.unreported_organizations.is_empty() {
+            true => recovery.lost_revocation_count > 0 && status.signing_blocked_reason.is_some(),
+            false => Instant::now() >= deadline,
+        };
+        if is_blocked {
+            return Ok(Some(recovery));
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn format_organizations(node: &OperatorClient, ids: &[OrganizationId]) -> Result<String> {
+async fn format_unreported(node: &OperatorClient, recovery: &RecoveryStatus) -> Result<String> {
     let members: Vec<MemberView> = node.get("/operator/directory").await?;
-    let find_name = |id: &OrganizationId| {
-        members.iter().find(|member| member.id == *id)?.name.as_deref().map(escape_text)
+    let format_organization = |id: &OrganizationId| {
+        let Some(member) = members.iter().find(|member| member.id == *id) else {
+            return format!("{id} (not in the directory)");
+        };
+        let name = member.name.as_deref().map_or_else(|| id.to_string(), escape_text);
+        let nodes = recovery.absent_nodes.iter().filter(|node| node.organization == *id);
+        nodes.fold(name, |text, node| format!("{text} (node {})", node.index))
     };
-    Ok(ids
-        .iter()
-        .map(|id| find_name(id).unwrap_or_else(|| id.to_string()))
-        .collect::<Vec<_>>()
-        .join(", "))
+    Ok(Vec::from_iter(recovery.unreported_organizations.iter().map(format_organization)).join(", "))
+}
+
+fn format_closed_realms(realms: &[RealmId]) -> String {
+    if realms.is_empty() {
+        return String::new();
+    }
+    let mut text = format!(
+        "\n{} realms take no commits and serve no reads until then, since a skipped node may hold later commits or a revocation; see --reopen and --reopen-all:",
+        realms.len()
+    );
+    text.extend(realms.iter().take(MAX_LISTED_REALMS).map(|realm| format!("\n  {realm}")));
+    if realms.len() > MAX_LISTED_REALMS {
+        text += "\n  and others, which --json lists";
+    }
+    text
 }

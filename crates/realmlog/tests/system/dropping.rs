@@ -66,6 +66,10 @@ async fn drop_posts(node: &Node) {
 pub async fn drop_history(partners: &Partners) -> [Arc<Node>; 2] {
     write_history(&partners.persons[0], partners.realm).await;
     partners.wait_for_equal_heads().await;
+    make_members_drop_posts(partners).await
+}
+
+async fn make_members_drop_posts(partners: &Partners) -> [Arc<Node>; 2] {
     let drop_at = async |index: usize| {
         let node = partners.organizations[index].node(0).clone();
         restart_with_config(
@@ -222,4 +226,47 @@ async fn lost_commits_that_all_members_have_dropped_stop_only_their_realm() {
     let client = create_reader(owner, station);
     let error = client.post_message(realm, realm.get_root_circle(), "a fork").await.unwrap_err();
     assert!(error.to_string().contains("does not hold the whole log"), "{error}");
+}
+
+#[tokio::test]
+async fn dropped_commits_that_return_after_two_recoveries_open_their_realm() {
+    for is_in_backup in [true, false] {
+        let mut partners = Partners::start(1).await;
+        partners.run_station_command(0, "backup backup.bin").await;
+        if !is_in_backup {
+            let [owner, first, second] = &partners.persons[..] else { unreachable!() };
+            let realm = create_shared_realm(owner, first).await;
+            let member = second.credential().identity();
+            owner.add_member(realm, realm.get_root_circle(), member, Role::Writer).await.unwrap();
+            partners.realm = realm;
+        }
+        let (realm, holder) = (partners.realm, partners.organizations[1].node(0).clone());
+        let (mirror, copy) =
+            (holder.data_directory().join("mirror"), partners.cli.directory().join("copy"));
+        write_history(&partners.persons[0], realm).await;
+        partners.wait_for_equal_heads().await;
+        holder.stop().await.unwrap();
+        holder.copy_disk(&copy).unwrap();
+        partners.organizations[1].start().await.unwrap();
+        make_members_drop_posts(&partners).await;
+        let head = partners.persons[0].get_head(realm).await.unwrap();
+        for _ in 0..2 {
+            let result = recover_from_backup(&partners).await;
+            assert_eq!(result["realms_awaiting_commits"], json!([realm]));
+            fs::remove_file(partners.cli.directory().join("key.json")).unwrap();
+            fs::remove_file(partners.cli.directory().join("backup.bin")).unwrap();
+            partners.run_station_command(0, "backup backup.bin").await;
+        }
+
+        holder.stop().await.unwrap();
+        fs::remove_dir_all(&mirror).unwrap();
+        fs::rename(copy.join("mirror"), &mirror).unwrap();
+        partners.organizations[1].start().await.unwrap();
+
+        let owner = create_reader(&partners.persons[0], partners.organizations[0].node(0));
+        let returned = retry_until_ok(TIMEOUT, || async { Ok(owner.get_head(realm).await?) });
+        assert_eq!(returned.await.unwrap().state_digest, head.state_digest);
+        let post = owner.post_message(realm, realm.get_root_circle(), "next").await.unwrap();
+        assert_eq!(post.receipt.header.number, head.commit_number + 1);
+    }
 }

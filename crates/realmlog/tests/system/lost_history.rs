@@ -13,7 +13,7 @@ use crate::support::*;
 
 impl Partners {
     /// Destroys the data of organization 0, and starts it from `backup.bin`.
-    async fn restore_backup(&self) {
+    pub async fn restore_backup(&self) {
         let nodes = self.organizations[0].nodes();
         nodes.iter().for_each(|node| node.wipe_disk().unwrap());
         self.run_station_command(0, "restore backup.bin").await;

@@ -21,6 +21,7 @@ mod node_faults;
 mod operator_routes;
 mod partners;
 mod read_gate;
+mod recovery_forks;
 mod restore;
 mod revocation;
 mod setup;

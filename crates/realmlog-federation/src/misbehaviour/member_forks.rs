@@ -1,0 +1,74 @@
+//! A recovered station compares its log with a member's, which may hold lost commits at positions
+//! that the station has used again. That member may be unknown to the recovered log, so nothing else
+//! would show it the conflicting commits.
+
+use std::sync::Arc;
+
+use realmlog_protocol::RealmId;
+use realmlog_transport::Link;
+
+use super::incidents::{Incident, Verdict};
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::intake::Origin;
+use crate::wire::{CertifiedHeaders, MAX_PAGE_BYTES, Message, MisbehaviourProof, PageRequest};
+use crate::workers::run_remote_read;
+
+impl Context {
+    /// Returns whether the log at `origin`, which ends at `last_number`, conflicts with the governed
+    /// one. If so, stores the proof and sends it there. A station that does not sign finds no conflict.
+    pub async fn detect_member_fork(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<bool> {
+        let governed = self.ledgers.governed.clone();
+        let Some(head) = governed.get_head(&realm) else { return Ok(false) };
+        // Hashes chain, so the highest common position decides.
+        let number = head.number.min(last_number);
+        let station = governed.read_membership(&realm, |state| state.find_station_at(number));
+        if station != Some(Some(self.organization)) || self.certify_commits(&[]).is_none() {
+            return Ok(false);
+        }
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+        let run = match self.clone().fetch_page(origin, request).await {
+            Err(FederationError::Dropped | FederationError::NotFound) => return Ok(false),
+            page => page?.run,
+        };
+        let header = run_remote_read(move || governed.read_commit_header(&realm, number)).await;
+        let Some(header) = header.ok_or(FederationError::ShuttingDown)?? else { return Ok(false) };
+        if run.commits[0].get_hash() == header.compute_hash()
+            || run.certifier.organization != self.organization
+            || self.key_epochs.is_conflicting(&run.certifier)
+        {
+            return Ok(false);
+        }
+        let certificate = self.certify_commits(&[header.compute_hash()]);
+        let certificate = certificate.and_then(|mut certificates| certificates.pop());
+        let certificate = certificate.ok_or(FederationError::Unavailable)?;
+        let certificate_id = certificate.station_certificate;
+        let certifier = self.load_station(&certificate_id).ok_or(FederationError::Unavailable)?;
+        let headers = run.commits.iter().map(|commit| *commit.get_header()).collect();
+        let proof = Arc::new(MisbehaviourProof::Fork([
+            CertifiedHeaders { headers, certificate: run.certificate },
+            CertifiedHeaders { headers: vec![header], certificate },
+        ]));
+
+        let member = self.get_link_organization(origin.link);
+        self.push_evidence(member, &[certificate_id], crate::evidence::Urgency::Immediate);
+        self.send_message(Link::Organization(member), &Message::Proof(proof.clone()));
+        let incident = Incident {
+            verdict: Verdict::MemberDiverged,
+            commit_number: number,
+            reason: format!("organization {member} holds another commit {number} of this station"),
+            station: self.organization,
+            key_epoch: certifier.key_epoch,
+            proof: Some(proof),
+        };
+        let mut batch = self.ledgers.mirror.begin_batch();
+        self.record_incident(&mut batch, realm, incident)?;
+        batch.finish()?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,140 @@
+//! What a recovery has decided about single realms. Marks are realm metadata of the governed ledger,
+//! and exist from [`super::StationState::INTEGRITY_VERSION`] on.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::{AppliedCommit, Ledger, LedgerBatch, LedgerError};
+use realmlog_protocol::{KeyEpoch, RealmId, decode, encode};
+
+use super::{Machine, read_generation};
+use crate::generations::HeadLog;
+
+/// The id whose [`RealmMark::Lost`] applies to every realm.
+pub(crate) const ANY_REALM: RealmId = RealmId(realmlog_protocol::Hash::ZERO);
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RealmMark {
+    /// The unfinished recovery has opened the realm. On the control realm, it says that this
+    /// recovery keeps every realm closed that lacks the mark.
+    Open,
+    /// On the control realm: the unfinished recovery signs although revocations may be missing.
+    UnprovenRevocations,
+    /// The realm waits for lost commits, which own keys from this epoch on may have certified.
+    Awaited(KeyEpoch),
+    /// The station may have lost the whole realm, whose genesis then names a grant of a control
+    /// commit below this number or of another organization. The id is that of [`HeadLog::truncate_id`].
+    Lost(u64),
+}
+
+/// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum MarkKind {
+    Open,
+    UnprovenRevocations,
+    Awaited,
+    Lost,
+}
+
+impl RealmMark {
+    fn get_kind(self) -> MarkKind {
+        match self {
+            Self::Open => MarkKind::Open,
+            Self::UnprovenRevocations => MarkKind::UnprovenRevocations,
+            Self::Awaited(_) => MarkKind::Awaited,
+            Self::Lost(_) => MarkKind::Lost,
+        }
+    }
+}
+
+impl MarkKind {
+    pub fn read_mark(self, governed: &Ledger, realm: &RealmId) -> Option<RealmMark> {
+        decode(&governed.get_realm_metadata(realm, self.get_metadata_name())?).ok()
+    }
+
+    pub fn has_mark(self, governed: &Ledger, realm: &RealmId) -> bool {
+        self.read_mark(governed, realm).is_some()
+    }
+
+    /// Lists the realms that have a mark of this kind, in id order.
+    pub fn list_realms(self, governed: &Ledger) -> Vec<RealmId> {
+        let values = governed.list_realm_metadata(self.get_metadata_name());
+        let mut realms = Vec::from_iter(values.into_iter().map(|(realm, _)| realm));
+        realms.sort_unstable();
+        realms
+    }
+
+    fn get_metadata_name(self) -> &'static str {
+        match self {
+            Self::Open => "recovery_open",
+            Self::UnprovenRevocations => "recovery_unproven_revocations",
+            Self::Awaited => "recovery_awaited",
+            Self::Lost => "recovery_lost",
+        }
+    }
+}
+
+impl Machine {
+    pub(super) fn add_marks(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        mark: RealmMark,
+        realms: &[RealmId],
+    ) -> Result<(), LedgerError> {
+        if matches!(mark, RealmMark::Lost(_)) {
+            // A later recovery can start from a backup that lacks the mark.
+            self.head_log.raise_counts(realms.iter().map(|realm| (*realm, HeadLog::LOST_HISTORY)));
+        }
+        let name = mark.get_kind().get_metadata_name();
+        realms
+            .iter()
+            .try_for_each(|realm| batch.set_realm_metadata(realm, name, Some(encode(&mark).into())))
+    }
+
+    pub(super) fn remove_marks(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        kind: MarkKind,
+        realms: &[RealmId],
+    ) -> Result<(), LedgerError> {
+        let name = kind.get_metadata_name();
+        realms.iter().try_for_each(|realm| batch.set_realm_metadata(realm, name, None))
+    }
+
+    /// Removes the marks of a recovery that has ended, or that a halt has interrupted.
+    pub(super) fn remove_recovery_marks(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+    ) -> Result<(), LedgerError> {
+        if self.shared.state.read().recovery.is_some() {
+            return Ok(());
+        }
+        [MarkKind::Open, MarkKind::UnprovenRevocations]
+            .into_iter()
+            .try_for_each(|kind| self.remove_marks(batch, kind, &kind.list_realms(&self.ledger)))
+    }
+
+    /// Opens the realm that `genesis` creates, and gives it a generation if the station may have
+    /// lost a history that began with the same event.
+    pub(super) fn mark_created_realm(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        genesis: &AppliedCommit,
+    ) -> Result<(), LedgerError> {
+        let realm = genesis.commit.get_header().realm;
+        if MarkKind::Open.has_mark(&self.ledger, &self.organization.derive_control_realm()) {
+            self.add_marks(batch, RealmMark::Open, &[realm])?;
+        }
+        let state = self.shared.state.read();
+        let grant = state.control.get_grant(&genesis.commit.get_entries()[0].get_bundle().grant_id);
+        let may_be_repeated = |id: RealmId| {
+            matches!(MarkKind::Lost.read_mark(&self.ledger, &id), Some(RealmMark::Lost(commit_count))
+                if grant.is_none_or(|grant| grant.commit_number < commit_count))
+        };
+        if ![HeadLog::truncate_id(&realm), ANY_REALM].into_iter().any(may_be_repeated) {
+            return Ok(());
+        }
+        let seed = state.control.get_checkpoint().station_certificate.0;
+        drop(state);
+        let generation = read_generation(&self.ledger, &realm).create_successor(1, seed);
+        self.put_generations(batch, vec![(realm, generation)])
+    }
+}

@@ -1,0 +1,215 @@
+//! Keeps asking for lost commits that a member has dropped. Several members may each hold a part of
+//! them, and a node that holds them can return at any time, also after the recovery has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use realmlog_consensus::Priority;
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, require};
+use tokio::time::sleep;
+
+use super::recovery::MAX_CONCURRENT_PEERS;
+use crate::errors::convert_ledger_error;
+use crate::machine::{Command, MarkKind, RealmMark, RecordKey, StationState};
+use crate::node::Node;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// Repeats [`Node::recover_awaited_commits`] in a station whose recovery has ended.
+pub(super) async fn poll_awaited_commits(node: Arc<Node>) {
+    let (mut mode, mut health) =
+        (node.shared_state.mode.subscribe(), node.consensus.watch_health());
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let is_due = mode.borrow_and_update().is_whole()
+            && health.borrow_and_update().is_leader()
+            && !node.list_awaited_realms().is_empty();
+        if is_due && let Err(rejection) = node.recover_awaited_commits().await {
+            tracing::warn!(%rejection, "cannot import awaited commits");
+        }
+        retry_delay = tokio::select! {
+            _ = mode.changed() => MIN_RETRY_DELAY,
+            _ = health.changed() => MIN_RETRY_DELAY,
+            () = sleep(retry_delay), if is_due => MAX_RETRY_DELAY.min(2 * retry_delay),
+        };
+    }
+}
+
+impl Node {
+    /// Closes `realm` until it has been imported through `last_number`, so that `peer` can count as
+    /// reported and its other realms can go on.
+    pub(super) async fn await_dropped_commits(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        last_number: u64,
+    ) -> Result<(), Rejection> {
+        if self.ledgers.governed.get_commit_count(&realm) > last_number {
+            return Ok(());
+        }
+        self.mark_awaited_realm(realm).await?;
+        if self.find_awaited_number(realm)? >= Some(last_number) {
+            return Ok(());
+        }
+        tracing::error!(%peer, %realm, last_number, "a member has dropped commits that this station has lost");
+        require!(
+            self.has_machine_version(StationState::ARCHIVE_VERSION)?,
+            StationUnavailable,
+            "organization {peer} has dropped the lost commits of realm {realm}"
+        );
+        let command = Command::AwaitCommits { realm, last_number };
+        self.replicate_command(command, Priority::High).await.map(drop)
+    }
+
+    /// Returns the commit that an import of `realm` must reach.
+    fn find_awaited_number(&self, realm: RealmId) -> Result<Option<u64>, Rejection> {
+        let value = RecordKey::AwaitedCommit(realm).read_value(&self.ledgers.governed);
+        let recorded =
+            value.map_err(convert_ledger_error)?.map(|value| decode(&value)).transpose()?;
+        Ok(recorded.max(self.read_state().incomplete_realms.get(&realm).copied()))
+    }
+
+    /// Lists the realms that wait for lost commits which a member has dropped.
+    pub fn list_realms_awaiting_commits(&self) -> Vec<RealmId> {
+        let (governed, incomplete_realms) =
+            (&self.ledgers.governed, self.read_state().incomplete_realms.clone());
+        let is_awaiting = |(realm, min_number): &(&RealmId, &u64)| {
+            governed.get_head(realm).is_some_and(|head| head.number < **min_number)
+        };
+        let mut realms = MarkKind::Awaited.list_realms(governed);
+        // A released realm has no head either.
+        realms.retain(|realm| {
+            governed.get_head(realm).is_none() && !incomplete_realms.contains_key(realm)
+        });
+        realms.extend(incomplete_realms.iter().filter(is_awaiting).map(|(realm, _)| *realm));
+        realms
+    }
+
+    /// Also lists the realms whose import has ended since they were marked.
+    fn list_awaited_realms(&self) -> BTreeSet<RealmId> {
+        let marked_realms = MarkKind::Awaited.list_realms(&self.ledgers.governed);
+        marked_realms.into_iter().chain(self.list_realms_awaiting_commits()).collect()
+    }
+
+    /// Returns the lowest key epoch that can have certified the awaited commits of `realm`. The mark
+    /// keeps it, because a later recovery raises the epoch of the halt.
+    async fn mark_awaited_realm(&self, realm: RealmId) -> Result<KeyEpoch, Rejection> {
+        if let Some(RealmMark::Awaited(key_epoch)) =
+            MarkKind::Awaited.read_mark(&self.ledgers.governed, &realm)
+        {
+            return Ok(key_epoch);
+        }
+        let key_epoch = self.read_halt_key_epoch()?;
+        if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
+            self.add_marks(RealmMark::Awaited(key_epoch), &[realm]).await?;
+        }
+        Ok(key_epoch)
+    }
+
+    /// Asks every node of the members again, and opens the realms that are then whole.
+    pub(super) async fn recover_awaited_commits(&self) -> Result<(), Rejection> {
+        let mut realms_by_epoch = BTreeMap::<_, Vec<_>>::new();
+        for realm in self.list_awaited_realms() {
+            realms_by_epoch.entry(self.mark_awaited_realm(realm).await?).or_default().push(realm);
+        }
+        let mut result = Ok(());
+        for (key_epoch, realms) in realms_by_epoch {
+            let reporters = self.pull_awaited_commits(key_epoch, &realms).await;
+            for realm in realms {
+                result = result.and(self.import_awaited_commits(realm, &reporters).await);
+            }
+        }
+        result
+    }
+
+    /// Repeats while the mirror grows, because one node's commits can follow another's. Returns the
+    /// organizations whose every node has answered.
+    async fn pull_awaited_commits(
+        &self,
+        min_key_epoch: KeyEpoch,
+        realms: &[RealmId],
+    ) -> BTreeSet<OrganizationId> {
+        let Some(peers) = self.peers.get() else { return BTreeSet::new() };
+        let (directory, mirror) = (self.transport.directory(), &self.ledgers.mirror);
+        let count_commits =
+            || realms.iter().map(|realm| mirror.get_commit_count(realm)).sum::<u64>();
+        let pull_commits = |peer: OrganizationId| async move {
+            let mut has_all_reports = true;
+            for node in directory.list_nodes(&peer) {
+                let heads = peers.recover_from_node(node, min_key_epoch, Some(realms.to_vec()));
+                let heads = heads.await;
+                has_all_reports &= heads.is_some();
+                for (realm, number) in heads.into_iter().flatten() {
+                    if mirror.get_commit_count(&realm) <= number {
+                        has_all_reports &=
+                            self.await_dropped_commits(peer, realm, number).await.is_ok();
+                    }
+                }
+            }
+            has_all_reports.then_some(peer)
+        };
+        loop {
+            let commit_count = count_commits();
+            // Any organization can have joined in the lost commits.
+            let mut ids = Vec::from_iter(directory.list_organizations().iter().map(|peer| peer.id));
+            ids.retain(|id| *id != self.organization);
+            let pulls = stream::iter(ids).map(pull_commits).buffer_unordered(MAX_CONCURRENT_PEERS);
+            let reporters: Vec<_> = pulls.collect().await;
+            if count_commits() == commit_count {
+                return reporters.into_iter().flatten().collect();
+            }
+        }
+    }
+
+    async fn import_awaited_commits(
+        &self,
+        realm: RealmId,
+        reporters: &BTreeSet<OrganizationId>,
+    ) -> Result<(), Rejection> {
+        let governed = &self.ledgers.governed;
+        let is_awaiting = || self.list_realms_awaiting_commits().contains(&realm);
+        if is_awaiting() {
+            let is_realm = |head: &realmlog_ledger::RealmHead| head.realm == realm;
+            for head in self.list_mirrors_ahead(is_realm).into_iter().filter(is_realm) {
+                self.recover_own_frontier(&realm).await?;
+                self.import_pages(head, false).await?;
+            }
+            if is_awaiting() {
+                return Ok(());
+            }
+        }
+        let is_incomplete = self.read_state().incomplete_realms.contains_key(&realm);
+        if let Some(head) = governed.get_head(&realm).filter(|_| is_incomplete) {
+            // Otherwise the recovery starts the generation when it opens the realm.
+            let is_opening = {
+                let state = self.read_state();
+                state.check_operational().is_ok()
+                    && state.check_recovery_allows(governed, &realm).is_ok()
+            };
+            if is_opening && head.station == self.organization {
+                let mut members = BTreeSet::from_iter(governed.list_current_organizations(&realm));
+                members.remove(&self.organization);
+                for member in &members {
+                    require!(
+                        reporters.contains(member),
+                        StationUnavailable,
+                        "a node of organization {member} has not reported its head of realm {realm}"
+                    );
+                    self.recover_realm_bodies(*member, realm).await?;
+                }
+                let commit_counts = [(realm, head.number + 1)].into_iter().collect();
+                self.start_generations(commit_counts, &members, &[]).await?;
+            }
+            self.replicate_command(Command::CompleteImport(realm), Priority::High).await?;
+            tracing::info!(%realm, "the station has recovered the commits that it awaited");
+        }
+        if MarkKind::Awaited.has_mark(governed, &realm) {
+            let command = Command::RemoveRealmMarks(MarkKind::Awaited, vec![realm]);
+            self.replicate_command(command, Priority::High).await?;
+        }
+        Ok(())
+    }
+}

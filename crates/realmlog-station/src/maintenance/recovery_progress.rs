@@ -1,0 +1,91 @@
+//! What a recovery still waits for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
+use realmlog_transport::NodeId;
+
+use crate::RecoveryStatus;
+use crate::node::Node;
+
+/// What only the leader knows of the recovery under `key_epoch`.
+#[derive(Default)]
+struct Observations {
+    key_epoch: Option<KeyEpoch>,
+    /// The nodes that have not answered, of each organization whose other nodes have reported.
+    absent_nodes: BTreeMap<OrganizationId, Vec<NodeId>>,
+    lost_revocation_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct RecoveryObservations(Mutex<Observations>);
+
+impl Node {
+    fn lock_observations(&self) -> MappedMutexGuard<'_, Observations> {
+        let key_epoch = self.shared_state.mode.borrow().key_epoch;
+        MutexGuard::map(self.maintenance.observations.0.lock(), |observations| {
+            if observations.key_epoch != key_epoch {
+                *observations = Observations { key_epoch, ..Observations::default() };
+            }
+            observations
+        })
+    }
+
+    pub(super) fn set_absent_nodes(&self, peer: OrganizationId, nodes: Vec<NodeId>) {
+        self.lock_observations().absent_nodes.insert(peer, nodes);
+    }
+
+    /// Lists the nodes that have not reported although the gateway of their organization has.
+    pub fn list_absent_nodes(&self) -> Vec<NodeId> {
+        self.lock_observations().absent_nodes.values().flatten().copied().collect()
+    }
+
+    pub fn set_lost_revocation_count(&self, count: u64) {
+        self.lock_observations().lost_revocation_count = count;
+    }
+
+    /// Returns `None` unless the station is recovering.
+    pub fn list_unreported_organizations(&self) -> Option<Vec<OrganizationId>> {
+        let reported = self.read_state().recovery.as_ref()?.reported_organizations.clone();
+        let records = self.transport.directory().list_organizations();
+        let mut organizations = BTreeSet::from_iter(records.iter().map(|record| record.id));
+        organizations.extend(self.peers.get()?.list_partner_organizations());
+        // The restored directory can be older than the restored realms. A realm that awaits commits
+        // stays closed after the recovery, until its own members have reported.
+        let awaiting_realms = self.list_realms_awaiting_commits();
+        for realm in self.list_closed_realms().iter().filter(|id| !awaiting_realms.contains(id)) {
+            organizations.extend(self.ledgers.governed.list_current_organizations(realm));
+        }
+        Some(organizations.difference(&reported).copied().collect())
+    }
+
+    /// Lists, in id order, the realms of this station that the recovery has not opened.
+    fn list_closed_realms(&self) -> Vec<RealmId> {
+        let governed = &self.ledgers.governed;
+        let Some(recovery) = self.read_state().recovery.clone() else { return Vec::new() };
+        let control_realm = self.organization.derive_control_realm();
+        let mut heads = governed.list_heads();
+        heads.retain(|head| {
+            head.station == self.organization
+                && !(recovery.is_authority_restored
+                    && recovery.check_realm_open(governed, &control_realm, &head.realm).is_ok())
+        });
+        let mut realms = Vec::from_iter(heads.iter().map(|head| head.realm));
+        realms.sort_unstable();
+        realms
+    }
+
+    /// Returns `None` unless the station is recovering.
+    pub fn get_recovery_status(&self) -> Option<RecoveryStatus> {
+        let unreported_organizations = self.list_unreported_organizations()?;
+        let lost_revocation_count = self.lock_observations().lost_revocation_count;
+        Some(RecoveryStatus {
+            unreported_organizations,
+            archive: self.get_adoption_status(),
+            absent_nodes: self.list_absent_nodes(),
+            closed_realms: self.list_closed_realms(),
+            lost_revocation_count,
+        })
+    }
+}
