@@ -22,6 +22,9 @@ pub struct ConsensusConfig {
     pub disk: Disk,
     /// Declares that the disk was restored from a copy (`--restored`), which forces recovery.
     pub is_restored: bool,
+    /// A file that records the log's progress. On another volume than `directory`, it exposes a
+    /// rollback of that volume.
+    pub witness_path: Option<PathBuf>,
     /// The interval between a leader's heartbeats.
     pub heartbeat_interval: Duration,
     /// The longest time that a follower waits for a silent leader before it starts an election.
@@ -46,6 +49,7 @@ impl ConsensusConfig {
             clock: Clock::default(),
             disk: Disk::new(),
             is_restored: false,
+            witness_path: None,
             heartbeat_interval: Duration::from_millis(150),
             leader_timeout: Duration::from_millis(1300),
             checkpoint_log_bytes: 128 << 20,

@@ -26,6 +26,7 @@ pub fn load_log(directory: &Path) {
 pub fn write_sample_log(directory: &Path) {
     let log = LoadedLog::load(&Disk::new(), directory).expect("directory is readable");
     let options = WalOptions {
+        witness: Default::default(),
         disk: Disk::new(),
         peers: Arc::default(),
         max_segment_age: Duration::from_secs(600),

@@ -20,7 +20,7 @@ pub(crate) const NO_RESPONSE: u64 = 0;
 pub(crate) struct Header {
     pub lineage: Lineage,
     pub sender: RaftId,
-    /// The sender's durable staleness counter.
+    /// The sender's durable staleness counter, or zero until it has heard from `target`.
     pub sender_counter: u64,
     /// The counter values that the sender jumped over when it started.
     pub skipped_counters: Range<u64>,

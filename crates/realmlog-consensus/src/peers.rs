@@ -43,7 +43,8 @@ impl PeerTable {
         Self(Mutex::new(peers.take(MAX_PEERS).collect()))
     }
 
-    pub fn record_message(&self, header: &Header) {
+    /// Returns false if the message shows that its sender has lost a state that this replica saw.
+    pub fn record_message(&self, header: &Header) -> bool {
         let (mut peers, now) = (self.0.lock(), Instant::now());
         let update = Peer {
             raft_id: header.sender,
@@ -55,15 +56,17 @@ impl PeerTable {
         };
         if let Some(peer) = peers.iter_mut().find(|peer| peer.raft_id == header.sender) {
             // A skipped counter proves that the sender is stale. It is kept for the sender to see.
-            if !header.skipped_counters.contains(&peer.counter) {
-                let writable_at = update.writable_at.or(peer.writable_at);
-                *peer = Peer { counter: peer.counter.max(update.counter), writable_at, ..update };
+            if header.skipped_counters.contains(&peer.counter) {
+                return false;
             }
+            let writable_at = update.writable_at.or(peer.writable_at);
+            *peer = Peer { counter: peer.counter.max(update.counter), writable_at, ..update };
         } else if peers.len() < MAX_PEERS {
             peers.push(update);
         } else if let Some(oldest) = peers.iter_mut().min_by_key(|peer| peer.received_at) {
             *oldest = update;
         }
+        true
     }
 
     fn read_peer<T>(&self, raft_id: RaftId, read: impl FnOnce(&Peer) -> Option<T>) -> Option<T> {
@@ -76,6 +79,11 @@ impl PeerTable {
 
     pub fn list_counters(&self) -> Vec<(RaftId, u64)> {
         self.0.lock().iter().map(|peer| (peer.raft_id, peer.counter)).collect()
+    }
+
+    /// Returns whether the sibling has sent a message since this replica started.
+    pub fn is_contacted(&self, raft_id: RaftId) -> bool {
+        self.read_peer(raft_id, |peer| peer.received_at).is_some()
     }
 
     /// Counts the siblings that have sent a message since this replica started.

@@ -16,7 +16,7 @@ use crate::clock_jumps::get_uptime_ms;
 use crate::disk_room::UnappliedRoom;
 use crate::failover::DisconnectionReports;
 use crate::machine_host::MachineHost;
-use crate::message::{Body, Header, Message, NO_RESPONSE, Response};
+use crate::message::{AppendRequest, Body, Header, Message, NO_RESPONSE, Response};
 use crate::node::{Node, run_blocking};
 use crate::peers::{CONTACT_TIMEOUT, PeerTable};
 use crate::planted_bug::PlantedBug;
@@ -25,7 +25,7 @@ use crate::raft::{self, DeferredAppends, Raft, RequestQueue};
 use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
 use crate::recovery::{self, Doubt, StateVerification};
 use crate::snapshot::{self, IncomingStep};
-use crate::wal::{LoadedLog, Wal, WalOptions};
+use crate::wal::{LoadedLog, Wal, WalOptions, Witness};
 use crate::{Health, Role, StateMachineError, compaction};
 
 /// The sender of a request, to which the response goes.
@@ -74,6 +74,7 @@ impl Replica {
         let options = WalOptions {
             disk: node.config.disk.clone(),
             peers: Arc::clone(&peers),
+            witness: Witness::open(&node.config),
             max_segment_age: node.config.checkpoint_interval,
             on_failure: Box::new(move |error| {
                 failed_node.report_failure(format!("cannot write the log: {error}"))
@@ -135,22 +136,48 @@ impl Replica {
                 "node {} has seen a later state of this disk",
                 get_node_index(header.sender)
             );
-            self.node.report_doubt(Doubt::Stale, &description);
+            // A sole voter has already committed on its own.
+            let doubt = if self.is_sole_voter() { Doubt::LostCommit } else { Doubt::Stale };
+            self.node.report_doubt(doubt, &description);
             return false;
         }
-        self.peers.record_message(header);
+        if !self.peers.record_message(header) {
+            return false;
+        }
         if !self.is_confirmed() {
             self.update_confirmation();
         }
         true
     }
 
+    pub fn is_sole_voter(&self) -> bool {
+        self.get_membership().has_quorum(|id| id == self.raft_id)
+    }
+
+    /// Halts the replica and returns false if `request` shows that its leader lacks a committed entry.
+    pub fn accept_entries(&self, request: &AppendRequest) -> bool {
+        let applied = self.node.machine.applied.borrow().last;
+        let committed = self.wal.read_state(|state| state.committed).max(applied);
+        // A deposed leader need not have the entries of its successors.
+        let is_current = |committed: &LogId| {
+            Some(request.vote.ballot) >= self.get_ballot().max(Some(committed.ballot))
+        };
+        let Some(committed) = committed.filter(is_current) else { return true };
+        let Some(entry) = recovery::find_conflicting_entry(request, committed) else { return true };
+        let description =
+            format!("the leader has {entry:?}, and this node committed {committed:?}");
+        self.node.report_doubt(Doubt::LostCommit, &description);
+        false
+    }
+
     pub fn create_header(&self, target: RaftId) -> Header {
+        // A higher counter would replace the one that `target` remembers, before it has been checked.
+        let is_checked = self.peers.is_contacted(target);
         Header {
             lineage: self.lineage,
             sender: self.raft_id,
-            sender_counter: self.wal.get_durable_counter(),
-            skipped_counters: self.wal.skipped_counters.clone(),
+            sender_counter: if is_checked { self.wal.get_durable_counter() } else { 0 },
+            skipped_counters: self.wal.skipped_counters.get_last_range(),
             target,
             target_counter: self.peers.get_counter(target),
             clock_ms: self.node.config.clock.get_time_ms(),

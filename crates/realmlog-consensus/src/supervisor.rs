@@ -91,11 +91,20 @@ async fn run_phase(
     node: &Arc<Node>,
     inspection: Option<Inspection>,
 ) -> Result<bool, StateMachineError> {
+    let is_first_phase = inspection.is_some();
     let inspection = match inspection {
         Some(inspection) => inspection,
         None => inspect_disk(node).await?,
     };
+    if inspection.doubts.contains(&Doubt::LostCommit) && !node.config.is_restored {
+        return Err(io::Error::other(recovery::LOST_COMMIT_MESSAGE).into());
+    }
     let transition = match inspection.recovery_reason {
+        None if is_first_phase
+            && let Some(transition) = await_unknown_siblings(node, &inspection).await =>
+        {
+            transition
+        }
         None => run_replica(node, inspection.log).await?,
         Some(_) => await_recovery(node, inspection).await,
     };
@@ -175,6 +184,47 @@ impl Ticker {
                 now + if self.is_settled() { TICK_INTERVAL } else { INITIAL_TICK_INTERVAL };
         }
         is_tick
+    }
+}
+
+/// A sole voter needs no sibling to commit, so a log from before the station grew would fork it. The
+/// siblings that such a log does not know get [`SETTLING_TIME`] to dial this node.
+async fn await_unknown_siblings(node: &Node, inspection: &Inspection) -> Option<Transition> {
+    let own = Report::describe_disk(&node.config, inspection);
+    let is_sole_voter = own.membership.has_quorum(|id| id == inspection.log.state.raft_id);
+    let mut ticker = Ticker::new();
+    while is_sole_voter && !ticker.is_settled() {
+        ticker.wait_for_event(node).await;
+        let reports = node.collect_reports();
+        if let Some((index, doubt)) =
+            recovery::find_later_membership(node.config.node_index, &own, &reports)
+        {
+            node.report_doubt(doubt, &describe_later_membership(index));
+        }
+        if let Some(transition) = take_requested_transition(node) {
+            return Some(transition);
+        }
+    }
+    None
+}
+
+fn describe_later_membership(index: NodeIndex) -> String {
+    format!(
+        "node {index} has a later membership than this node, which is the only voter in its own"
+    )
+}
+
+/// Halts a sole voter that has committed while its station had other voters.
+fn check_sole_voter(replica: &Replica) {
+    let node = &replica.node;
+    if replica.is_sole_voter()
+        && let Some((index, _)) = recovery::find_later_membership(
+            node.config.node_index,
+            &Report::describe_replica(replica),
+            &node.collect_reports(),
+        )
+    {
+        node.report_doubt(Doubt::LostCommit, &describe_later_membership(index));
     }
 }
 
@@ -287,6 +337,7 @@ impl Monitor {
             if is_tick {
                 node.measure_disk_space(replica.wal.is_out_of_space());
                 request_reports(&replica, health);
+                check_sole_voter(&replica);
                 // Every replica follows the clocks, so that a new leader knows of a jump too.
                 replica.compute_proposal_time();
                 if self.leader_link.report_disconnection(&replica) && health.leader.is_some() {

@@ -23,6 +23,7 @@ const CLIENT_AUTHORITY_CERTIFICATE_FILE: &str = "client-ca.pem";
 const DIRECTORY_FILE: &str = "directory.bin";
 const ROOTS_FILE: &str = "roots.bin";
 const HEAD_LOG_FILE: &str = "heads.log";
+const RAFT_WITNESS_FILE: &str = "raft.witness";
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The station key with the objects that certify it.
@@ -108,6 +109,10 @@ pub struct IdentityDirectory(PathBuf);
 impl IdentityDirectory {
     pub fn new(path: PathBuf) -> Self {
         Self(path)
+    }
+
+    pub(crate) fn get_raft_witness_path(&self) -> PathBuf {
+        self.0.join(RAFT_WITNESS_FILE)
     }
 
     pub(crate) fn get_head_log_path(&self) -> PathBuf {

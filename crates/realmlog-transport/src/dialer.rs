@@ -27,6 +27,8 @@ const TCP_CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const NEXT_CANDIDATE_DELAY: Duration = Duration::from_millis(600);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A node that was rolled back to before it had siblings waits only briefly for them to dial it.
+const MAX_SIBLING_BACKOFF: Duration = Duration::from_millis(500);
 
 pub(crate) enum DialOutcome {
     Connected(Session),
@@ -133,14 +135,14 @@ impl LinkDialer {
         // A peer that accepts sessions and closes them at once also meets the backoff.
         let mut failure_count = self.shared.sessions.get_short_session_count(self.link);
         if failure_count > 1 {
-            sleep(compute_backoff(failure_count - 2)).await;
+            sleep(compute_backoff(self.link, failure_count - 2)).await;
         }
         while self.shared.sessions.continue_dialing(&self.shared, self.link) {
             self.try_candidates().await;
             if !self.shared.sessions.continue_dialing(&self.shared, self.link) {
                 return;
             }
-            let deadline = Instant::now() + compute_backoff(failure_count);
+            let deadline = Instant::now() + compute_backoff(self.link, failure_count);
             failure_count = failure_count.saturating_add(1);
             let hint = self.gateway_hint;
             while self.gateway_hint == hint && self.receive_result(deadline).await.is_some() {
@@ -217,7 +219,9 @@ impl LinkDialer {
     }
 }
 
-fn compute_backoff(failure_count: u32) -> Duration {
-    let limit = (MIN_BACKOFF * (1 << failure_count.min(16))).min(MAX_BACKOFF);
+fn compute_backoff(link: Link, failure_count: u32) -> Duration {
+    let max_backoff =
+        if matches!(link, Link::Sibling(_)) { MAX_SIBLING_BACKOFF } else { MAX_BACKOFF };
+    let limit = (MIN_BACKOFF * (1 << failure_count.min(16))).min(max_backoff);
     limit.mul_f64(rand::random_range(0.5..=1.0))
 }

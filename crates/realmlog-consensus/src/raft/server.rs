@@ -59,6 +59,9 @@ impl RequestQueue {
 async fn execute_request(replica: &Replica, raft: &Raft, request: RaftRequest) -> Option<Response> {
     match request {
         RaftRequest::Append(request) => {
+            if !replica.accept_entries(&request) {
+                return None;
+            }
             replica.record_leader_contact(request.vote.ballot);
             // The leader repeats a request that gets no response.
             let _room = match request.entries.is_empty() {

@@ -18,10 +18,13 @@ pub(crate) enum Doubt {
     CorruptLog,
     CorruptState,
     Removed,
+    /// The log and the station's have different committed entries. Only `is_restored` lets the node run.
+    LostCommit,
 }
 
 impl Doubt {
-    const ALL: [Self; 4] = [Self::Stale, Self::CorruptLog, Self::CorruptState, Self::Removed];
+    const ALL: [Self; 5] =
+        [Self::Stale, Self::CorruptLog, Self::CorruptState, Self::Removed, Self::LostCommit];
 
     fn get_marker_path(self, config: &ConsensusConfig) -> PathBuf {
         get_log_directory(&config.directory).join(match self {
@@ -29,12 +32,13 @@ impl Doubt {
             Self::CorruptLog => "doubt-corrupt-log",
             Self::CorruptState => "doubt-corrupt-state",
             Self::Removed => "doubt-removed",
+            Self::LostCommit => "doubt-lost-commit",
         })
     }
 
     pub fn get_reason(self) -> RecoveryReason {
         match self {
-            Self::Stale => RecoveryReason::Stale,
+            Self::Stale | Self::LostCommit => RecoveryReason::Stale,
             Self::CorruptLog | Self::CorruptState => RecoveryReason::Corrupt,
             Self::Removed => RecoveryReason::Removed,
         }

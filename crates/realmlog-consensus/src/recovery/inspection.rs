@@ -3,13 +3,13 @@
 use std::io;
 
 use super::directory::{list_doubts, repair_log_replacement};
-use super::{Doubt, get_log_directory, record_doubt, remove_directory};
+use super::{Doubt, get_log_directory, record_doubt, remove_directory, remove_init_marker};
 use crate::RecoveryReason;
 use crate::machine_host::AppliedState;
 use crate::node::Node;
 use crate::records::{LogId, get_next_index};
 use crate::snapshot::get_incoming_directory;
-use crate::wal::LoadedLog;
+use crate::wal::{LoadedLog, WitnessRecord};
 
 pub(crate) struct Inspection {
     /// Has no entries if the directory holds no log.
@@ -40,9 +40,17 @@ pub(crate) fn inspect_disk(node: &Node, mut new_doubts: Vec<Doubt>) -> io::Resul
     remove_directory(&get_incoming_directory(config))?;
     let log_directory = get_log_directory(&config.directory);
     let has_log = log_directory.try_exists()?;
-    let log =
+    let mut log =
         if has_log { LoadedLog::load(&config.disk, &log_directory)? } else { LoadedLog::default() };
-    if log.is_copy {
+    let witness = WitnessRecord::read(config)?;
+    if let Some(commit) = witness.commit {
+        log.raise_committed(commit)?;
+    }
+    if !has_log && witness.counter > 0 {
+        // The node has run before, so the marker comes from an image of its data directory.
+        remove_init_marker(config)?;
+    }
+    if log.is_copy || (log.acknowledged.is_some() && witness.counter > log.state.counter) {
         new_doubts.push(Doubt::Stale);
     }
     if let Some(damage) = &log.damage {

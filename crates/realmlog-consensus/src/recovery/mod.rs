@@ -14,6 +14,7 @@ mod preservation;
 mod rebuild;
 mod relocation;
 mod report;
+mod rollback;
 mod verification;
 
 pub use self::directory::initialize;
@@ -27,4 +28,7 @@ pub(crate) use self::rebuild::{create_empty_log, create_seed_log};
 pub(crate) use self::relocation::check_unsealed;
 pub use self::relocation::{begin_move, finish_move};
 pub(crate) use self::report::Report;
+pub(crate) use self::rollback::{
+    LOST_COMMIT_MESSAGE, find_conflicting_entry, find_later_membership,
+};
 pub(crate) use self::verification::{StateVerification, request_verification};

@@ -84,8 +84,11 @@ impl<'a> StationView<'a> {
         }
         let is_first_attempt =
             self.are_present(siblings) && self.reports.values().all(|report| report.is_recovering);
+        // An image of a station's first node knows no sibling, so it waits for them to dial it.
         match init_voters {
-            Some(voters) if is_first_attempt || is_settled => self.decide_initialization(voters),
+            Some(voters) if is_settled || (is_first_attempt && voters.len() > 1) => {
+                self.decide_initialization(voters)
+            }
             _ => Decision::Wait,
         }
     }

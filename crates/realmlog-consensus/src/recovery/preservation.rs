@@ -18,18 +18,32 @@ pub(super) fn preserve_unusable_files(
     node: &Node,
     inspection: &Inspection,
 ) -> Result<(), StateMachineError> {
-    let (config, log) = (&node.config, &inspection.log);
+    let log = &inspection.log;
     let is_log_usable = log.damage.is_none() && inspection.usable_last >= log.state.last;
-    if is_log_usable && inspection.is_state_usable {
+    preserve_files(node, !is_log_usable, !inspection.is_state_usable)
+}
+
+/// Like [`preserve_unusable_files`], for a history that the station does not have.
+pub(super) fn preserve_all_files(node: &Node) -> Result<(), StateMachineError> {
+    preserve_files(node, true, true)
+}
+
+fn preserve_files(
+    node: &Node,
+    includes_log: bool,
+    includes_state: bool,
+) -> Result<(), StateMachineError> {
+    if !includes_log && !includes_state {
         return Ok(());
     }
+    let config = &node.config;
     let name = config.clock.get_time_ms().to_string();
     let directory = get_preserved_directory(&config.directory).join(name);
     tracing::warn!(directory = %directory.display(), "preserving files that no other node is known to hold");
-    if !is_log_usable {
+    if includes_log {
         link_segments(node, &directory.join("log"))?;
     }
-    if !inspection.is_state_usable {
+    if includes_state {
         config.disk.create_directory(&directory)?;
         node.machine.move_state(&directory.join("state"))?;
     }

@@ -3,14 +3,14 @@
 use std::io;
 
 use super::directory::replace_log;
-use super::preservation::preserve_unusable_files;
-use super::{Inspection, SeedPlan};
+use super::preservation::{preserve_all_files, preserve_unusable_files};
+use super::{Doubt, Inspection, SeedPlan};
 use crate::node::Node;
 use crate::records::{
     Ballot, Entry, EntryContent, Lineage, LogId, Membership, Proposal, RaftId, SEED_LEADER, Vote,
     get_next_index,
 };
-use crate::wal::{HardState, LoadedLog, Wal, WalOptions};
+use crate::wal::{HardState, LoadedLog, Wal, WalOptions, WitnessRecord};
 use crate::{ConsensusConfig, StateMachineError};
 
 /// Discards all data, for a node that a quorum or a seed has admitted as `raft_id`.
@@ -21,7 +21,9 @@ pub(crate) fn create_empty_log(
     lineage: Lineage,
 ) -> Result<(), StateMachineError> {
     // Within a lineage, a quorum holds every commit and the leader has verified its state.
-    if lineage != inspection.log.state.lineage {
+    if inspection.doubts.contains(&Doubt::LostCommit) {
+        preserve_all_files(node)?;
+    } else if lineage != inspection.log.state.lineage {
         preserve_unusable_files(node, inspection)?;
     }
     node.machine.reset_state()?;
@@ -90,10 +92,12 @@ fn write_log(
     state: HardState,
     entries: impl IntoIterator<Item = io::Result<Entry>>,
 ) -> io::Result<()> {
+    let state = HardState { counter: WitnessRecord::read(config)?.counter, ..state };
     replace_log(config, |directory| {
         let options = WalOptions {
             disk: config.disk.clone(),
             peers: Default::default(),
+            witness: Default::default(),
             max_segment_age: config.checkpoint_interval,
             // `close` returns the error.
             on_failure: Box::new(|_| {}),

@@ -10,9 +10,10 @@ use super::batch::{BatchHeader, SECTOR_BYTES, decode_checksummed, is_zero};
 use super::index::LogIndex;
 use super::position_marker::PositionMarker;
 use super::segment::{Segment, list_segments};
+use super::skipped_counters::SkippedCounters;
 use super::state_file::{StateFile, read_saved_state};
 use super::{HardState, MembershipHistory, create_corruption_error, is_corruption};
-use crate::records::{Entry, Membership, get_next_index};
+use crate::records::{Entry, LogId, Membership, RaftId, get_next_index};
 
 /// The longest valid prefix of a log, and what is wrong with the rest.
 #[derive(Default)]
@@ -25,6 +26,7 @@ pub(crate) struct LoadedLog {
     pub is_copy: bool,
     /// The last state that the replica acknowledged, if that is certain, even with `damage`.
     pub acknowledged: Option<HardState>,
+    pub(super) skipped_counters: SkippedCounters,
     pub(super) index: LogIndex,
     pub(super) memberships: MembershipHistory,
     /// The bytes of the last valid batch, and their offset in the last segment.
@@ -69,10 +71,15 @@ impl LoadedLog {
             log.state.counter = saved.state.counter;
             log.state.peer_counters.clone_from(&saved.state.peer_counters);
         }
-        // A power loss can give the marker back the name that it had when a copy was taken.
-        let marker = PositionMarker::find(directory)?.filter(|_| saved.is_latest);
-        log.is_copy = saved.is_changed
-            && !marker.is_some_and(|marker| marker.is_reached_by(log.state.counter));
+        log.skipped_counters = saved.skipped_counters;
+        let is_marker_current = PositionMarker::find(directory)?
+            .is_some_and(|marker| marker.is_reached_by(log.state.counter));
+        log.is_copy = match saved.is_changed {
+            // A power loss can give the marker back the name that it had when a copy was taken.
+            true => !(is_marker_current && saved.is_latest),
+            // A restore in place can leave the attributes of the other files plausible.
+            false => !is_marker_current && PositionMarker::is_any_present(directory)?,
+        };
         let is_certain = saved.is_latest && saved.state.sequence >= log.state.sequence;
         log.acknowledged = match log.damage {
             _ if log.is_copy => None,
@@ -89,6 +96,18 @@ impl LoadedLog {
         state_file.sync()?;
         state_file.advance_marker(self.state.counter)?;
         disk.sync_directory(directory)
+    }
+
+    /// Marks the log as committed through `committed`, if it is that of `raft_id` and holds that entry.
+    /// The log itself records a commit only with its next batch.
+    pub fn raise_committed(&mut self, (raft_id, committed): (RaftId, LogId)) -> io::Result<()> {
+        if raft_id == self.state.raft_id
+            && self.state.committed < Some(committed)
+            && self.read_entry(committed.index)?.is_some_and(|entry| entry.log_id == committed)
+        {
+            self.state.committed = Some(committed);
+        }
+        Ok(())
     }
 
     /// Returns `None` if the valid prefix does not hold `index`.

@@ -6,9 +6,11 @@ mod index;
 mod load;
 mod position_marker;
 mod segment;
+mod skipped_counters;
 mod state_file;
 #[cfg(test)]
 mod tests;
+mod witness;
 mod writer;
 
 use std::collections::VecDeque;
@@ -27,7 +29,9 @@ use tokio::sync::oneshot;
 
 use self::index::LogIndex;
 pub(crate) use self::load::LoadedLog;
+use self::skipped_counters::SkippedCounters;
 pub use self::state_file::read_boot_id;
+pub(crate) use self::witness::{Witness, WitnessRecord};
 pub(crate) use self::writer::SEGMENT_BYTES;
 use self::writer::Writer;
 use crate::peers::PeerTable;
@@ -101,6 +105,7 @@ pub(crate) type SyncCallback = Box<dyn FnOnce() + Send>;
 pub(crate) struct WalOptions {
     pub disk: Disk,
     pub peers: Arc<PeerTable>,
+    pub witness: Witness,
     /// A segment is closed once its first entry is this old.
     pub max_segment_age: Duration,
     /// Receives the write or fsync error that ended the log.
@@ -156,6 +161,7 @@ impl Queue {
 struct Shared {
     queue: Mutex<Queue>,
     work_available: Condvar,
+    witness: Witness,
     durable_counter: AtomicU64,
     fsync_count: AtomicU64,
     is_out_of_space: AtomicBool,
@@ -165,18 +171,15 @@ struct Shared {
 pub(crate) struct Wal {
     shared: Arc<Shared>,
     writer_thread: Mutex<Option<JoinHandle<io::Result<()>>>>,
-    /// The counter values that this start jumped over.
-    pub skipped_counters: Range<u64>,
+    pub skipped_counters: SkippedCounters,
 }
 
 impl Wal {
     /// Continues the undamaged `log` in `directory` and starts the writer thread. Blocks.
-    pub fn open(directory: &Path, mut log: LoadedLog, options: WalOptions) -> io::Result<Self> {
+    pub fn open(directory: &Path, mut log: LoadedLog, mut options: WalOptions) -> io::Result<Self> {
         log.persist_last_batch()?;
-        // Two runs that start from the same disk image use disjoint counter values.
-        let first_skipped = log.state.counter + 1;
-        log.state.counter += rand::random_range(1 << 32..1 << 40);
-        let skipped_counters = first_skipped..log.state.counter;
+        let mut skipped_counters = log.skipped_counters;
+        log.state.counter = skipped_counters.add_jump(log.state.counter);
         let queue = Queue {
             state: log.state,
             index: log.index,
@@ -192,11 +195,13 @@ impl Wal {
         let shared = Arc::new(Shared {
             queue: Mutex::new(queue),
             work_available: Condvar::new(),
+            witness: std::mem::take(&mut options.witness),
             durable_counter: AtomicU64::new(0),
             fsync_count: AtomicU64::new(0),
             is_out_of_space: AtomicBool::new(false),
         });
-        let writer_thread = Writer::start(Arc::clone(&shared), directory, options)?;
+        let writer_thread =
+            Writer::start(Arc::clone(&shared), directory, &skipped_counters, options)?;
         Ok(Self { shared, writer_thread: Mutex::new(Some(writer_thread)), skipped_counters })
     }
 
@@ -243,10 +248,23 @@ impl Wal {
 
     /// Sets the commit position that the next batch records.
     pub fn set_committed(&self, committed: Option<LogId>) {
-        self.shared.queue.lock().state.committed = committed;
+        let mut queue = self.shared.queue.lock();
+        queue.state.committed = committed;
+        let raft_id = queue.state.raft_id;
+        drop(queue);
+        committed
+            .into_iter()
+            .for_each(|committed| self.shared.witness.record_commit(raft_id, committed));
     }
 
     pub async fn truncate_after(&self, last: Option<LogId>) -> io::Result<()> {
+        let is_committed = |state: &HardState| {
+            get_next_index(last.max(state.purged))
+                < get_next_index(state.committed).min(get_next_index(state.last))
+        };
+        if self.read_state(is_committed) {
+            return Err(io::Error::other(crate::recovery::LOST_COMMIT_MESSAGE));
+        }
         self.sync().await?;
         self.update_range(|state| state.last = last.max(state.purged));
         self.sync().await
@@ -337,7 +355,7 @@ impl Wal {
     /// Returns whether `counter`, which a sibling saw from this Raft id, belongs to a state that
     /// this disk has lost.
     pub fn has_lost_counter(&self, counter: u64) -> bool {
-        counter > self.get_durable_counter() || self.skipped_counters.contains(&counter)
+        counter > self.get_durable_counter() || self.skipped_counters.contains(counter)
     }
 
     pub fn get_total_bytes(&self) -> u64 {

@@ -29,6 +29,11 @@ impl PositionMarker {
         Ok(marker.filter(|marker| marker.path == marker.format_path(marker.counter)))
     }
 
+    /// Returns whether `directory` has a marker with a counter, valid or not.
+    pub fn is_any_present(directory: &Path) -> io::Result<bool> {
+        Ok(list_markers(directory)?.iter().any(|path| path.extension().is_some()))
+    }
+
     /// Keeps a valid marker, and replaces any other. Returns `None` if the file system has no birth
     /// times or no space. Call [`Self::advance`] next.
     pub fn open(directory: &Path) -> io::Result<Option<Self>> {

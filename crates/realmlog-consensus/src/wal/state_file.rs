@@ -13,6 +13,7 @@ use realmlog_store::disk::{Disk, DiskFile};
 
 use super::batch::{SECTOR_BYTES, decode_checksummed, encode_checksummed};
 use super::position_marker::PositionMarker;
+use super::skipped_counters::SkippedCounters;
 use super::{FORMAT_VERSION, HardState};
 
 const MAGIC: [u8; 8] = *b"RLRAFTID";
@@ -31,6 +32,7 @@ struct StateRecord {
 /// The content of a valid `state` file.
 pub(super) struct SavedState {
     pub state: HardState,
+    pub skipped_counters: SkippedCounters,
     /// The files are not the ones that the replica created, or another program has changed them or
     /// their attributes.
     pub is_changed: bool,
@@ -73,6 +75,12 @@ impl StateFile {
         self.file.write_all_at(&sector, 0)
     }
 
+    /// Call it before a counter beyond the last of `skipped_counters` becomes durable.
+    pub fn persist_skipped_counters(&self, skipped_counters: &SkippedCounters) -> io::Result<()> {
+        skipped_counters.write_last_sector(&self.file)?;
+        self.sync()
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync()
     }
@@ -93,11 +101,15 @@ pub(super) fn read_saved_state(directory: &Path) -> io::Result<Option<SavedState
     }
     let state_path = directory.join(STATE_NAME);
     let Some(record) = read_record::<StateRecord>(&state_path)? else { return Ok(None) };
+    let Some(skipped_counters) = SkippedCounters::decode(&fs::read(&state_path)?) else {
+        return Ok(None);
+    };
     // A write sets both times at once. A restore in place sets the modification time back.
     let metadata = fs::metadata(&state_path)?;
     let is_restored_in_place = metadata.ctime() - metadata.mtime() > 1;
     Ok(Some(SavedState {
         state: record.state,
+        skipped_counters,
         is_changed: is_restored_in_place
             || record.file_identity != compute_file_identity(directory)?,
         is_latest: record.open_during_boot.is_none_or(|boot_id| boot_id == read_boot_id()),

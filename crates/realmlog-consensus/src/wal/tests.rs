@@ -20,6 +20,7 @@ fn open_wal(directory: &TempDir, log: LoadedLog) -> Wal {
     let options = WalOptions {
         disk: Disk::new(),
         peers: Arc::default(),
+        witness: Witness::default(),
         max_segment_age: Duration::from_secs(600),
         on_failure: Box::new(|_| {}),
     };
@@ -54,7 +55,7 @@ struct CrashedLog {
 }
 
 impl CrashedLog {
-    /// The state file is left as a power loss leaves it: without its last write.
+    /// The state file and the marker are left as a power loss leaves them: without their last change.
     async fn create() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (segment_path, state_path) =
@@ -66,7 +67,11 @@ impl CrashedLog {
         wal.sync().await.unwrap();
         let (start, earlier_state) =
             (count_used_bytes().next_multiple_of(SECTOR_BYTES), fs::read(&state_path).unwrap());
-        let counter = wal.get_durable_counter();
+        let find_marker = || {
+            let mut paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+            paths.find(|path| path.to_string_lossy().contains("/position-"))
+        };
+        let (counter, earlier_marker) = (wal.get_durable_counter(), find_marker());
         append_entry(&wal, 1, [[2; 1100], [0; 1100], [3; 1100]].concat());
         while wal.get_durable_counter() == counter {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -76,6 +81,9 @@ impl CrashedLog {
             (fs::read(&segment_path).unwrap(), fs::read(&state_path).unwrap());
         drop(wal);
         fs::write(state_path, earlier_state).unwrap();
+        if let Some((source, destination)) = find_marker().zip(earlier_marker) {
+            fs::rename(source, destination).unwrap();
+        }
         Self { directory, segment_path, segment, last_batch, latest_state }
     }
 

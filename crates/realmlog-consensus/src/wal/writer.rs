@@ -14,6 +14,7 @@ use realmlog_store::disk::Disk;
 use super::appender::Appender;
 use super::batch::{SECTOR_BYTES, encode_batch};
 use super::segment::{self, Allocation, Segment};
+use super::skipped_counters::SkippedCounters;
 use super::state_file::StateFile;
 use super::{HardState, Queue, Shared, WalOptions};
 use crate::disk_room::limit_to_budget;
@@ -67,9 +68,10 @@ impl Writer {
     pub fn start(
         shared: Arc<Shared>,
         directory: &Path,
+        skipped_counters: &SkippedCounters,
         options: WalOptions,
     ) -> io::Result<JoinHandle<io::Result<()>>> {
-        let WalOptions { disk, peers, max_segment_age, on_failure } = options;
+        let WalOptions { disk, peers, max_segment_age, on_failure, .. } = options;
         let last_segment = shared.queue.lock().index.get_last_segment().cloned();
         let segment = Arc::new(create_first_segment(&disk, directory, last_segment.as_deref())?);
         shared.queue.lock().index.push_segment(Arc::clone(&segment), None);
@@ -89,6 +91,7 @@ impl Writer {
             deletion_thread: None,
             buffer: Vec::new(),
         };
+        writer.state_file.persist_skipped_counters(skipped_counters)?;
         writer.write_batch()?;
         writer.state_file.sync()?;
         writer.disk.sync_directory(directory)?;
@@ -196,6 +199,7 @@ impl Writer {
 
     fn publish_state(&mut self, state: HardState) -> io::Result<()> {
         self.state_file.advance_marker(state.counter)?;
+        self.shared.witness.record_counter(state.counter);
         self.shared.durable_counter.store(state.counter, Ordering::SeqCst);
         self.shared.fsync_count.fetch_add(1, Ordering::Relaxed);
         self.durable_state = state;

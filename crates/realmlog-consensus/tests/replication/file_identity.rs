@@ -11,7 +11,7 @@ use crate::station::Station;
 const CHANGE_ATTRIBUTES: &str = "chown -R $(id -u):$(id -g) 0 && chmod -R g+rw 0";
 
 /// Ways to put `backup` over the node's directory `0`.
-const RESTORES: [&str; 8] = [
+const RESTORES: [&str; 9] = [
     "rm -r 0 && cp -a backup 0",
     "cp -a backup/. 0",
     "cp -r backup/. 0",
@@ -19,6 +19,8 @@ const RESTORES: [&str; 8] = [
     "tar -C backup -c . | tar -C 0 -x --overwrite",
     // Keeps inodes and modification times, and deletes newer files, like `rsync --inplace --delete`.
     "cd 0 && for f in $(find . -type f); do [ -e ../backup/$f ] || rm $f; done; cp -a ../backup/. .",
+    // Writes only the files that differ, without their times, like `rsync --checksum --inplace --delete`.
+    "rm 0/raft/log/position-* && cd backup && for f in $(find . -type f); do cmp -s $f ../0/$f || cp $f ../0/$f; done",
     "rm backup/raft/log/position-* && cp -a backup/. 0",
     "rm backup/raft/log/position-* 0/raft/log/position-* && cp -a backup/. 0",
 ];
@@ -107,8 +109,7 @@ async fn restore_that_lacks_one_commit_is_stale_with_any_tool_and_after_any_stop
     }
 }
 
-#[tokio::test]
-async fn restore_in_place_of_an_earlier_shutdown_is_stale() {
+async fn check_restore_of_shutdown(restore: &str) {
     let station = Station::start(1).await;
     stop_node(&station, Stop::Shutdown).await;
     back_up_node(&station);
@@ -116,9 +117,14 @@ async fn restore_in_place_of_an_earlier_shutdown_is_stale() {
     station.commit_payload("lost").await;
     stop_node(&station, Stop::Shutdown).await;
 
-    run_script(&station, RESTORES[5]);
+    run_script(&station, restore);
 
-    assert_stale(&station, RESTORES[5]).await;
+    assert_stale(&station, restore).await;
+}
+
+#[tokio::test]
+async fn restore_in_place_of_an_earlier_shutdown_is_stale() {
+    tokio::join!(check_restore_of_shutdown(RESTORES[5]), check_restore_of_shutdown(RESTORES[6]));
 }
 
 #[tokio::test]

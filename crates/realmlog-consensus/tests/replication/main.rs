@@ -9,5 +9,6 @@ mod membership;
 mod network;
 mod preservation;
 mod recovery;
+mod rollbacks;
 mod snapshots;
 mod station;

@@ -186,6 +186,14 @@ impl Station {
 
     /// Restores `image` and keeps the identity of existing files, as a block-level snapshot does.
     pub fn roll_back_disk(&self, index: NodeIndex, image: &DiskImage) {
+        let find_marker = |image: &DiskImage| {
+            image.keys().find(|path| path.to_string_lossy().contains("/position-")).cloned()
+        };
+        if let (Some(source), Some(destination)) =
+            (find_marker(&self.read_disk(index)), find_marker(image))
+        {
+            fs::rename(source, destination).unwrap();
+        }
         let current = self.read_disk(index);
         current
             .keys()

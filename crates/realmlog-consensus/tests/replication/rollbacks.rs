@@ -1,0 +1,163 @@
+//! Block-level rollbacks that no one declares: what exposes them, and what happens if nothing does.
+
+use std::fs;
+use std::time::Duration;
+
+use realmlog_consensus::{ConsensusConfig, NodeIndex, RecoveryReason, Role};
+
+use crate::station::{DiskImage, Station};
+
+/// Puts the witness where a rollback of the node's directory does not reach it.
+fn configure_witness(config: &mut ConsensusConfig) {
+    config.witness_path = Some(config.directory.parent().unwrap().with_extension("witness"));
+}
+
+async fn wait_for_stale_verdict(station: &Station, index: NodeIndex) {
+    let is_stale = || station.get_status(index).recovery_reason == Some(RecoveryReason::Stale);
+    station.wait_until("the detection of the rollback", is_stale).await;
+}
+
+async fn assert_lost_commit(station: &Station, index: NodeIndex) {
+    let failure = station.wait_for("a halt", async || station.get_status(index).failure).await;
+    assert!(failure.contains("committed entries that its siblings' log lacks"), "{failure}");
+}
+
+fn has_text(image: &DiskImage, directory_name: &str, text: &str) -> bool {
+    let mut files = image.iter().filter(|(path, _)| path.iter().any(|name| name == directory_name));
+    files.any(|(_, content)| content.windows(text.len()).any(|window| window == text.as_bytes()))
+}
+
+/// Commits on the first two of the returned nodes, kills all, and rolls the second back.
+async fn roll_back_unseen_commit(station: &Station) -> [NodeIndex; 3] {
+    let [leader, restored, absent] = station.wait_for_roles().await;
+    station.kill_node(absent).await;
+    let image = station.read_disk(restored);
+    station.commit_payload("confirmed").await;
+    station.kill_node(leader).await;
+    station.kill_node(restored).await;
+    station.roll_back_disk(restored, &image);
+    [leader, restored, absent]
+}
+
+#[tokio::test]
+async fn sibling_exposes_a_rollback_after_several_starts() {
+    let station = Station::start(3).await;
+    let [leader, restored, absent] = station.wait_for_roles().await;
+    let image = station.read_disk(restored);
+    station.kill_node(absent).await;
+    station.commit_payload("confirmed").await;
+    station.kill_node(restored).await;
+    station.roll_back_disk(restored, &image);
+    station.isolate_node(restored);
+    for _ in 0..2 {
+        station.start_node(restored).await;
+        station.wait_until("a first batch", || station.get_status(restored).fsync_count > 0).await;
+        station.kill_node(restored).await;
+    }
+
+    // The restored node is heard before it hears anything.
+    station.links.lock().blocked = [(leader, restored)].into();
+    station.start_node(restored).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    station.heal_network();
+
+    wait_for_stale_verdict(&station, restored).await;
+}
+
+#[tokio::test]
+async fn witness_exposes_a_rollback_that_no_running_sibling_saw() {
+    let station = Station::start_with(3, configure_witness).await;
+    let [leader, restored, absent] = roll_back_unseen_commit(&station).await;
+
+    station.start_node(restored).await;
+    station.start_node(absent).await;
+
+    station.assert_no_quorum(&[restored, absent]).await;
+    station.start_node(leader).await;
+    assert_eq!(station.commit_payload("later").await, 1);
+    station.wait_until_converged().await;
+    let raft_id = station.get_status(restored).raft_id;
+    station.kill_node(restored).await;
+    station.start_node(restored).await;
+    station.wait_until_converged().await;
+    assert_eq!(station.get_status(restored).raft_id, raft_id);
+}
+
+#[tokio::test]
+async fn node_with_a_commit_that_the_station_lost_halts_and_keeps_it() {
+    let station = Station::start_with(3, configure_witness).await;
+    let [leader, restored, absent] = roll_back_unseen_commit(&station).await;
+    fs::remove_file(station.get_directory(restored).with_extension("witness")).unwrap();
+    station.start_node(restored).await;
+    station.start_node(absent).await;
+    assert_eq!(station.commit_payload("later").await, 0);
+
+    // The second start finds the marker.
+    for _ in 0..2 {
+        station.start_node(leader).await;
+        assert_lost_commit(&station, leader).await;
+        station.kill_node(leader).await;
+    }
+
+    assert!(has_text(&station.read_disk(leader), "raft", "confirmed"));
+}
+
+/// Returns a station that has grown from node 0 to three nodes, and an image of node 0 from before.
+async fn grow_station() -> (Station, DiskImage) {
+    let station = Station::start(1).await;
+    let image = station.read_disk(0);
+    for index in [1, 2] {
+        station.get_node(0).consensus.add_node(index).await.unwrap();
+        station.start_node(index).await;
+        station.wait_until_converged().await;
+    }
+    station.commit_payload("confirmed").await;
+    station.kill_node(0).await;
+    station.isolate_node(0);
+    (station, image)
+}
+
+/// Starts node 0, which its siblings reach only after a delay.
+async fn assert_rejoin_without_leading(station: &Station) {
+    station.start_node(0).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(station.get_status(0).health.role, Role::Recovering);
+    station.heal_network();
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn former_sole_voter_waits_for_its_siblings() {
+    let (station, image) = grow_station().await;
+    station.roll_back_disk(0, &image);
+
+    assert_rejoin_without_leading(&station).await;
+}
+
+#[tokio::test]
+async fn image_of_the_first_node_creates_no_second_station() {
+    let (station, _) = grow_station().await;
+    station.wipe_disk(0);
+    realmlog_consensus::initialize(&station.get_directory(0).join("raft"), &[0]).unwrap();
+
+    assert_rejoin_without_leading(&station).await;
+}
+
+#[tokio::test]
+async fn former_sole_voter_that_has_forked_halts_and_preserves_its_commits() {
+    let (station, image) = grow_station().await;
+    station.roll_back_disk(0, &image);
+    station.start_node(0).await;
+    let node = station.get_node(0);
+    let propose = async || node.propose("forked", realmlog_consensus::Priority::Normal).await.ok();
+    station.wait_for("a commit of the isolated node", propose).await;
+    station.oracle.lock().violations.clear();
+
+    station.heal_network();
+
+    assert_lost_commit(&station, 0).await;
+    station.kill_node(0).await;
+    station.start_node_with(0, |config| config.is_restored = true).await;
+    station.wait_until_converged().await;
+    assert!(has_text(&station.read_disk(0), "preserved", "forked"));
+}
