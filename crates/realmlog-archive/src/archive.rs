@@ -15,6 +15,7 @@ use crate::index::IndexEntry;
 use crate::manifest::ArchivedEvidence;
 use crate::objects::{ArchiveLocation, Objects};
 use crate::reading::ReadAhead;
+use crate::release_check::ReleaseCheck;
 use crate::volume::{Volume, VolumeId};
 
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 16;
@@ -40,6 +41,7 @@ pub struct Archive {
     pub(crate) index_pages: SizedCache<([u8; 32], u64), Vec<IndexEntry>>,
     pub(crate) read_ahead: Mutex<ReadAhead>,
     pub(crate) check_progress: Mutex<CheckProgress>,
+    pub(crate) release_check: ReleaseCheck,
     pub(crate) evidence: Mutex<ArchivedEvidence>,
     pub(crate) organization: OrganizationId,
     pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
@@ -81,6 +83,7 @@ impl Archive {
             index_pages: SizedCache::new(MAX_INDEX_CACHE_BYTES),
             read_ahead: Mutex::default(),
             check_progress: Mutex::default(),
+            release_check: ReleaseCheck::default(),
             evidence: Mutex::default(),
             organization,
             last_cleanup_time: Mutex::default(),
@@ -101,7 +104,8 @@ impl Archive {
 
     /// Returns why this node's last attempt to check or extend the archive failed.
     pub fn get_error(&self) -> Option<String> {
-        self.check_progress.lock().error.clone().or(self.write_error.lock().clone())
+        let check_error = self.check_progress.lock().error.clone();
+        check_error.or(self.release_check.get_error()).or(self.write_error.lock().clone())
     }
 
     /// Records the outcome of the last round.

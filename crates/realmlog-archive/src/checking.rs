@@ -1,5 +1,5 @@
-//! Checks of the archive against the catalog: a quick one by every node before it releases
-//! anything, and a full one for the operator.
+//! Checks of the archive against the catalog: a quick one of new volumes by every node, and a
+//! full one for the operator.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -85,6 +85,7 @@ impl Archive {
                 match session.verify_volume(&session.read_volume(number)?).await {
                     Ok(event_count) => report.event_count += event_count,
                     Err(error @ ArchiveError::Damaged { .. }) => {
+                        session.archive.release_check.forget_results();
                         report.damaged_volume_count += 1;
                         report.errors.extend(
                             (report.errors.len() < MAX_REPORTED_ERRORS).then(|| error.to_string()),
@@ -168,7 +169,7 @@ impl Session {
     }
 
     /// Returns the number of events.
-    async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
+    pub async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
         self.check_lengths(volume.id.number).await?;
         self.read_manifest(volume.id).await?;
         let event_count = self.verify_blocks(volume, None).await?;

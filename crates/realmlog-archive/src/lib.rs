@@ -16,6 +16,7 @@ mod lost_data;
 mod manifest;
 mod objects;
 mod reading;
+mod release_check;
 mod rollback;
 mod supplement;
 #[cfg(test)]

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
-use realmlog_ledger::{BodyStatus, LogId, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey};
+use realmlog_ledger::{
+    BodyStatus, CommitRanges, LogId, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
+};
 use realmlog_protocol::RealmId;
 
 use crate::archive::{Archive, Session};
@@ -319,6 +321,10 @@ impl RemoteHistory for ArchiveSource {
         self.run_read(async |session| {
             session.find_values(realm, IndexKey::Commit(key), session.catalog.volume_count).await
         })
+    }
+
+    fn verify_copies(&self, commits: &CommitRanges) -> bool {
+        self.0.verify_copies(commits)
     }
 
     fn get_policy(&self, realm: &RealmId) -> ReleasePolicy {

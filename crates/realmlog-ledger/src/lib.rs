@@ -72,7 +72,7 @@ pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
 pub use remote::{
-    DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
+    CommitRanges, DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
     allow_remote_wait, detect_pending_fetch,
 };
 pub use revocation_archive::DiskRevocationArchive;

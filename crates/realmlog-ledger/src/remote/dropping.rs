@@ -199,7 +199,7 @@ impl Shared {
         plan.scan_span(span)?;
         let freed_bytes = span.stored_bytes.saturating_sub(plan.kept.count_bytes());
         if freed_bytes > span.stored_bytes / MIN_GAIN_DIVISOR {
-            return self.compact_span(plan, span).map(|()| true);
+            return self.compact_span(plan, span);
         }
         // The sweep of abandoned realms ends when their prefixes have reached their heads.
         plan.realms.retain(|_, realm| realm.policy == ReleasePolicy::ReleaseNow);

@@ -11,6 +11,8 @@ mod reading;
 mod release;
 mod stubs;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use archiving::PrefixMark;
@@ -67,6 +69,9 @@ pub enum RemoteKey {
     Message(MessageId),
 }
 
+/// Per realm, a range of commit numbers.
+pub type CommitRanges = BTreeMap<RealmId, Range<u64>>;
+
 /// When a ledger releases the commits of a realm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReleasePolicy {
@@ -101,6 +106,12 @@ pub trait RemoteHistory: Send + Sync {
     /// Returns the policy for `realm`. It must not block.
     fn get_policy(&self, _realm: &RealmId) -> ReleasePolicy {
         ReleasePolicy::ReleaseWhenShort
+    }
+
+    /// Returns whether the source has just verified its copy of `commits` and their bodies, which a
+    /// governed ledger is about to release. The ledger asks again after `false`.
+    fn verify_copies(&self, _commits: &CommitRanges) -> bool {
+        true
     }
 }
 

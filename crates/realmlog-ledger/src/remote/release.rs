@@ -11,7 +11,7 @@ use realmlog_store::{BodyLocation, KeptItems, Record, Result, Span, StoreReader,
 
 use super::collection::Collection;
 use super::dropping::{ABANDONED_METADATA_NAME, SweepProgress};
-use super::{ChunkStub, ReleasePolicy};
+use super::{ChunkStub, CommitRanges, ReleasePolicy};
 use crate::commit_record::{Chunk, ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
 use crate::content::{Content, LedgerState, read_snapshot};
 use crate::keys::LEDGER_STATE_KEY;
@@ -24,6 +24,8 @@ use crate::side_record::SideRecord;
 pub(crate) struct ReleaseProgress {
     /// The commit that stopped the last release. It saves scanning the span again in vain.
     blocking_commit: Option<ChunkHeader>,
+    /// The same for the commits whose copies the source has not verified.
+    unverified_commits: CommitRanges,
     pub(super) sweeps: SweepProgress,
     pub(super) collection: Collection,
 }
@@ -67,6 +69,8 @@ pub(super) struct SpanPlan<'a> {
     /// Whether a mirror keeps what rules V6 and V7 need of the commits in the basis window.
     pub keeps_basis_window: bool,
     pub kept: KeptItems,
+    /// The commits of which a governed ledger releases a part.
+    released_commits: CommitRanges,
 }
 
 impl Shared {
@@ -107,14 +111,21 @@ impl Shared {
         let spans = content.store.list_spans();
         let Some(span) = spans.iter().find(|span| !span.is_compacted()) else { return Ok(false) };
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
-        if progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header)) {
+        if progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header))
+            || !content.verify_copies(&progress.unverified_commits)
+        {
             return Ok(false);
         }
         progress.blocking_commit = plan.scan_span(span)?;
         if progress.blocking_commit.is_some() {
             return Ok(false);
         }
-        self.compact_span(plan, span).map(|()| true)
+        progress.unverified_commits.clone_from(&plan.released_commits);
+        let is_compacted = self.compact_span(plan, span)?;
+        if is_compacted {
+            progress.unverified_commits.clear();
+        }
+        Ok(is_compacted)
     }
 
     /// Returns `None` while a restart can bring a dropped realm back, or the archive is unconfirmed.
@@ -136,6 +147,7 @@ impl Shared {
             keeps_blocking_commits: false,
             keeps_basis_window: self.can_keep_basis_window(content),
             kept: KeptItems::default(),
+            released_commits: CommitRanges::new(),
         };
         // After the plan has read the saved prefixes.
         let is_confirmed =
@@ -143,8 +155,12 @@ impl Shared {
         Ok((is_confirmed && !content.is_erasure_awaiting_checkpoint()).then_some(plan))
     }
 
-    pub(super) fn compact_span(&self, plan: SpanPlan, span: &Span) -> Result<()> {
+    /// Returns `false`, having changed nothing, unless the source has verified what `plan` releases.
+    pub(super) fn compact_span(&self, plan: SpanPlan, span: &Span) -> Result<bool> {
         let content = plan.content;
+        if !content.verify_copies(&plan.released_commits) {
+            return Ok(false);
+        }
         if self.kind == LedgerKind::Mirror {
             // No restart may go back to a head or a record version that the plan found outdated.
             plan.extend_remote_prefixes();
@@ -152,7 +168,7 @@ impl Shared {
         }
         content.store.compact_span(span, plan.kept)?;
         while content.store.merge_compacted_spans(self.options.segment_bytes)? {}
-        content.store.purge_index_runs()
+        content.store.purge_index_runs().map(|()| true)
     }
 }
 
@@ -167,6 +183,11 @@ fn convert_to_milliseconds(duration: Duration) -> u64 {
 impl Content {
     pub(super) fn get_release_policy(&self, realm: &RealmId) -> ReleasePolicy {
         self.remote.source.get().map_or(ReleasePolicy::Keep, |source| source.get_policy(realm))
+    }
+
+    fn verify_copies(&self, commits: &CommitRanges) -> bool {
+        commits.is_empty()
+            || self.remote.source.get().is_some_and(|source| source.verify_copies(commits))
     }
 
     fn plan_realms(&self) -> Result<HashMap<u64, RealmPlan>> {
@@ -277,7 +298,13 @@ impl SpanPlan<'_> {
             return self.keep_commit(id, records);
         }
         stubs.iter().for_each(|(record, payload)| self.kept.substitute_record(record, payload));
+        self.record_release(id, header.commit_number);
         Ok(())
+    }
+
+    fn record_release(&mut self, realm: RealmId, number: u64) {
+        let numbers = self.released_commits.entry(realm).or_insert(number..number);
+        *numbers = numbers.start.min(number)..numbers.end.max(number + 1);
     }
 
     /// Returns whether the files hold a body of the commit in `records` that arrived after it. That
@@ -402,6 +429,7 @@ impl SpanPlan<'_> {
                     realm.keeps_commit(number) || number == realm.view.head.number
                 }),
             Some(SideRecord::LateBody { realm, position, body }) => {
+                let has_realm = find_realm(&realm).is_some();
                 let is_kept = match find_realm(&realm) {
                     Some(realm) if realm.keeps_commit(position.commit_number) => true,
                     Some(realm) => self.is_late_body_kept(realm, position)?,
@@ -409,6 +437,8 @@ impl SpanPlan<'_> {
                 };
                 if is_kept {
                     self.keep_body(&body)?;
+                } else if has_realm && self.content.kind == LedgerKind::Governed {
+                    self.record_release(realm, position.commit_number);
                 }
                 is_kept
             }

@@ -316,6 +316,33 @@ async fn damaged_or_absent_directory_fails_old_reads_and_releases_nothing_more()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn node_keeps_history_whose_object_was_altered_after_it_was_archived() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (node, owner, realm) =
+        (partners.organizations[0].node(0), &partners.persons[0], partners.realm);
+    let post = post_text(owner, realm, "an old post").await.event_id;
+    wait_for_text(directory.path(), "an old post", true).await;
+    post_text(owner, realm, "in a later volume").await;
+    wait_for_text(directory.path(), "in a later volume", true).await;
+    let path = find_files_with_text(directory.path(), "an old post").remove(0);
+    let original = fs::read(&path).unwrap();
+    fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
+
+    node.update_faults(|faults| faults.disk.is_short = true).await.unwrap();
+
+    let is_reported = || async {
+        ensure!(node.operator().get_counters().await?["archive_is_failing"] == 1, "no failure");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, is_reported).await.unwrap();
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "an old post");
+    fs::write(&path, original).unwrap();
+    wait_for_release(std::slice::from_ref(node), "an old post").await;
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "an old post");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn node_that_cannot_see_the_volumes_keeps_its_history() {
     let (directories, mut specs) =
         ([(); 2].map(|()| create_archive_directory()), OrganizationSpec::list_uniform(1, 3));
