@@ -117,7 +117,8 @@ impl Shared {
                     self.has_mirror_checkpoint_bytes()
                         || (is_erasure_due && self.lock_content().is_erasure_awaiting_checkpoint()),
                 )
-                && self.count_unsaved_record_bytes() > 0
+                && (self.count_unsaved_record_bytes() > 0
+                    || self.lock_content().store.has_unsaved_seal())
                 && !self.lock_content().store.is_disk_full()
             {
                 self.run_task("checkpoint", |content| {

@@ -92,6 +92,13 @@ impl Store {
         Ok(true)
     }
 
+    /// Returns whether a span has been sealed since the last checkpoint. Blocks during a checkpoint.
+    pub fn has_unsaved_seal(&self) -> bool {
+        let manifest = self.manifest.lock();
+        self.state.lock().seals.last().map(|seal| seal.ends)
+            != manifest.seals.last().map(|seal| seal.ends)
+    }
+
     /// Makes every byte appended so far durable, as the tail after the last checkpoint.
     pub fn sync(&self) -> Result<()> {
         self.write_back_gradually(0..crate::store::LOG_COUNT)?;
