@@ -45,7 +45,7 @@ pub use error::ConsensusError;
 pub use handle::{Consensus, PendingProposal, Proposer};
 pub use network::{MessageClass, Network};
 pub use proposals::Priority;
-pub use recovery::{begin_move, finish_move, get_preserved_directory, initialize};
+pub use recovery::{begin_move, check_unsealed, finish_move, get_preserved_directory, initialize};
 pub use state_machine::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };

@@ -5,12 +5,14 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest;
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_ledger::ExportedFile;
+use realmlog_ledger::{ExportedFile, Ledger, LedgerKind, LedgerOptions};
 use realmlog_protocol::{OrganizationId, Timestamp};
+use realmlog_store::disk::Disk;
 
 use crate::config::NodeConfig;
 use crate::data_lock::DataLock;
@@ -59,6 +61,13 @@ impl<Stream: Read> Read for HashedStream<Stream> {
     }
 }
 
+/// Returns the SHA-256 of all of `input`.
+pub(crate) fn compute_digest(input: impl Read) -> io::Result<digest::Digest> {
+    let mut output = HashedStream::new(io::sink());
+    io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, input), &mut output)?;
+    Ok(output.hasher.finish())
+}
+
 pub(crate) fn write_backup(
     output: impl Write,
     organization: OrganizationId,
@@ -88,7 +97,8 @@ pub fn verify_backup(path: &Path) -> Result<BackupHeader> {
 }
 
 /// Unpacks the backup at `path` into the empty data directory of the stopped node of `config`.
-pub fn restore_backup(path: &Path, config: &NodeConfig) -> Result<BackupHeader> {
+/// Fails if its ledger does not open or, without `skip_scrub`, has any damage.
+pub fn restore_backup(path: &Path, config: &NodeConfig, skip_scrub: bool) -> Result<BackupHeader> {
     let data_directory = &config.data_directory;
     let _data_lock = DataLock::acquire(data_directory)?;
     let ledger_directory = data_directory.join(GOVERNED_DIRECTORY_NAME);
@@ -114,12 +124,26 @@ pub fn restore_backup(path: &Path, config: &NodeConfig) -> Result<BackupHeader> 
             "the backup is of organization {}, and this node of {organization}",
             header.organization
         );
+        check_ledger(&staging_directory, skip_scrub)
+            .with_context(|| format!("the ledger in the backup {} is damaged", path.display()))?;
         File::open(&staging_directory)?.sync_all()?;
         fs::rename(&staging_directory, &ledger_directory)?;
         File::open(data_directory)?.sync_all()?;
         Ok(header)
     });
     result.inspect_err(|_| drop(fs::remove_dir_all(&staging_directory)))
+}
+
+fn check_ledger(directory: &Path, skip_scrub: bool) -> Result<()> {
+    let (kind, options) = (LedgerKind::Governed, LedgerOptions::default());
+    let ledger = Ledger::open(directory, kind, Arc::default(), Disk::new(), options)?;
+    ensure!(ledger.get_checkpoint_blob()?.is_some(), "it has no checkpoint");
+    if !skip_scrub {
+        ledger
+            .scrub_files(drop)
+            .context("the scrub failed; use another backup, or pass --skip-scrub")?;
+    }
+    Ok(())
 }
 
 /// Passes each file to `consume_file`, which returns the number of bytes that it read.

@@ -14,6 +14,7 @@ mod expiry;
 pub mod identity;
 mod listener;
 mod metrics;
+mod move_digests;
 mod node;
 pub mod operator;
 mod peer_contact;

@@ -31,6 +31,7 @@ use crate::{display_names, sibling_denials, tasks};
 /// How long a node that is shutting down keeps answering after it has given up leadership.
 const DRAIN_DURATION: Duration = Duration::from_millis(300);
 pub(crate) const GOVERNED_DIRECTORY_NAME: &str = "governed";
+pub(crate) const MIRROR_DIRECTORY_NAME: &str = "mirror";
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The settings of one run that are not in the configuration file.
@@ -122,10 +123,14 @@ impl Node {
             tracing::warn!("fault injection is enabled; never use it in production");
             apply_faults(faults.clone(), &transport, &disk, &clock);
         }
+        let consensus = build_consensus_config(&config, options, &disk, &clock);
+        // Opening a ledger changes its files, which a move has recorded.
+        realmlog_consensus::check_unsealed(&consensus)?;
         let evidence = create_evidence_cache(&config, &disk)?;
         let open = |name, kind| open_ledger(&config, name, kind, &evidence, &disk);
         let (governed, governed_corruption) = open(GOVERNED_DIRECTORY_NAME, LedgerKind::Governed)?;
-        let ledgers = Ledgers { governed, mirror: open("mirror", LedgerKind::Mirror)?.0 };
+        let ledgers =
+            Ledgers { governed, mirror: open(MIRROR_DIRECTORY_NAME, LedgerKind::Mirror)?.0 };
         let mirror_failed = watch_mirror(&ledgers.mirror);
         let archive = config.archive.as_ref().map(|archive| {
             archive.open_archive(&config, secret.compute_organization_id(), &ledgers.governed)
@@ -139,7 +144,7 @@ impl Node {
         )?;
         let station = Station::start(StationParts {
             config: build_station_config(&config),
-            consensus: build_consensus_config(&config, options, &disk, &clock),
+            consensus,
             keys: secret.to_station_keys(),
             governed_corruption,
             ledgers: ledgers.clone(),

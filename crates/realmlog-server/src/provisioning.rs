@@ -12,6 +12,7 @@ use realmlog_transport::NodeIndex;
 use crate::config::{CONFIG_FILE_NAME, NodeConfig};
 use crate::data_lock::DataLock;
 use crate::identity::{DirectoryFile, NodeSecrets};
+use crate::move_digests::{remove_digests, verify_digests, write_digests};
 
 /// The sockets on which a node listens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,13 +66,17 @@ pub fn check_directory_is_unused(node_directory: &Path) -> Result<()> {
 /// Seals the data of the stopped node of `config`, and returns the code for [`finish_move`].
 pub fn begin_move(config: &NodeConfig) -> Result<String> {
     let (_lock, consensus) = lock_replica(config)?;
-    realmlog_consensus::begin_move(&consensus).context("cannot begin the move")
+    let code = realmlog_consensus::begin_move(&consensus).context("cannot begin the move")?;
+    write_digests(&config.data_directory, &code).context("cannot begin the move")?;
+    Ok(code)
 }
 
 /// Lets the node of `config` run from its sealed data, without a recovery.
 pub fn finish_move(config: &NodeConfig, code: &str) -> Result<()> {
     let (_lock, consensus) = lock_replica(config)?;
-    realmlog_consensus::finish_move(&consensus, code).context("cannot finish the move")
+    verify_digests(&config.data_directory, code).context("cannot finish the move")?;
+    realmlog_consensus::finish_move(&consensus, code).context("cannot finish the move")?;
+    Ok(remove_digests(&config.data_directory)?)
 }
 
 fn lock_replica(config: &NodeConfig) -> Result<(DataLock, ConsensusConfig)> {

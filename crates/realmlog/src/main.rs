@@ -10,6 +10,7 @@ mod disk;
 mod exit_status;
 mod offline_key;
 mod output;
+mod output_file;
 mod runtime;
 mod server;
 mod setup;

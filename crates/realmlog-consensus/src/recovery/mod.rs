@@ -25,8 +25,7 @@ pub(crate) use self::inspection::{Inspection, inspect_disk};
 pub(crate) use self::planning::{Decision, SeedPlan, StationView};
 pub use self::preservation::get_preserved_directory;
 pub(crate) use self::rebuild::{create_empty_log, create_seed_log};
-pub(crate) use self::relocation::check_unsealed;
-pub use self::relocation::{begin_move, finish_move};
+pub use self::relocation::{begin_move, check_unsealed, finish_move};
 pub(crate) use self::report::Report;
 pub(crate) use self::rollback::{
     LOST_COMMIT_MESSAGE, find_conflicting_entry, find_later_membership,

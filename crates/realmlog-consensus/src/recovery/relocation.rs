@@ -81,7 +81,7 @@ pub fn finish_move(config: &ConsensusConfig, code: &str) -> io::Result<()> {
 }
 
 /// Fails if the log is sealed, unless the operator has declared it to be restored.
-pub(crate) fn check_unsealed(config: &ConsensusConfig) -> io::Result<()> {
+pub fn check_unsealed(config: &ConsensusConfig) -> io::Result<()> {
     let path = get_seal_path(config);
     if config.is_restored {
         return ignore_not_found(fs::remove_file(path));

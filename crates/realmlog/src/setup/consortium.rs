@@ -19,6 +19,7 @@ use serde_json::json;
 use super::ConfigArgument;
 use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
 use crate::output::Output;
+use crate::output_file::check_json_output_is_replaceable;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -213,6 +214,7 @@ fn withdraw_organization(reference: &str, files: &ConsortiumFiles, json: bool) -
 }
 
 async fn write_root_request(path: &Path, config: &ConfigArgument, json: bool) -> Result<()> {
+    check_json_output_is_replaceable::<StationIdentity>(path)?;
     let identity: StationIdentity = config.connect()?.get("/operator/station/identity").await?;
     let root = identity.verify_root()?;
     write_json_file(path, &identity)?;

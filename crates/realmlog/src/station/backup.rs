@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use realmlog_server::backup::{restore_backup, verify_backup};
 use realmlog_server::operator::OperatorClient;
 use serde_json::json;
+use tempfile::NamedTempFile;
 
 use crate::offline_key::check_path_is_unused;
 use crate::output::{Output, format_time};
@@ -22,7 +22,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6 * 60 * 60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Args)]
-pub struct Arguments {
+struct Arguments {
     /// The backup. It holds every body of the station's realms, and no private key
     file: PathBuf,
     #[command(flatten)]
@@ -38,14 +38,25 @@ pub struct BackupArguments {
     skip_scrub: bool,
 }
 
+#[derive(Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    common: Arguments,
+    /// Accept a backup of a damaged ledger, as long as that ledger opens
+    #[arg(long)]
+    skip_scrub: bool,
+}
+
 pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result<()> {
     let BackupArguments { common: Arguments { file: path, config }, skip_scrub } = arguments;
     check_path_is_unused(&path)?;
-    let partial_path = path.with_added_extension("partial");
-    let downloaded = download_backup(&config.connect()?, &partial_path, skip_scrub).await;
-    let header = downloaded.and_then(|()| verify_backup(&partial_path));
-    let header = header.inspect_err(|_| drop(fs::remove_file(&partial_path)))?;
-    fs::rename(&partial_path, &path)?;
+    let partial_file = create_partial_file(&path)?;
+    download_backup(&config.connect()?, partial_file.as_file(), skip_scrub).await?;
+    let header = verify_backup(partial_file.path())?;
+    partial_file
+        .persist_noclobber(&path)
+        .map_err(|error| error.error)
+        .with_context(|| format!("cannot create {}", path.display()))?;
     File::open(std::path::absolute(&path)?.with_file_name(""))?.sync_all()?;
     let byte_count = fs::metadata(&path)?.len();
     output.print(
@@ -54,24 +65,31 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
     )
 }
 
-async fn download_backup(node: &OperatorClient, path: &Path, skip_scrub: bool) -> Result<()> {
-    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+/// Creates a file of mode 0600 beside `path`, with a name that no overlapping command uses.
+fn create_partial_file(path: &Path) -> Result<NamedTempFile> {
+    let prefix = std::path::absolute(path)?.with_added_extension("partial-");
+    let name = prefix.file_name().context("the backup's path has no file name")?;
+    let file = tempfile::Builder::new().prefix(name).tempfile_in(prefix.with_file_name(""));
+    file.with_context(|| format!("cannot create a file beside {}", path.display()))
+}
+
+async fn download_backup(node: &OperatorClient, file: &File, skip_scrub: bool) -> Result<()> {
     let progress = ProgressBar::new_spinner().with_message("preparing the node's checkpoint");
     progress.enable_steady_tick(Duration::from_millis(200));
     let route = format!("/operator/station/backup?skip_scrub={skip_scrub}");
     let mut response = node.with_timeout(RESPONSE_TIMEOUT).open_stream(&route).await?;
     progress.set_style(ProgressStyle::with_template("{spinner} {bytes} at {bytes_per_sec}")?);
     progress.reset();
-    let mut writer = progress.wrap_write(&file);
+    let mut writer = progress.wrap_write(file);
     while let Some(chunk) = tokio::time::timeout(CHUNK_TIMEOUT, response.chunk()).await?? {
         writer.write_all(&chunk)?;
     }
     Ok(file.sync_all()?)
 }
 
-pub fn restore_node(Arguments { file: path, config }: Arguments, output: Output) -> Result<()> {
-    let header = restore_backup(&path, &config.load()?)?;
+pub fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()> {
+    let RestoreArguments { common: Arguments { file: path, config }, skip_scrub } = arguments;
+    let header = restore_backup(&path, &config.load()?, skip_scrub)?;
     output.print(
         &json!({ "organization": header.organization, "time": header.time }),
         format!("restored the state of {}; start every node, then run `realmlog station recover` with a new key", format_time(header.time)),

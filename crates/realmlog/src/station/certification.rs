@@ -18,6 +18,7 @@ use serde_json::json;
 use super::nodes::{get_station_status, is_recovery_needed};
 use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
 use crate::output::Output;
+use crate::output_file::check_json_output_is_replaceable;
 use crate::setup::ConfigArgument;
 
 #[derive(Args)]
@@ -89,6 +90,7 @@ impl CertifiedKey {
 }
 
 pub async fn write_request(arguments: RequestArguments, output: Output) -> Result<()> {
+    check_json_output_is_replaceable::<RequestFile>(&arguments.output)?;
     let config = arguments.config.load()?;
     let request = match config.identity().load_station_secret() {
         Ok(_) => RequestFile::Station(Box::new(fetch_request(&config, arguments.resume).await?)),
@@ -214,6 +216,8 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
 
     // A rotation must never exist without the key that it commits to.
     next_root.map(|(path, key)| save_offline_key(path, &key)).transpose()?;
+    // --rotate-root may have written a key to the same path.
+    check_path_is_unused(&arguments.output)?;
     write_json_file(&arguments.output, &key)?;
     let (organization, path) = (previous.organization, arguments.output.display());
     let resumed: String = resumed_heads

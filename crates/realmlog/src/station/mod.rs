@@ -15,6 +15,7 @@ use realmlog_protocol::{RealmId, Transfer};
 use serde::{Deserialize, Serialize};
 
 use crate::output::Output;
+use crate::output_file::check_json_output_is_replaceable;
 use crate::setup::ConfigArgument;
 
 #[derive(Subcommand)]
@@ -30,7 +31,7 @@ pub enum Command {
     /// Copy the realms, grants and revocations of a running station to a file
     Backup(backup::BackupArguments),
     /// Unpack a backup into the empty data directory of a stopped node
-    Restore(backup::Arguments),
+    Restore(backup::RestoreArguments),
     /// Restart a station that has lost data, with a new key and the copies of its peers
     Recover(recovery::Arguments),
     /// Serve this node's copy of a realm whose station is gone for good, although it may be old
@@ -91,6 +92,7 @@ async fn accept_state(
 
 async fn accept_transfer(arguments: AcceptArguments, output: Output) -> Result<()> {
     let AcceptArguments { realm, output: path, config } = arguments;
+    check_json_output_is_replaceable::<TransferAcceptance>(&path)?;
     let transfer = config.connect()?.post("/operator/station/transfer-acceptance", &realm).await?;
     let acceptance = TransferAcceptance { realm, transfer };
     write_json_file(&path, &acceptance)?;

@@ -6,6 +6,7 @@ mod batch_order;
 mod bench;
 mod bench_scale;
 mod byzantine;
+mod copies;
 mod demo;
 mod dev;
 mod disk;

@@ -11,7 +11,7 @@ use anyhow::{Context as _, Result};
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand};
 use encoding_rs::Encoding;
-use realmlog_client::files::{load_key, save_key, write_private_file};
+use realmlog_client::files::{load_bundle, load_key, save_key, write_private_file};
 use realmlog_client::{
     Client, Context, Contexts, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer,
     get_home_directory, get_time_after,
@@ -25,6 +25,7 @@ use super::Session;
 use super::context::validate_context;
 use super::input::{open_file, parse_duration};
 use crate::output::{format_table, format_time, shorten_id};
+use crate::output_file::check_output_is_replaceable;
 
 const APPROVAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -122,6 +123,9 @@ async fn import_people(arguments: ImportArguments, session: &Session) -> Result<
         InvalidRequest,
         "--output is the input file"
     );
+    let columns = ["email", "name", "code", "expires"];
+    let header = format_csv(columns, std::iter::empty())?;
+    check_output_is_replaceable(&output_path, |content| content.starts_with(&header))?;
     let pending = offer_codes(&session.create_client()?, &people, arguments.lifetime).await?;
     let rows = pending.iter().map(|entry| {
         [
@@ -131,7 +135,7 @@ async fn import_people(arguments: ImportArguments, session: &Session) -> Result<
             format_time(entry.expires_at),
         ]
     });
-    write_private_file(&output_path, &format_csv(["email", "name", "code", "expires"], rows)?)?;
+    write_private_file(&output_path, &format_csv(columns, rows)?)?;
     let text = format!(
         "read {} people and wrote {} unredeemed codes to {}",
         people.len(),
@@ -228,13 +232,19 @@ async fn redeem_code(
     session: &Session,
 ) -> Result<()> {
     let connection = session.create_connection()?;
-    connection.get_enrolment(code.derive_id()).await?;
+    let enrolment = connection.get_enrolment(code.derive_id()).await?;
     let default_path =
         get_home_directory()?.join(format!("credentials/{}.json", shorten_id(code.derive_id())));
     let path = output.unwrap_or(default_path);
     if !path.exists() {
         save_key(&path, &SigningKey::generate())?;
     }
+    require!(
+        load_bundle(&path).ok().is_none_or(|bundle| Some(bundle) == enrolment.bundle),
+        InvalidRequest,
+        "{} already holds another credential; choose a new file for --output",
+        path.display()
+    );
     let key = load_key(&path)?;
     let (public_key, redemption) = (key.public_key(), code.sign_redemption(key.public_key()));
     loop {
