@@ -67,11 +67,18 @@ fn find_expired_end(replica: &Replica, raft: &Raft) -> u64 {
         replica.peers.was_writable_recently(*id)
             && get_matched_index(raft, *id) < end_index.checked_sub(1)
     };
-    let keeps_more = replica.node.get_health().is_leader()
+    let may_keep_more = replica.node.get_health().is_leader()
         && !replica.node.is_disk_full()
-        && config.disk.get_budget().get_level() < BudgetLevel::Warning
-        && replica.get_membership().members.iter().any(is_catching_up);
-    if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index }
+        && config.disk.get_budget().get_level() < BudgetLevel::Warning;
+    if !may_keep_more {
+        return end_index;
+    }
+    let pinned_index = replica.log_pins.advance_pins(end_index, |id| get_matched_index(raft, id));
+    let keeps_more = replica.get_membership().members.iter().any(is_catching_up);
+    let end_index = if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index };
+    let Some(pinned_index) = pinned_index else { return end_index };
+    let max_bytes = config.checkpoint_log_bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR);
+    end_index.min(pinned_index).max(replica.wal.find_expired_end(Duration::MAX, max_bytes))
 }
 
 /// Writes a checkpoint and purges all that it covers.

@@ -21,7 +21,7 @@ use crate::node::{Node, run_blocking};
 use crate::peers::{CONTACT_TIMEOUT, PeerTable};
 use crate::planted_bug::PlantedBug;
 use crate::proposals::{self, ProposalQueue};
-use crate::raft::{self, DeferredAppends, Raft, RequestQueue};
+use crate::raft::{self, DeferredAppends, LogPins, Raft, RequestQueue};
 use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
 use crate::recovery::{self, Doubt, StateVerification};
 use crate::snapshot::{self, IncomingStep};
@@ -47,6 +47,7 @@ pub(crate) struct Replica {
     pub unapplied_room: UnappliedRoom,
     pub barriers: BarrierQueue,
     pub deferred_appends: DeferredAppends,
+    pub log_pins: LogPins,
     /// The highest commit index that this replica has passed to its state machine or to a sibling.
     pub visible_index: AtomicU64,
     /// The payload bytes applied since the last checkpoint began.
@@ -92,6 +93,7 @@ impl Replica {
             unapplied_room: UnappliedRoom::default(),
             barriers: BarrierQueue::default(),
             deferred_appends: DeferredAppends::default(),
+            log_pins: LogPins::default(),
             visible_index: AtomicU64::new(0),
             uncheckpointed_bytes: AtomicU64::new(0),
             checkpoint_due: Default::default(),

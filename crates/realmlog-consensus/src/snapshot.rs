@@ -161,7 +161,10 @@ impl Sender<'_> {
                 Some(Response::SnapshotFailed(description)) => {
                     return Err(io::Error::other(description));
                 }
-                Some(response) => return Ok(response),
+                Some(response) => {
+                    self.replica.log_pins.record_progress(self.target);
+                    return Ok(response);
+                }
                 None => {}
             }
         }

@@ -149,11 +149,12 @@ impl Node {
         deadline: Instant,
     ) -> Result<Bytes, TransportError> {
         let mut health = self.consensus.watch_health();
+        let timeout = deadline + RESPONSE_MARGIN - Instant::now();
         let result = match self.transport.get_session(Link::Sibling(leader)) {
             None => Err(TransportError::NotConnected),
             Some(session) => tokio::select! {
                 biased;
-                result = session.call(channel, payload, deadline + RESPONSE_MARGIN - Instant::now()) => result,
+                result = session.call_with_idle_timeout(channel, payload, timeout) => result,
                 _ = health.wait_for(|health| health.leader != Some(leader)) => return Err(TransportError::NoResponse),
             },
         };

@@ -116,21 +116,24 @@ impl NetStreamAppend<Types> for Client {
 impl NetSnapshot<Types> for Client {
     type SnapshotData = AppliedState;
 
-    /// Sends the last checkpoint, which covers at least as much as `_snapshot`.
+    /// Sends the last checkpoint, which covers at least as much as `snapshot`.
     async fn full_snapshot(
         &mut self,
         vote: VoteOf<Types>,
-        _snapshot: SnapshotOf<Types, AppliedState>,
+        snapshot: SnapshotOf<Types, AppliedState>,
         cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // openraft resumes replication after `snapshot`, also if the checkpoint covers more.
+        let first_index = snapshot.meta.last_log_id.map_or(0, |last| last.index + 1);
+        self.replica.log_pins.pin_entries(self.target, first_index);
         let result = tokio::select! {
-            closed = cancellation => return Err(closed.into()),
-            result = send_snapshot(&self.replica, self.target, vote.into()) => result,
+            closed = cancellation => Err(closed.into()),
+            result = send_snapshot(&self.replica, self.target, vote.into()) => result
+                .map(|vote| SnapshotResponse::new(vote.into()))
+                .map_err(|error| Unreachable::new(&error).into()),
         };
-        result
-            .map(|vote| SnapshotResponse::new(vote.into()))
-            .map_err(|error| Unreachable::new(&error).into())
+        result.inspect_err(|_| self.replica.log_pins.remove_pin(self.target))
     }
 }
 

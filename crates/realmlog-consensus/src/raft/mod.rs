@@ -5,6 +5,7 @@ mod client;
 mod conversions;
 mod deferred_appends;
 mod election_backoff;
+mod log_pins;
 mod log_storage;
 mod machine;
 mod send_policy;
@@ -18,6 +19,7 @@ use openraft::raft::responder::Responder;
 
 pub(crate) use self::deferred_appends::DeferredAppends;
 use self::election_backoff::ElectionBackoff;
+pub(crate) use self::log_pins::LogPins;
 pub(crate) use self::machine::create_snapshot;
 pub(crate) use self::server::RequestQueue;
 use crate::planted_bug::PlantedBug;

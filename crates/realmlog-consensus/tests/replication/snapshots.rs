@@ -90,3 +90,21 @@ async fn transfer_survives_a_verification_that_exceeds_the_idle_timeout() {
 
     station.wait_until_converged().await;
 }
+
+#[tokio::test]
+async fn transfer_that_outlasts_the_logs_age_limit_is_not_repeated() {
+    let station =
+        Station::start_with(3, |config| config.checkpoint_interval = Duration::from_secs(1)).await;
+    let follower = outdate_follower(&station, 4).await;
+    station.links.lock().bytes_per_second = Some(512 << 10);
+
+    station.start_node(follower).await;
+
+    let is_following = async || {
+        let position = station.commit_payload("steady load").await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        (station.get_node(follower).history.lock().len() >= position).then_some(())
+    };
+    station.wait_for("the follower's catch-up", is_following).await;
+    assert_eq!(station.links.lock().limited_bytes >> 20, 4);
+}

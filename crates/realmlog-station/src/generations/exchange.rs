@@ -136,7 +136,12 @@ impl Node {
             let (request, mut is_answered) = (encode(&Vec::from_iter(entries)), false);
             for node in self.list_nodes_to_call(&peer) {
                 let link = Link::Bulk(node);
-                let response = self.transport.call(link, EXCHANGE_CHANNEL, &request, CALL_TIMEOUT);
+                let response = self.transport.call_with_idle_timeout(
+                    link,
+                    EXCHANGE_CHANNEL,
+                    &request,
+                    CALL_TIMEOUT,
+                );
                 let response = response.await;
                 let is_older_build = response == Err(TransportError::NoResponse);
                 is_answered |= is_older_build;
