@@ -31,8 +31,8 @@ def run_scenario():
     key_path = certify_key(station, "alpha")
     if station.run_command("station", "recover", key_path, "--wait", 10, check=False).returncode != 0:
         # The recovery waits for node 2. The operator's override may open the realm only if beta has stored its generation.
-        options = ["--wait", 1, "--skip-unreachable", "--reopen", realm]
-        if station.run_command("station", "recover", key_path, *options, check=False).returncode != 0:
+        override = ["--wait", 1, "--skip-unreachable", "--reopen", realm]
+        if station.run_command("station", "recover", key_path, *override, check=False).returncode != 0:
             nodes[2].start_server()
             retry_cli("station", "recover", key_path, "--config", station.directory)
             nodes[2].stop_server()
