@@ -85,18 +85,47 @@ impl ApiState {
         let Some(token) = min_commit else { return Ok(None) };
         let generation = self.station.get_generation(realm);
         let number = generation.decode_commit(token)?;
-        if let Some(head) = self.ledgers.get_head(realm) {
-            generation.check_distance(number, head.number)?;
+        if !generation.is_original()
+            && let Some(head_number) = self.get_own_head_number(*realm)
+        {
+            generation.check_distance(number, head_number)?;
         }
         Ok(Some(number))
     }
 
+    /// Fails if a token of `query` is far beyond the mirror's head. It can be of another generation
+    /// or ahead of a lagging mirror, so only the station's head makes the error final.
+    async fn check_mirror_distance(&self, realm: RealmId, query: EventQuery) -> Result<()> {
+        let cursors = [query.after, query.before].into_iter().flatten();
+        let token = cursors.map(|cursor| cursor.commit_number).chain(query.min_commit).max();
+        let (Some(token), Some(head)) = (token, self.ledgers.get_head(&realm)) else {
+            return Ok(());
+        };
+        let check_distance = |head_number| {
+            let generation = self.station.get_generation(&realm);
+            generation.check_distance(generation.decode_commit(token)?, head_number)
+        };
+        if check_distance(head.number).is_ok() {
+            return Ok(());
+        }
+        let commit_count = self.station.probe_commit_count(head).await.ok_or_else(|| {
+            reject!(
+                ReplicaBehind,
+                "commit {token} is far beyond this node's head of realm {realm}, and its station does not answer"
+            )
+        })?;
+        // The barrier makes the generation final.
+        self.station.read_authority().await?;
+        Ok(check_distance(commit_count.saturating_sub(1))?)
+    }
+
     /// Waits for the last commit that `query` needs. Pass the result to [`Self::confirm_query`].
     pub(crate) async fn wait_for_query(&self, realm: RealmId, query: EventQuery) -> Result<()> {
-        let query = self.decode_query(&realm, query).map_err(|_| {
+        let decoded = self.decode_query(&realm, query).map_err(|_| {
             reject!(ReplicaBehind, "this node has not applied the recovery of realm {realm}")
         })?;
-        self.hub.wait_for_commit(realm, query.get_required_commit()).await
+        self.check_mirror_distance(realm, query).await?;
+        self.hub.wait_for_commit(realm, decoded.get_required_commit()).await
     }
 
     /// Returns `query` with positions in place of its tokens. Call it after a read barrier, which makes

@@ -15,6 +15,7 @@ mod resumption;
 
 use std::sync::Arc;
 
+use realmlog_ledger::RealmHead;
 use realmlog_protocol::{Generation, RealmId};
 use tokio::task::JoinSet;
 
@@ -62,6 +63,12 @@ impl Station {
     /// Returns how clients' tokens derive from the commit numbers of `realm`.
     pub fn get_generation(&self, realm: &RealmId) -> Generation {
         self.node.get_generation(realm)
+    }
+
+    /// Asks the station of `head` how many commits of that realm it has. Returns `None` unless a
+    /// majority of its nodes answers.
+    pub async fn probe_commit_count(&self, head: RealmHead) -> Option<u64> {
+        self.node.peers.get()?.probe_commit_count(&self.node.transport, head).await
     }
 
     /// Call it before a node is removed. Unless the station has applied all that the node can have

@@ -247,3 +247,23 @@ async fn station_on_new_machines_starts_generations_as_its_members_report() {
         assert_tokens_are_refused(&client, *realm, &lost).await;
     }
 }
+
+#[tokio::test]
+async fn token_far_beyond_a_mirror_is_final_only_if_the_station_lacks_it_too() {
+    let partners = Partners::start(1).await;
+    let Partners { persons, organizations, realm, .. } = &partners;
+    partners.run_station_command(0, "backup backup.bin").await;
+    partners.put_unpublished_record(&persons[0], *realm).await;
+    let owner = partners.recover_from_backup("key.json").await;
+    let token = put_record(&owner, *realm, ExpectedVersion::Any).await.commit_number;
+    partners.wait_for_equal_heads().await;
+    let reader = create_reader(&persons[1], organizations[1].node(0));
+    retry_until_ok(TIMEOUT, || async { Ok(reader.get_head(*realm).await?) }).await.unwrap();
+    let after = Some(Cursor { commit_number: token + 600_000, entry_index: 0 });
+    let query = EventQuery { after, ..EventQuery::default() };
+    let read_code = async || reader.list_events(*realm, &query).await.unwrap_err().code();
+
+    assert_eq!(read_code().await, ErrorCode::InvalidCursor);
+    organizations[0].node(0).kill().unwrap();
+    assert_eq!(read_code().await, ErrorCode::ReplicaBehind);
+}
