@@ -6,7 +6,7 @@ use std::time::Duration;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{AppliedBatch, Ledgers, RepairScope, ThreadPriority};
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
+    Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Resume, Signed,
 };
 use realmlog_transport::{Link, NodeId, Transport};
@@ -190,6 +190,16 @@ impl Federation {
         realms: Option<&[RealmId]>,
     ) -> Result<Vec<(RealmId, u64)>> {
         self.0.recover_from_link(Link::Bulk(node), min_key_epoch, realms).await
+    }
+
+    /// Returns the valid ones of a page of the redactions that `node` holds of the closed, governed `realm`.
+    pub async fn request_closed_redactions(
+        &self,
+        node: NodeId,
+        realm: RealmId,
+        first_index: u64,
+    ) -> Result<Vec<Entry>> {
+        self.0.request_member_redactions(node, realm, first_index).await
     }
 
     /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the

@@ -7,8 +7,8 @@ use realmlog_client::Denial;
 use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_count};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId, RealmId,
-    Rejection,
+    Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId,
+    RealmId, Rejection,
 };
 use realmlog_station::{PeerServices, Station};
 use realmlog_transport::{NodeId, Transport};
@@ -115,6 +115,22 @@ impl PeerServices for FederationAdapter {
             let recovered = federation.recover_from_node(node, min_key_epoch, realms.as_deref());
             let log_error = |error: &_| tracing::info!(%node, %error, "cannot recover from a node");
             recovered.await.inspect_err(log_error).ok()
+        }
+        .boxed()
+    }
+
+    fn request_closed_redactions(
+        &self,
+        node: NodeId,
+        realm: RealmId,
+        first_index: u64,
+    ) -> BoxFuture<'static, Option<Vec<Entry>>> {
+        let federation = self.0.clone();
+        async move {
+            let entries = federation.request_closed_redactions(node, realm, first_index).await;
+            entries
+                .inspect_err(|error| tracing::warn!(%node, %error, "cannot recover redactions"))
+                .ok()
         }
         .boxed()
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use realmlog_archive::{Archive, Round, VolumeSigner};
 use realmlog_consensus::Priority;
 use realmlog_protocol::{Hash, RealmId, Rejection, decode, reject};
+use realmlog_transport::Link;
 
 use crate::Station;
 use crate::errors::{convert_archive_error, convert_consensus_error, convert_ledger_error};
@@ -19,6 +20,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const UNSETTLED_REALMS_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval between rounds while the disk is short, if the configured one is longer.
 const URGENT_ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// The same while a revocation is not archived and no partner can store it.
+const REVOCATION_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// The same while a writer waits for room.
 const AWAITED_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -48,6 +51,7 @@ async fn confirm_volumes(node: &Node, archive: &Arc<Archive>) {
 async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
     let (ledger, options) = (&node.ledgers.governed, archive.get_options());
     let (mut last_round, mut last_failure) = (None::<(Instant, u64)>, None);
+    let mut archived_revocation_count = 0;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if !node.is_leader() || node.require_adopted_archive().is_err() {
@@ -62,6 +66,12 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
             true => options.interval.min(URGENT_ROUND_INTERVAL),
             false => options.interval,
         };
+        let revocation_count = *node.shared_state.revocation_count.borrow();
+        let interval =
+            match revocation_count == archived_revocation_count || node.has_connected_partner() {
+                true => interval,
+                false => interval.min(REVOCATION_ROUND_INTERVAL),
+            };
         let start = (Instant::now(), ledger.count_appended_bytes());
         if last_round.is_some_and(|(time, byte_count)| {
             time.elapsed() < interval && start.1.abs_diff(byte_count) < options.round_bytes
@@ -76,7 +86,7 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
         archive.set_write_error(failure.clone());
         last_failure = failure;
         if result.is_ok() {
-            last_round = Some(start);
+            (last_round, archived_revocation_count) = (Some(start), revocation_count);
         } else {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -162,6 +172,12 @@ impl Node {
         let state = self.read_state();
         let ends = state.incomplete_realms.iter();
         ends.filter_map(|(realm, end)| Some((*realm, end.checked_sub(1)?))).collect()
+    }
+
+    fn has_connected_partner(&self) -> bool {
+        let partners = self.peers.get().map(|peers| peers.list_partner_organizations());
+        let has_session = |id| self.transport.get_session(Link::Organization(id)).is_some();
+        partners.into_iter().flatten().any(has_session)
     }
 
     /// Lists, in id order, the realms whose log a transfer or a recovery can still extend.

@@ -2,7 +2,9 @@
 
 use futures::future::BoxFuture;
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{Body, Cursor, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection};
+use realmlog_protocol::{
+    Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection,
+};
 use realmlog_transport::{NodeId, Transport};
 
 /// Exchanges with other organizations. Only the leader calls the methods that send data.
@@ -67,4 +69,13 @@ pub trait PeerServices: Send + Sync + 'static {
         min_key_epoch: KeyEpoch,
         realms: Option<Vec<RealmId>>,
     ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>>;
+
+    /// Returns the valid ones of the redactions that `node` holds of the closed, governed `realm`,
+    /// from `first_index` on and up to a page. Their evidence is then in a ledger. Returns `None` after a failure.
+    fn request_closed_redactions(
+        &self,
+        node: NodeId,
+        realm: RealmId,
+        first_index: u64,
+    ) -> BoxFuture<'static, Option<Vec<Entry>>>;
 }

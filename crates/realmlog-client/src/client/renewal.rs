@@ -17,12 +17,26 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Client {
     /// As the issuer of `credential`, binds a new key to the same identity, with the same scope and
     /// lifetime. The old grant stays valid until it expires, and the agent keeps its holds. Fails
-    /// with `grant_revoked` if the agent has been revoked.
+    /// with `grant_revoked` if the agent or person has been revoked.
     pub async fn renew_credential(&self, credential: &Credential) -> Result<Credential> {
+        self.check_renewable(credential).await?;
         self.renew_grant(credential.grant(), credential.find_lifetime()).await
     }
 
+    /// Fails if `credential` is a revoked person's, also if it has expired. The station refuses only
+    /// an agent's new grant, because a person's is also how `person rotate-key` restores them.
+    pub async fn check_renewable(&self, credential: &Credential) -> Result<()> {
+        if credential.grant().kind == GrantKind::Agent {
+            return Ok(());
+        }
+        match Self::new(self.connection.clone(), credential.clone()).get_own_chain().await {
+            Err(error) if error.code() != ErrorCode::GrantExpired => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Like [`Self::renew_credential`], with another `lifetime`. `None` keeps the grant's expiry.
+    /// It also restores a revoked person, so call [`Self::check_renewable`] first.
     pub async fn renew_grant(
         &self,
         grant: &Grant,

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use realmlog_core::{CheckError, Pending, SignaturePolicy, VerifiedEntry, Verifier};
-use realmlog_ledger::{ClosedRedactions, LedgerError, LogId};
+use realmlog_core::{CheckError, Pending, SignaturePolicy, Verifier};
+use realmlog_ledger::{ClosedRedactions, Ledger, LedgerError, LogId};
 use realmlog_protocol::{Entry, EvidenceId, OrganizationId, RealmId, decode, encode};
-use realmlog_transport::Session;
+use realmlog_transport::{Link, NodeId, Session, TransportError};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -16,6 +16,7 @@ use crate::wire::{
     CommitReference, ERASURE_CHANNEL, ErasureSummary, EvidenceRequest, MAX_REQUEST_ITEMS,
     RedactionPage, RedactionRequest,
 };
+use crate::workers::run_remote_read;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,9 +40,11 @@ impl Context {
         caller: &OrganizationId,
         RedactionRequest { realm, first_index }: RedactionRequest,
     ) -> Result<RedactionPage> {
-        let is_sibling = *caller == self.organization;
-        let ledger = if is_sibling { &self.ledgers.mirror } else { &self.ledgers.governed };
-        if !is_sibling && !ledger.list_current_organizations(&realm).contains(caller) {
+        // A station asks for its own list after it has lost data.
+        let is_mirrored =
+            *caller == self.organization || self.get_mirrored_station(&realm) == Some(*caller);
+        let ledger = if is_mirrored { &self.ledgers.mirror } else { &self.ledgers.governed };
+        if !is_mirrored && !ledger.list_current_organizations(&realm).contains(caller) {
             return Err(FederationError::NotFound);
         }
         let entries = ledger.read_closed_redactions(&realm, first_index, MAX_REQUEST_ITEMS)?;
@@ -93,6 +96,42 @@ impl Context {
         if is_closed != Some(true) {
             return Err(FederationError::Unavailable);
         }
+        let entries = self.download_redactions(session, realm, first_index).await?;
+        let (context, entry_count) = (self.clone(), entries.len() as u64);
+        self.workers.run_job(true, move || context.store_redactions(&realm, entries)).await?;
+        Ok(entry_count)
+    }
+
+    /// Returns the valid redactions of one page of the list that a member's `node` keeps of a
+    /// governed realm. A node that has no more, or that runs an earlier build, returns none.
+    pub async fn request_member_redactions(
+        self: &Arc<Self>,
+        node: NodeId,
+        realm: RealmId,
+        first_index: u64,
+    ) -> Result<Vec<Entry>> {
+        let session = self.get_call_session(Link::Bulk(node), REQUEST_TIMEOUT).await?;
+        let entries = match self.download_redactions(&session, realm, first_index).await {
+            Err(
+                FederationError::NotFound | FederationError::Transport(TransportError::NoResponse),
+            ) if !session.is_closed() => {
+                return Ok(Vec::new());
+            }
+            entries => entries?,
+        };
+        let context = self.clone();
+        let select_valid =
+            move || context.select_valid_redactions(&context.ledgers.governed, &realm, entries);
+        run_remote_read(select_valid).await.ok_or(FederationError::ShuttingDown)?
+    }
+
+    /// Returns a page that is not empty, once its evidence is resolved.
+    async fn download_redactions(
+        self: &Arc<Self>,
+        session: &Session,
+        realm: RealmId,
+        first_index: u64,
+    ) -> Result<Vec<Entry>> {
         let request = encode(&RedactionRequest { realm, first_index });
         let page: Option<RedactionPage> = decode(
             &session.call_with_idle_timeout(ERASURE_CHANNEL, &request, REQUEST_TIMEOUT).await?,
@@ -103,21 +142,36 @@ impl Context {
         let ids = entries.iter().flat_map(list_evidence_ids);
         let requests = ids.map(|id| EvidenceRequest::new(id, named_by)).collect();
         self.resolve_evidence(requests, &evidence, &[session.link()], None).await?;
-        let (context, entry_count) = (self.clone(), entries.len() as u64);
-        self.workers.run_job(true, move || context.store_redactions(&realm, entries)).await?;
-        Ok(entry_count)
+        Ok(entries)
     }
 
     fn store_redactions(&self, realm: &RealmId, entries: Vec<Entry>) -> Result<()> {
-        let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+        let entries = self.select_valid_redactions(&self.ledgers.mirror, realm, entries)?;
         let mut batch = self.ledgers.mirror.begin_batch();
+        entries.iter().try_for_each(|entry| batch.store_closed_redaction(entry))?;
+        Ok(batch.finish().map(drop)?)
+    }
+
+    /// Judges each of `entries` by the state of `realm` in `ledger`.
+    fn select_valid_redactions(
+        &self,
+        ledger: &Ledger,
+        realm: &RealmId,
+        entries: Vec<Entry>,
+    ) -> Result<Vec<Entry>> {
+        let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+        let mut valid_entries = Vec::new();
         for result in verifier.verify_entries(entries) {
             let verdict = match result {
-                Ok(entry) => self.judge_redaction(realm, &entry)?.map(|()| entry),
+                Ok(entry) => ledger
+                    .read_state_with_history(realm, |state, history| {
+                        state.check_closed_redaction(&entry, history)
+                    })?
+                    .map(|()| entry),
                 Err(unverified) => Err(unverified.error),
             };
             match verdict {
-                Ok(entry) => batch.store_closed_redaction(entry.get_entry())?,
+                Ok(entry) => valid_entries.push(entry.get_entry().clone()),
                 Err(CheckError::Invalid(rejection)) => {
                     tracing::warn!(%realm, %rejection, "ignoring an invalid redaction of a closed realm")
                 }
@@ -129,17 +183,7 @@ impl Context {
                 }
             }
         }
-        Ok(batch.finish().map(drop)?)
-    }
-
-    fn judge_redaction(
-        &self,
-        realm: &RealmId,
-        entry: &VerifiedEntry,
-    ) -> Result<Result<(), CheckError>> {
-        Ok(self.ledgers.mirror.read_state_with_history(realm, |state, history| {
-            state.check_closed_redaction(entry, history)
-        })?)
+        Ok(valid_entries)
     }
 }
 

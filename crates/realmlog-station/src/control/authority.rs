@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use realmlog_consensus::{ConsensusError, ReadBarrier};
 use realmlog_core::VerifiedBundle;
-use realmlog_protocol::{Rejection, Timestamp, reject, require};
+use realmlog_ledger::Ledger;
+use realmlog_protocol::{ErrorCode, Rejection, Timestamp, reject, require};
 
+use crate::errors::convert_ledger_error;
 use crate::leader_requests::LEADER_TIMEOUT;
-use crate::machine::{Proposal, SharedState};
+use crate::machine::{Proposal, SharedState, is_person_revoked};
 use crate::node::Node;
 
 impl Node {
@@ -20,7 +22,8 @@ impl Node {
     /// Like [`Self::wait_for_authority`], and returns the control realm as of then.
     pub async fn read_authority(&self) -> Result<AuthorityView, Rejection> {
         let barrier = self.wait_until_operational(self.consensus.wait_for_read_barrier()).await?;
-        Ok(AuthorityView { shared_state: self.shared_state.clone(), barrier })
+        let (shared_state, governed) = (self.shared_state.clone(), self.ledgers.governed.clone());
+        Ok(AuthorityView { shared_state, governed, barrier })
     }
 
     /// Like [`Self::wait_for_authority`], but only the control realm is certain to be current.
@@ -61,6 +64,7 @@ fn convert_barrier_error(error: ConsensusError) -> Rejection {
 #[derive(Clone)]
 pub struct AuthorityView {
     shared_state: Arc<SharedState>,
+    governed: Arc<Ledger>,
     barrier: ReadBarrier,
 }
 
@@ -74,7 +78,18 @@ impl AuthorityView {
             Unauthenticated,
             "a member of organization {organization} must read from that organization's servers"
         );
-        control.check_bundle(bundle, self.get_time())
+        let result = control.check_bundle(bundle, self.get_time());
+        // Clients renew an expired grant, unless it is also revoked.
+        if result.as_ref().is_err_and(|rejection| rejection.code == ErrorCode::GrantExpired) {
+            require!(
+                !is_person_revoked(&self.governed, bundle).map_err(convert_ledger_error)?,
+                GrantRevoked,
+                "person {} has been revoked since grant {} was issued",
+                bundle.grant.person,
+                bundle.grant_id
+            );
+        }
+        result
     }
 
     /// Returns the time of the barrier, on which a majority of the replicas agreed.

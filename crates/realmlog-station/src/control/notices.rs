@@ -3,6 +3,7 @@
 //! A notice is one signed checkpoint. It only shortens the time for which events that were
 //! admitted before a revocation can still commit: promise P5 does not depend on its delivery.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,15 +13,16 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use realmlog_core::{VerifiedCheckpoint, is_bug_planted};
 use realmlog_protocol::{
-    AuthorityCheckpoint, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, require,
+    AuthorityCheckpoint, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, reject,
+    require,
 };
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::errors::convert_check_error;
-use crate::machine::{Proposal, SignedCheckpoint, StationState, compute_rank};
+use crate::machine::{Proposal, Recovery, SignedCheckpoint, StationState, compute_rank};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 use crate::scheduling::Budget;
@@ -112,10 +114,7 @@ pub(crate) async fn run_notice_sender(node: Arc<Node>) {
         let (checkpoint, payload, evidence_ids) =
             (*notice.get_checkpoint(), encode(&notice), notice.list_evidence_ids());
         let mut partners = peers.list_partner_organizations();
-        if let Some(recovery) = &node.read_state().recovery {
-            // A notice would replace the checkpoint that recovery still has to fetch.
-            partners.retain(|partner| recovery.reported_organizations.contains(partner));
-        }
+        partners.retain(|partner| !node.may_hold_lost_revocations(partner));
         for partner in partners {
             let Some(session) = node.transport.get_session(Link::Organization(partner)) else {
                 continue;
@@ -347,12 +346,11 @@ impl Node {
         max_duration: Duration,
     ) -> Result<RevocationReport, Rejection> {
         self.wait_for_authority().await?;
-        let notice = self.sign_checkpoint()?;
-        let partners =
-            self.peers.get().map(|peers| peers.list_partner_organizations()).unwrap_or_default();
+        let (deadline, notice) = (Instant::now() + max_duration, self.sign_checkpoint()?);
+        let partners = self.list_possible_partners();
         let pushes = partners
             .iter()
-            .map(|partner| timeout(max_duration, self.push_until_stored(*partner, &notice)));
+            .map(|partner| timeout_at(deadline, self.push_until_stored(*partner, notice.clone())));
         let mut report = RevocationReport::default();
         for (result, partner) in join_all(pushes).await.into_iter().zip(&partners) {
             match result {
@@ -360,23 +358,67 @@ impl Node {
                 Err(_) => report.unreachable.push(*partner),
             }
         }
+        if partners.is_empty() {
+            self.archive_revocations(deadline).await?;
+        }
         Ok(report)
+    }
+
+    /// Returns the partners, or every other organization while this node may have lost a realm.
+    fn list_possible_partners(&self) -> BTreeSet<OrganizationId> {
+        let has_all_realms = self.has_all_realms();
+        let partners = self.peers.get().map(|peers| peers.list_partner_organizations());
+        let mut partners = BTreeSet::from_iter(partners.into_iter().flatten());
+        if !has_all_realms {
+            let records = self.transport.directory().list_organizations();
+            partners.extend(records.iter().map(|record| record.id));
+            partners.remove(&self.organization);
+        }
+        partners
+    }
+
+    /// Writes a round to the archive, if there is one. Without partners it holds the only other copy.
+    async fn archive_revocations(&self, deadline: Instant) -> Result<(), Rejection> {
+        let Some(archive) = self.maintenance.archive.get() else { return Ok(()) };
+        let cause = match timeout_at(deadline, self.write_round(archive)).await {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(rejection)) => rejection.message,
+            Err(_) => "the round has not finished in time".to_owned(),
+        };
+        Err(reject!(StorageUnavailable, "the archive has not stored the revocation: {cause}"))
+    }
+
+    /// Returns whether a recovery has yet to fetch the checkpoint that `partner` keeps, which a notice
+    /// would replace at an earlier build.
+    fn may_hold_lost_revocations(&self, partner: &OrganizationId) -> bool {
+        let is_unreported =
+            |recovery: &Recovery| !recovery.reported_organizations.contains(partner);
+        let is_unreported = self.read_state().recovery.as_ref().is_some_and(is_unreported);
+        is_unreported && !self.list_absent_nodes().iter().any(|node| node.organization == *partner)
     }
 
     async fn push_until_stored(
         &self,
         partner: OrganizationId,
-        notice: &SignedCheckpoint,
+        mut notice: SignedCheckpoint,
     ) -> Result<(), Rejection> {
         let attempt_timeout = self.config.request_timeout;
         loop {
             self.require_leadership()?;
             let session =
                 self.transport.connect(Link::Organization(partner), attempt_timeout).await;
+            if self.may_hold_lost_revocations(&partner) {
+                if self.recover_revocations(partner).await.is_err() {
+                    sleep(RETRY_DELAY).await;
+                    continue;
+                }
+                // The partner's new checkpoint must have what it has just returned.
+                notice = self.sign_checkpoint()?;
+            }
             if let (Ok(session), Some(peers)) = (session, self.peers.get()) {
                 peers.push_evidence(partner, &notice.list_evidence_ids());
                 self.counters.notices_sent.add(1);
-                if session.call(NOTICE_CHANNEL, &encode(notice), attempt_timeout).await.is_ok() {
+                if session.call(NOTICE_CHANNEL, &encode(&notice), attempt_timeout).await.is_ok() {
                     return Ok(());
                 }
             }

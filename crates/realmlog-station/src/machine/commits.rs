@@ -51,7 +51,7 @@ impl Machine {
         }
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
-        self.observe_committed_entries(applied)
+        self.observe_committed_entries(batch, applied)
     }
 
     /// `realm_closed` is the last verdict that a redaction can get, so `entry` has passed all other rules.
@@ -71,6 +71,19 @@ impl Machine {
             rejection.message += ", so the redaction takes effect without a commit";
         }
         Ok(())
+    }
+
+    pub(super) fn import_closed_redactions(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        entries: &[Entry],
+    ) -> Result<(), Failure> {
+        // The realm may have been released since the proposal.
+        let has_realm = |entry: &&Entry| self.ledger.get_head(&entry.event.realm).is_some();
+        Ok(entries
+            .iter()
+            .filter(has_realm)
+            .try_for_each(|entry| batch.store_closed_redaction(entry))?)
     }
 
     fn account_for_commit(&self, AppliedCommit { commit, .. }: &AppliedCommit) {

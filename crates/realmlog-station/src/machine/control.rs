@@ -7,11 +7,12 @@ use realmlog_core::{
 };
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    AuthorityCheckpoint, EvidenceObject, GrantId, KeyEpoch, PublicKey, Rejection, RevocationEntry,
-    SignedControlEvent, StationIdentity, Timestamp, encode,
+    AuthorityCheckpoint, ControlAction, EvidenceObject, GrantId, KeyEpoch, PublicKey, Rejection,
+    RevocationEntry, SignedControlEvent, StationIdentity, Timestamp, encode,
 };
 
 use super::records::write_revocation_history;
+use super::revoked_persons::find_person;
 use super::{Failure, Machine, RecordKey, Recovery, StationState};
 
 /// The control state moves its revoked grants to the ledger when it holds this many.
@@ -56,6 +57,11 @@ impl Machine {
     ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
         let mut state = self.shared.state.write();
         state.check_operational()?;
+        let find_target = |event: &VerifiedControlEvent| match &event.get_event().action {
+            ControlAction::Revoke(grant) => find_person(&state.control, grant),
+            _ => None,
+        };
+        let targets = Vec::from_iter(events.iter().map(find_target));
         let outcome = state
             .control
             .build_commit(time, events)
@@ -69,6 +75,9 @@ impl Machine {
                 ControlContent::Events(committed.map(|(event, _)| event.get_event()).collect());
             self.store_control_commit(batch, &mut state, commit, content)?;
         }
+        let targets = targets.into_iter().zip(&outcome.verdicts);
+        let persons = targets.filter_map(|(person, verdict)| person.filter(|_| verdict.is_ok()));
+        self.record_revoked_persons(batch, &state, persons.collect())?;
         Ok(outcome.verdicts)
     }
 
@@ -139,15 +148,13 @@ impl Machine {
                 entries.push(entry);
             }
         }
-        match state.control.commit_recovered_revocations(time, &entries) {
-            Some(commit) => Ok(self.store_control_commit(
-                batch,
-                &mut state,
-                &commit,
-                ControlContent::RecoveredRevocations(&entries),
-            )?),
-            None => Ok(()),
+        let persons = entries.iter().filter_map(|entry| find_person(&state.control, &entry.grant));
+        let persons = persons.collect();
+        if let Some(commit) = state.control.commit_recovered_revocations(time, &entries) {
+            let content = ControlContent::RecoveredRevocations(&entries);
+            self.store_control_commit(batch, &mut state, &commit, content)?;
         }
+        Ok(self.record_revoked_persons(batch, &state, persons)?)
     }
 
     /// The caller still holds the state's lock, so no reader sees a checkpoint before its evidence.

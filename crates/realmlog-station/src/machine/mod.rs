@@ -11,6 +11,7 @@ mod import;
 mod proposal;
 mod realm_marks;
 mod records;
+mod revoked_persons;
 mod signed_checkpoint;
 mod state;
 
@@ -35,7 +36,10 @@ use realmlog_ledger::{AppliedBatch, ExportedFile, Ledger, LedgerBatch, LedgerErr
 use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, OrganizationId, Rejection, decode, encode, reject,
 };
-pub(crate) use records::{ArchiveStep, RecordKey};
+pub(crate) use records::{
+    ArchiveStep, MAX_REPLACED_CHECKPOINTS, RecordKey, read_replaced_checkpoints,
+};
+pub(crate) use revoked_persons::is_person_revoked;
 pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
 
@@ -249,7 +253,7 @@ impl Machine {
             result => result?,
         }
         for checkpoint in &proposal.checkpoints {
-            self.observe_pushed_checkpoint(checkpoint)?;
+            self.observe_pushed_checkpoint(batch, checkpoint)?;
         }
         let mut applied = Applied { time: committed.time_ms, ..Applied::default() };
         match proposal.command {
@@ -312,6 +316,9 @@ impl Machine {
                 self.remove_recovery_marks(batch)?
             }
             Command::AdvanceRecovery(progress) => self.advance_recovery(batch, progress)?,
+            Command::ImportClosedRedactions(entries) => {
+                self.import_closed_redactions(batch, &entries)?
+            }
             Command::AddRealmMarks(mark, realms) => self.add_marks(batch, mark, &realms)?,
             Command::RemoveRealmMarks(kind, realms) => self.remove_marks(batch, kind, &realms)?,
         }

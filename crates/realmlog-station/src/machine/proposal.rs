@@ -99,6 +99,8 @@ pub(crate) enum Command {
     /// Gives each realm the mark, in place of one of the same kind.
     AddRealmMarks(RealmMark, Vec<RealmId>),
     RemoveRealmMarks(MarkKind, Vec<RealmId>),
+    /// Stores verified redactions of closed realms that a member has returned.
+    ImportClosedRedactions(Vec<Entry>),
 }
 
 impl From<Command> for Proposal {

@@ -7,10 +7,14 @@ use bytes::Bytes;
 use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    Domain, GrantId, Hash, KeyEpoch, RealmId, Rejection, decode, encode, reject,
+    Domain, GrantId, Hash, KeyEpoch, OrganizationId, PersonId, RealmId, Rejection, decode, encode,
+    reject,
 };
 
-use super::Machine;
+use super::{Machine, SignedCheckpoint};
+
+/// The most checkpoints in one [`RecordKey::ReplacedCheckpoints`].
+pub(crate) const MAX_REPLACED_CHECKPOINTS: usize = 8;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RecordKey {
@@ -33,6 +37,10 @@ pub(crate) enum RecordKey {
     ArchiveSecret,
     /// Empty. The recovery under this key epoch has taken this step.
     ArchiveRecovery(KeyEpoch, ArchiveStep),
+    /// The time of the latest revocation that left this person without a grant.
+    PersonRevocation(PersonId),
+    /// The checkpoints of this organization that ones of other key epochs have replaced, oldest first.
+    ReplacedCheckpoints(OrganizationId),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -73,6 +81,15 @@ impl Machine {
         }
         Ok(())
     }
+}
+
+/// Reads the value of [`RecordKey::ReplacedCheckpoints`].
+pub(crate) fn read_replaced_checkpoints(
+    ledger: &Ledger,
+    organization: OrganizationId,
+) -> Result<Vec<SignedCheckpoint>, LedgerError> {
+    let value = RecordKey::ReplacedCheckpoints(organization).read_value(ledger)?;
+    Ok(value.and_then(|value| decode(&value).ok()).unwrap_or_default())
 }
 
 /// The revocations that [`write_revocation_history`] has stored in a governed ledger.

@@ -199,6 +199,9 @@ impl Node {
                         "a node of organization {member} has not reported its head of realm {realm}"
                     );
                     self.recover_realm_bodies(*member, realm).await?;
+                    for node in self.transport.directory().list_nodes(member) {
+                        self.recover_closed_redactions(node, &[realm]).await?;
+                    }
                 }
                 let commit_counts = [(realm, head.number + 1)].into_iter().collect();
                 self.start_generations(commit_counts, &members, &[]).await?;

@@ -10,6 +10,7 @@ mod key_epochs;
 mod recovery;
 mod recovery_order;
 mod recovery_progress;
+mod redaction_recovery;
 mod transfer_records;
 mod transfers;
 mod versions;

@@ -7,8 +7,8 @@ use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint, is_bug_planted};
 use realmlog_ledger::{Ledger, RealmHead};
 use realmlog_protocol::{
-    AuthorityCheckpoint, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding, OrganizationId,
-    RealmId, Rejection, decode, encode, reject, require,
+    AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding,
+    OrganizationId, RealmId, Rejection, decode, encode, reject, require,
 };
 use realmlog_transport::{Channel, Link, create_call_handler};
 
@@ -16,7 +16,8 @@ use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger
 use crate::generations::Reopening;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
-    Command, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint, StationState,
+    Command, MAX_REPLACED_CHECKPOINTS, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint,
+    StationState, read_replaced_checkpoints,
 };
 use crate::node::Node;
 
@@ -30,8 +31,12 @@ const MAX_REVOCATIONS_PER_PROPOSAL: usize = 4096;
 pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
     let handler = create_call_handler(node, |node, session, (), responder| {
         if node.is_leader() {
-            responder
-                .respond(&encode(&node.list_foreign_checkpoints(&session.peer().organization)));
+            let caller = session.peer().organization;
+            // Without an answer, the caller asks again.
+            if let Ok(replaced) = read_replaced_checkpoints(&node.ledgers.governed, caller) {
+                responder
+                    .respond(&encode(&[node.list_foreign_checkpoints(&caller), replaced].concat()));
+            }
         }
     });
     node.transport.register(CHECKPOINT_CHANNEL, handler);
@@ -94,7 +99,7 @@ impl Node {
     }
 
     /// Takes back the own checkpoints that `peer` holds, and returns their key epochs.
-    pub(super) async fn recover_revocations(
+    pub async fn recover_revocations(
         &self,
         peer: OrganizationId,
     ) -> Result<Vec<KeyEpoch>, Rejection> {
@@ -106,8 +111,15 @@ impl Node {
             reject!(StationUnavailable, "organization {peer} is unreachable: {error}")
         })?;
         let mut key_epochs = Vec::new();
-        for signed in decode::<Vec<SignedCheckpoint>>(&response)?.iter().take(2) {
-            let checkpoint = self.verify_own_checkpoint(peer, signed).await?;
+        let checkpoints: Vec<SignedCheckpoint> = decode(&response)?;
+        for (index, signed) in checkpoints.iter().enumerate().take(2 + MAX_REPLACED_CHECKPOINTS) {
+            let checkpoint = match self.verify_own_checkpoint(peer, signed).await {
+                // A peer does not check a notice's signature, and keeps a replaced one for good.
+                Err(rejection) if index > 0 && rejection.code == ErrorCode::InvalidAdmission => {
+                    continue;
+                }
+                result => result?,
+            };
             self.recover_checkpoint(checkpoint.get_checkpoint()).await?;
             if self.judge_key(checkpoint.get_station()) != KeyStanding::Conflicting {
                 key_epochs.push(checkpoint.get_station().key_epoch);
@@ -162,6 +174,10 @@ impl Node {
         }
         if !is_bug_planted("bodies_from_first_peer") {
             self.recover_bodies(peer).await?;
+        }
+        let realms = self.ledgers.governed.list_realms_of_organization(&peer);
+        for node in nodes.into_iter().filter(|node| !absent_nodes.contains(node)) {
+            self.recover_closed_redactions(node, &realms).await?;
         }
         self.set_absent_nodes(peer, absent_nodes.clone());
         if let Some(node) = absent_nodes.first() {

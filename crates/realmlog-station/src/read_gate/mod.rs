@@ -210,6 +210,18 @@ impl Node {
         self.read_gate.state.read().is_open
     }
 
+    /// Returns whether the ledgers are known to hold every realm as far as this node has had it.
+    pub(crate) fn has_all_realms(&self) -> bool {
+        let state = self.read_gate.state.read();
+        state.is_open
+            && state.floors.get_header().is_complete
+            && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
+    }
+
+    fn has_reached_floor(&self, (realm, commit_count): FloorRecord) -> bool {
+        self.ledgers.get_head(&realm).is_some_and(|head| head.number + 1 >= commit_count)
+    }
+
     /// Fails while a list of realms could lack one that is being fetched again.
     fn check_list_readable(&self) -> Result<(), Rejection> {
         let state = self.read_gate.state.read();
@@ -217,12 +229,9 @@ impl Node {
         if state.list_deadline.is_none_or(|deadline| Instant::now() >= deadline) {
             return Ok(());
         }
-        let is_reached = |(realm, commit_count): FloorRecord| {
-            self.ledgers.get_head(&realm).is_some_and(|head| head.number + 1 >= commit_count)
-        };
         require!(
             (state.floors.get_header().is_complete || state.reports.are_resolved())
-                && state.floors.list_floors().all(is_reached),
+                && state.floors.list_floors().all(|floor| self.has_reached_floor(floor)),
             ReplicaBehind,
             "this node has restarted and is still fetching or confirming realms"
         );

@@ -8,12 +8,12 @@ use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
 use realmlog_client::files::save_bundle;
 use realmlog_client::{
-    Client, ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest,
-    GrantView, collect_write_results, select_by_name,
+    ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest, GrantView,
+    collect_write_results, select_by_name,
 };
 use realmlog_protocol::{
-    CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
-    PublicKey, Rejection, Scope, Selection, SigningKey, require,
+    CircleScope, ControlAction, EvidenceBundle, GrantId, GrantKind, Permission, PublicKey,
+    Rejection, Scope, Selection, SigningKey, require,
 };
 use serde_json::json;
 
@@ -261,7 +261,7 @@ async fn renew_file(
         credential = if repeat {
             issuer.renew_with_retries(&credential, lifetime, report_retry).await?
         } else {
-            check_renewable(&issuer, &credential).await?;
+            issuer.check_renewable(&credential).await?;
             issuer.renew_grant(credential.grant(), lifetime).await?
         };
         credential.save(path)?;
@@ -270,18 +270,6 @@ async fn renew_file(
             return Ok(());
         }
         issuer.wait_until_renewal_is_due(&credential, lifetime).await;
-    }
-}
-
-/// Fails if `credential` is a revoked person's. The station refuses only an agent's renewal,
-/// because `person rotate-key` must be able to restore a person.
-async fn check_renewable(issuer: &Client, credential: &Credential) -> Result<()> {
-    if credential.grant().kind == GrantKind::Agent {
-        return Ok(());
-    }
-    match Client::new(issuer.connection().clone(), credential.clone()).get_own_chain().await {
-        Err(error) if error.code() != ErrorCode::GrantExpired => Err(error.into()),
-        _ => Ok(()),
     }
 }
 
@@ -400,6 +388,9 @@ pub async fn revoke_grants(
                     .iter()
                     .map(|id| format!("{label} {}", format_organization(&directory, *id))),
             );
+        }
+        if delivery.stored.is_empty() {
+            lines.push("no other station holds it: without an archive, a restore from an earlier backup undoes it".to_owned());
         }
         (value["delivery"], unreachable_count) = (json!(delivery), delivery.unreachable.len());
     }

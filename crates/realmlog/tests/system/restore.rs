@@ -1,5 +1,7 @@
 //! Backup, restore, and the recovery of a whole station from its peers.
 
+mod revocations;
+
 use std::fs;
 
 use realmlog_client::Client;

@@ -1,0 +1,74 @@
+//! Takes back the redactions of closed realms, which are in no commit, from the members' nodes.
+
+use foldhash::HashSet;
+use realmlog_consensus::Priority;
+use realmlog_core::RealmState;
+use realmlog_protocol::{RealmId, Rejection, reject, require};
+use realmlog_transport::NodeId;
+
+use crate::errors::convert_ledger_error;
+use crate::machine::{Command, Proposal, StationState, list_entry_evidence};
+use crate::node::Node;
+use crate::replication::EvidenceCollector;
+
+impl Node {
+    /// Returns once the governed ledger has each valid redaction that `node` holds of `realms`.
+    pub(super) async fn recover_closed_redactions(
+        &self,
+        node: NodeId,
+        realms: &[RealmId],
+    ) -> Result<(), Rejection> {
+        let governed = &self.ledgers.governed;
+        for realm in realms {
+            if governed.get_head(realm).is_some_and(|head| head.station == self.organization)
+                && governed.has_current_organization(realm, &node.organization)
+                && governed.read_membership(realm, RealmState::is_closed) == Some(true)
+            {
+                self.import_closed_redactions(node, *realm).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn import_closed_redactions(
+        &self,
+        node: NodeId,
+        realm: RealmId,
+    ) -> Result<(), Rejection> {
+        let peers = self.peers.get().expect("recovery starts once peer services are set");
+        let stored = self.ledgers.governed.read_closed_redactions(&realm, 0, usize::MAX);
+        let stored = stored.map_err(convert_ledger_error)?;
+        let mut known_ids = HashSet::from_iter(stored.iter().map(|entry| entry.event.compute_id()));
+        let mut received_ids = HashSet::default();
+        loop {
+            let page =
+                peers.request_closed_redactions(node, realm, received_ids.len() as u64).await;
+            let mut entries = page.ok_or_else(|| {
+                reject!(
+                    StationUnavailable,
+                    "{node} has not returned the redactions of realm {realm}"
+                )
+            })?;
+            // A list has no repetitions, so a node cannot make it endless.
+            let received_count = received_ids.len();
+            received_ids.extend(entries.iter().map(|entry| entry.event.compute_id()));
+            if received_ids.len() == received_count {
+                return Ok(());
+            }
+            entries.retain(|entry| known_ids.insert(entry.event.compute_id()));
+            if entries.is_empty() {
+                continue;
+            }
+            require!(
+                self.has_machine_version(StationState::INTEGRITY_VERSION)?,
+                UpgradeRequired,
+                "lost redactions of realm {realm} can be stored only once every node of the station runs this version"
+            );
+            let mut evidence = EvidenceCollector::default();
+            evidence.add_closures(&self.ledgers, list_entry_evidence(entries.iter()))?;
+            let command = Some(Command::ImportClosedRedactions(entries));
+            let proposal = Proposal { command, ..evidence.into_proposal() };
+            self.replicate(proposal, Vec::new(), Priority::Normal).await?;
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# A restore undid a redaction in a closed realm
+
+**Found by** a model's review, and reproduced by a model acting as tester: `known/restore_undoes_closed_redaction`.
+
+**How it showed.** The restored station served the text again, while a connected member answered `redacted`.
+
+**Cause.** Such a redaction is in a list beside the log. Only the station served that list, and a recovery never asked for it.
+
+**Fix.** A member's node serves its list to the realm's station. A recovery reads it from every node before the member counts as reported, judges each entry as a member does, and replicates the valid ones.
+
+**Cost.** One call for each closed realm and member node.
+
+**Test.** `restore::revocations::recovery_takes_the_redactions_of_a_closed_realm_back_from_a_member`, and the case.
+
+**What remains.** The list is not in the archive, so a closed realm without a member elsewhere has no other copy of it. Members of an earlier build do not return it.

@@ -1,0 +1,13 @@
+# `grant revoke --wait` left out a station
+
+**Found by** a model acting as tester: `server-leads/wait_omits_stations_of_lost_mirror`.
+
+**How it showed.** A node without its mirror confirmed the revocation with no station listed, and the agent's event in flight then committed.
+
+**Cause.** The stations to wait for came from the realms that the ledgers held at that moment.
+
+**Fix.** Unless the leader's floors are complete and its ledgers have reached them, it waits for every organization in the directory.
+
+**Cost.** Until a node has fetched a lost mirror again, `--wait` also fails for an unreachable organization that shares no realm.
+
+**Test.** `restore::revocations::wait_for_a_revocation_names_the_station_of_a_lost_mirror`, and the case.
