@@ -4,6 +4,7 @@
 //! fsync, fill the disk, and drop unsynced writes as a power loss does.
 
 mod budget;
+mod counted_extent;
 mod name_log;
 mod pacing;
 
@@ -13,13 +14,13 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::budget::{BudgetLevel, DiskBudget, RoomReservation, WriteClass};
+use self::counted_extent::CountedExtent;
 use self::name_log::NameLog;
 use self::pacing::Pacing;
 pub use self::pacing::PacingSuspension;
@@ -226,7 +227,7 @@ impl Disk {
             file: Arc::new(file),
             direct_file: None,
             inode: metadata.ino(),
-            counted_length: Arc::new(metadata.len().into()),
+            counted_extent: Arc::new(CountedExtent::new(metadata.len()).into()),
             path: path.to_owned(),
         })
     }
@@ -262,8 +263,7 @@ pub struct DiskFile {
     direct_file: Option<Arc<File>>,
     /// Identifies the file in the undo log.
     inode: u64,
-    /// The length up to which the budget has counted the file.
-    counted_length: Arc<AtomicU64>,
+    counted_extent: Arc<Mutex<CountedExtent>>,
     path: PathBuf,
 }
 
@@ -339,7 +339,7 @@ impl DiskFile {
 
     /// Truncates the file or extends it with zeros.
     pub fn set_length(&self, length: u64) -> io::Result<()> {
-        self.counted_length.fetch_min(length, Ordering::Relaxed);
+        self.counted_extent.lock().truncate(length);
         self.modify_range(length..u64::MAX, length, || self.file.set_len(length))
     }
 
@@ -413,9 +413,10 @@ impl DiskFile {
     ) -> io::Result<()> {
         let modify = || {
             modify()?;
-            let counted_length = self.counted_length.fetch_max(required_length, Ordering::Relaxed);
-            if required_length > counted_length {
-                self.disk.budget.record_growth(required_length - counted_length);
+            let written_range = range.start..required_length;
+            let growth_bytes = self.counted_extent.lock().count_growth(written_range);
+            if growth_bytes > 0 {
+                self.disk.budget.record_growth(growth_bytes);
             }
             Ok(())
         };

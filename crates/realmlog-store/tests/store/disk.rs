@@ -70,3 +70,18 @@ fn power_loss_undoes_creations_and_removals_after_the_last_directory_sync() {
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     assert_eq!(fs::read(get_path("unsynced removal")).unwrap(), b"unsynced removal");
 }
+
+#[test]
+fn budget_counts_a_hole_that_is_filled_after_a_measurement() {
+    const CHUNK_BYTES: u64 = 512 << 10;
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let file = disk.create_file(&directory.path().join("incoming")).unwrap();
+    let write_chunk =
+        |index| file.write_all_at(&vec![1; CHUNK_BYTES as usize], index * CHUNK_BYTES).unwrap();
+    write_chunk(2);
+    disk.get_budget().update_usage(None, || Ok((CHUNK_BYTES, 1 << 30))).unwrap();
+
+    [0, 1, 1].into_iter().for_each(write_chunk);
+
+    assert_eq!(disk.get_budget().get_used_bytes(), 3 * CHUNK_BYTES);
+}
