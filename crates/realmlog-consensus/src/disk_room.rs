@@ -32,7 +32,7 @@ impl UnappliedRoom {
     pub fn reserve_entry(&self, replica: &Replica, entry: &Entry) {
         let (budget, mut reservations) = (replica.node.config.disk.get_budget(), self.0.lock());
         while reservations.pop_back_if(|(index, _)| *index >= entry.log_id.index).is_some() {}
-        let reservation = budget.reserve_room(entry.estimate_bytes() as u64);
+        let reservation = budget.reserve_deferred_room(entry.estimate_bytes() as u64);
         reservations.push_back((entry.log_id.index, reservation));
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::disk::WriteClass;
+use crate::disk::{RoomReservation, WriteClass};
 use crate::error::Result;
 use crate::manifest::Manifest;
 use crate::pack::{PackDescriptor, PackWriter, RANGE_BYTES, RangeKind};
@@ -159,7 +159,7 @@ impl Store {
     /// Durably releases everything in `span` but `kept`. Blocks. It must not overlap with another
     /// compaction, an erasure or an expiry. Fails like a full disk if the budget has no room for `kept`.
     pub fn compact_span(&self, span: &Span, mut kept: KeptItems) -> Result<()> {
-        self.check_compaction_room(kept.count_bytes())?;
+        let room = self.reserve_compaction_room(kept.count_bytes())?;
         let file_number = self.allocate_file_number();
         let write_pack = |(log, ranges)| self.write_pack(span, log, ranges, file_number);
         let packs = kept.0.iter_mut().enumerate().map(write_pack).collect::<Result<Vec<_>>>();
@@ -169,6 +169,7 @@ impl Store {
             }
             Err(error)
         })?;
+        drop(room);
 
         let mut manifest = self.manifest.lock();
         let mut next_manifest = manifest.clone();
@@ -188,11 +189,10 @@ impl Store {
         })
     }
 
-    pub(crate) fn check_compaction_room(&self, byte_count: u64) -> Result<()> {
-        match self.directory.disk.get_budget().has_room(WriteClass::Compaction, byte_count) {
-            true => Ok(()),
-            false => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
-        }
+    pub(crate) fn reserve_compaction_room(&self, byte_count: u64) -> Result<RoomReservation> {
+        let budget = self.directory.disk.get_budget();
+        let room = budget.try_reserve_room(WriteClass::Compaction, byte_count);
+        Ok(room.ok_or(io::Error::from(io::ErrorKind::StorageFull))?)
     }
 
     /// Joins two adjacent compacted spans of similar size into one of at most `max_bytes`, which

@@ -13,8 +13,13 @@ use crate::node::Node;
 
 /// An empty request to a sibling, which answers whether it has room for one proposal of an import.
 const ROOM_CHANNEL: Channel = Channel::new(30, Priority::High);
-/// A proposal of 1 MiB, in the log and in the ledger.
-const PROPOSAL_ROOM_BYTES: u64 = 2 << 20;
+/// The size of one imported run. Live proposals pass between two runs.
+const MAX_PAGE_BYTES: u64 = 1 << 20;
+/// A replica can store two runs, each in its log and in its ledger, after it has reported room. They
+/// must fit between the limits of history and of content, which are a twentieth of the budget apart.
+const PAGE_BUDGET_DIVISOR: u64 = 128;
+/// A proposal in the log and in the ledger.
+const PROPOSAL_ROOM_BYTES: u64 = 2 * MAX_PAGE_BYTES;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long, an import does not wait for a minority, and a recovery for nobody.
@@ -80,6 +85,11 @@ impl ImportPacer {
 }
 
 impl Node {
+    pub(super) fn compute_import_page_bytes(&self) -> usize {
+        let limit_bytes = self.ledgers.governed.get_disk_budget().get_limit_bytes();
+        (limit_bytes / PAGE_BUDGET_DIVISOR).min(MAX_PAGE_BYTES) as usize
+    }
+
     /// Returns `None` for a sibling that is unreachable or has an earlier version.
     async fn query_room(&self, index: NodeIndex) -> Option<bool> {
         if index == self.transport.local_node().index {

@@ -18,8 +18,6 @@ use crate::machine::{Command, Proposal};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 
-/// The size of one imported run. Live proposals pass between two runs.
-const IMPORT_PAGE_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
 
 pub(super) fn register_mirror_listener(node: &Arc<Node>) {
@@ -215,7 +213,7 @@ impl Node {
             let request = HistoryRequest {
                 first_number,
                 last_number,
-                max_bytes: IMPORT_PAGE_BYTES,
+                max_bytes: self.compute_import_page_bytes(),
                 include_bodies: true,
             };
             let mirror = self.ledgers.mirror.clone();

@@ -62,7 +62,10 @@ pub struct DiskBudget {
     limit_bytes: AtomicU64,
     /// The last measurement, corrected by the writes and removals since.
     used_bytes: AtomicU64,
+    /// The room of writes in progress. What they have written so far is in `used_bytes` too.
     reserved_bytes: AtomicU64,
+    /// The room of accepted writes that have not begun.
+    deferred_bytes: AtomicU64,
     /// The sum of all growth. It and `rename_count` tell a measurement what it may have missed.
     grown_bytes: AtomicU64,
     rename_count: AtomicU64,
@@ -80,6 +83,7 @@ impl Default for DiskBudget {
             limit_bytes: u64::MAX.into(),
             used_bytes: 0.into(),
             reserved_bytes: 0.into(),
+            deferred_bytes: 0.into(),
             grown_bytes: 0.into(),
             rename_count: 0.into(),
             is_strict: false.into(),
@@ -97,11 +101,12 @@ impl Default for DiskBudget {
 pub struct RoomReservation {
     budget: Arc<DiskBudget>,
     byte_count: u64,
+    is_deferred: bool,
 }
 
 impl Drop for RoomReservation {
     fn drop(&mut self) {
-        self.budget.reserved_bytes.fetch_sub(self.byte_count, Relaxed);
+        self.budget.select_counter(self.is_deferred).fetch_sub(self.byte_count, Relaxed);
     }
 }
 
@@ -176,8 +181,17 @@ impl DiskBudget {
         self.used_bytes.load(Relaxed)
     }
 
+    fn count_lasting_bytes(&self) -> u64 {
+        self.get_used_bytes().saturating_add(self.weigh_bytes(self.deferred_bytes.load(Relaxed)))
+    }
+
     fn count_committed_bytes(&self) -> u64 {
-        self.get_used_bytes().saturating_add(self.weigh_bytes(self.reserved_bytes.load(Relaxed)))
+        self.count_lasting_bytes()
+            .saturating_add(self.weigh_bytes(self.reserved_bytes.load(Relaxed)))
+    }
+
+    fn select_counter(&self, is_deferred: bool) -> &AtomicU64 {
+        if is_deferred { &self.deferred_bytes } else { &self.reserved_bytes }
     }
 
     fn compute_limit(&self, headroom_percent: u64) -> u64 {
@@ -190,9 +204,10 @@ impl DiskBudget {
         self.compute_limit(class as u64)
     }
 
-    /// Returns whether the level is [`BudgetLevel::Exhausted`].
+    /// Returns whether the level is [`BudgetLevel::Exhausted`]. A write in progress counts only with
+    /// what it has written, since its reservation would count those bytes twice.
     pub fn is_exhausted(&self) -> bool {
-        self.count_committed_bytes() > self.get_class_limit(WriteClass::Content)
+        self.count_lasting_bytes() > self.get_class_limit(WriteClass::Content)
     }
 
     /// Returns whether `class` may write `byte_count` bytes. A refusal makes the node release.
@@ -221,8 +236,17 @@ impl DiskBudget {
 
     /// Reserves `byte_count` bytes for a write that has already been admitted.
     pub fn reserve_room(self: &Arc<Self>, byte_count: u64) -> RoomReservation {
-        self.reserved_bytes.fetch_add(byte_count, Relaxed);
-        RoomReservation { budget: Arc::clone(self), byte_count }
+        self.create_reservation(byte_count, false)
+    }
+
+    /// Reserves `byte_count` bytes for a write that is certain to happen later.
+    pub fn reserve_deferred_room(self: &Arc<Self>, byte_count: u64) -> RoomReservation {
+        self.create_reservation(byte_count, true)
+    }
+
+    fn create_reservation(self: &Arc<Self>, byte_count: u64, is_deferred: bool) -> RoomReservation {
+        self.select_counter(is_deferred).fetch_add(byte_count, Relaxed);
+        RoomReservation { budget: Arc::clone(self), byte_count, is_deferred }
     }
 
     /// Returns whether a writer has just been refused. The node then releases all that it can.

@@ -23,7 +23,8 @@ impl CountedExtent {
     /// Returns the bytes that a write of `range` allocates. While there are holes, an overwrite
     /// counts as filling one.
     pub fn count_growth(&mut self, range: Range<u64>) -> u64 {
-        let filled_bytes = range.end.min(self.length).saturating_sub(range.start).min(self.hole_bytes);
+        let filled_bytes =
+            range.end.min(self.length).saturating_sub(range.start).min(self.hole_bytes);
         let appended_bytes = range.end.saturating_sub(range.start.max(self.length));
         self.hole_bytes += range.start.saturating_sub(self.length);
         self.hole_bytes -= filled_bytes;

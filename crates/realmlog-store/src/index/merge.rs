@@ -38,7 +38,7 @@ impl Store {
         descriptor: RunDescriptor,
         entries: impl Iterator<Item = Result<IndexEntry>>,
     ) -> Result<()> {
-        self.check_compaction_room(descriptor.get_file_length())?;
+        let room = self.reserve_compaction_room(descriptor.get_file_length())?;
         let merged = match Run::create(&self.directory, descriptor, entries) {
             Ok(run) => Arc::new(run),
             Err(error) => {
@@ -46,6 +46,7 @@ impl Store {
                 return Err(error);
             }
         };
+        drop(room);
 
         // Checkpoints only append runs, so the inputs still have the same indexes.
         let mut manifest = self.manifest.lock();

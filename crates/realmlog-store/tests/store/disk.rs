@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::ErrorKind;
 
-use realmlog_store::disk::{Disk, DiskFaults};
+use realmlog_store::disk::{Disk, DiskFaults, WriteClass};
 
 #[test]
 fn power_loss_undoes_only_unsynced_changes() {
@@ -84,4 +84,19 @@ fn budget_counts_a_hole_that_is_filled_after_a_measurement() {
     [0, 1, 1].into_iter().for_each(write_chunk);
 
     assert_eq!(disk.get_budget().get_used_bytes(), 3 * CHUNK_BYTES);
+}
+
+#[test]
+fn write_in_progress_does_not_count_twice_toward_exhaustion() {
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let budget = disk.get_budget();
+    budget.update_usage(Some(10_000), || Ok((7_000, 1 << 30))).unwrap();
+
+    let _room = budget.try_reserve_room(WriteClass::Bulk, 1_400).unwrap();
+    let file = disk.create_file(&directory.path().join("page")).unwrap();
+    file.write_all_at(&[1; 1_400], 0).unwrap();
+
+    assert!(!budget.is_exhausted());
+    let _unapplied_room = budget.reserve_deferred_room(700);
+    assert!(budget.is_exhausted());
 }
