@@ -31,7 +31,7 @@ pub enum Source {
     Backup,
 }
 
-fn provision_federation(organization_count: usize) -> LocalFederation {
+pub fn provision_federation(organization_count: usize) -> LocalFederation {
     let options = FederationOptions { seed: Some(SEED), ..FederationOptions::new(BINARY) };
     let specs = OrganizationSpec::list_uniform(organization_count, 1);
     LocalFederation::provision(options, specs).unwrap()
@@ -41,12 +41,12 @@ async fn run_program(command: &mut Command) {
     assert!(command.status().await.unwrap().success(), "{command:?}");
 }
 
-async fn run_on_node(cli: &Cli, node: &Node, arguments: &str) {
+pub async fn run_on_node(cli: &Cli, node: &Node, arguments: &str) {
     cli.run_json(&format!("{arguments} --config {}", node.directory().display())).await;
 }
 
 /// Runs `station COMMAND` with a new station key, which `certify ROOT_ARGUMENTS` certifies.
-async fn replace_key(cli: &Cli, node: &Node, root_arguments: &str, command: &str) {
+pub async fn replace_key(cli: &Cli, node: &Node, root_arguments: &str, command: &str) {
     run_on_node(cli, node, "station request-key --output request.json").await;
     cli.run_json(&format!("station certify request.json {root_arguments} --output key.json")).await;
     run_on_node(cli, node, &format!("station {command} key.json")).await;
@@ -129,9 +129,21 @@ pub async fn write_archive(path: &Path) {
     node.kill().unwrap();
     peer.node(0).kill().unwrap();
     peer.node(0).copy_disk(&cli.directory().join("peer-data")).unwrap();
+    pack_files(path, &cli, node).await;
+}
+
+/// Writes the working directory of `cli` and the files of `node` to `path`.
+pub async fn pack_files(path: &Path, cli: &Cli, node: &Node) {
     let mut tar = Command::new("tar");
     tar.arg("-czf").arg(path).arg("-C").arg(cli.directory()).arg(".");
     run_program(tar.arg("-C").arg(node.directory()).args(["data", "identity"])).await;
+}
+
+pub async fn unpack_files(path: &Path, cli: &Cli, node: &Node) {
+    fs::remove_dir_all(node.data_directory()).unwrap();
+    for directory in [cli.directory(), node.directory()] {
+        run_program(Command::new("tar").arg("-xzmf").arg(path).arg("-C").arg(directory)).await;
+    }
 }
 
 /// The first organization of an archive, recovered while its peer is down.
@@ -145,10 +157,7 @@ impl StartedArchive {
     pub async fn open(path: &Path, source: Source, organization_count: usize) -> Self {
         let (federation, cli) = (provision_federation(organization_count), Cli::new());
         let node = federation.organization(0).node(0).clone();
-        fs::remove_dir_all(node.data_directory()).unwrap();
-        for directory in [cli.directory(), node.directory()] {
-            run_program(Command::new("tar").arg("-xzmf").arg(path).arg("-C").arg(directory)).await;
-        }
+        unpack_files(path, &cli, &node).await;
         if organization_count > 1 {
             // The stored directory has the ports of another run, which no node may dial.
             let identity = IdentityDirectory::new(node.directory().join("identity"));

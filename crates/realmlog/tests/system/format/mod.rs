@@ -1,5 +1,5 @@
 //! Every later version must open the frozen files of each storage format. Never replace
-//! `format-1.tar.gz` or `format-2.tar.gz`.
+//! a `format-*.tar.gz`.
 //!
 //! An archive holds a node's identity and data directories, with a checkpoint and later Raft
 //! entries, a protected root key, credentials, a backup and an audit export. Since format 2 it also
@@ -7,8 +7,9 @@
 
 mod archive;
 mod contents;
+mod volumes;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use self::archive::{Source, StartedArchive, write_archive};
 
@@ -42,6 +43,22 @@ async fn files_of_format_2_still_open() {
 }
 
 #[tokio::test]
+async fn files_of_format_3_still_open() {
+    let path = Path::new(FROZEN_DIRECTORY).join("format-3.tar.gz");
+    for source in [Source::DataDirectory, Source::Backup] {
+        check_archive_with_peer(&path, source).await;
+    }
+}
+
+#[tokio::test]
+async fn volumes_of_format_3_still_open() {
+    let path = Path::new(FROZEN_DIRECTORY).join("format-3-volumes.tar.gz");
+    for source in [Source::DataDirectory, Source::Backup] {
+        volumes::check_volumes(&path, source).await;
+    }
+}
+
+#[tokio::test]
 async fn history_of_earlier_formats_can_be_archived() {
     let open = async |name: &str, organization_count| {
         let path = Path::new(FROZEN_DIRECTORY).join(name);
@@ -62,9 +79,22 @@ async fn history_of_earlier_formats_can_be_archived() {
 #[tokio::test]
 async fn files_of_this_build_open() {
     let directory = tempfile::tempdir().unwrap();
-    let path = std::env::var_os("REALMLOG_ARCHIVE_PATH")
-        .map_or(directory.path().join("current.tar.gz"), Into::into);
+    let path = select_output_path(directory.path());
     write_archive(&path).await;
     let archive = check_archive_with_peer(&path, Source::DataDirectory).await;
     assert_eq!(archive.count_pending_realms().await, 1);
+}
+
+/// `REALMLOG_ARCHIVE_PATH` keeps the files, as in [`files_of_this_build_open`].
+#[tokio::test]
+async fn volumes_of_this_build_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = select_output_path(directory.path());
+    volumes::write_volumes(&path).await;
+    volumes::check_volumes(&path, Source::Backup).await;
+}
+
+fn select_output_path(default_directory: &Path) -> PathBuf {
+    std::env::var_os("REALMLOG_ARCHIVE_PATH")
+        .map_or(default_directory.join("current.tar.gz"), Into::into)
 }
