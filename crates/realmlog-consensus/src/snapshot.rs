@@ -262,7 +262,14 @@ impl Receiver {
                 };
                 self.has_files = true;
                 let files = self.files.clone();
-                run_blocking(move || files.write_chunk(&disk, path, offset, &content)).await?;
+                let result =
+                    run_blocking(move || files.write_chunk(&disk, path, offset, &content)).await;
+                if result.as_ref().is_err_and(realmlog_store::is_out_of_space) {
+                    tracing::warn!("the file system has no room for the leader's snapshot");
+                    self.discard_transfer().await?;
+                    discard_outdated_state(&self.replica);
+                }
+                result?;
             }
             SnapshotStep::Install { vote, metadata } => {
                 self.transfer_id = None;

@@ -99,16 +99,31 @@ impl Ledger {
         options: LedgerOptions,
     ) -> Result<Arc<Self>> {
         let content = Content::open(directory, kind, &evidence_cache, &disk, &options)?;
-        Self::start(content, directory, evidence_cache, disk, options)
+        Self::create(content, directory, evidence_cache, disk, options).start_maintenance()
     }
 
-    fn start(
+    /// Opens the exported checkpoint in `directory` only to read it, without background work. Blocks.
+    pub fn open_export(directory: &Path) -> Result<Self> {
+        let (evidence_cache, disk, options) =
+            (Arc::<EvidenceCache>::default(), Disk::new(), LedgerOptions::default());
+        let content =
+            Content::open(directory, LedgerKind::Governed, &evidence_cache, &disk, &options)?;
+        Ok(Self::create(content, directory, evidence_cache, disk, options))
+    }
+
+    fn start_maintenance(mut self) -> Result<Arc<Self>> {
+        self.maintenance =
+            MaintenanceThread::spawn(Arc::clone(&self.shared)).map_err(StoreError::Io)?;
+        Ok(Arc::new(self))
+    }
+
+    fn create(
         content: Content,
         directory: &Path,
         evidence_cache: Arc<EvidenceCache>,
         disk: Disk,
         options: LedgerOptions,
-    ) -> Result<Arc<Self>> {
+    ) -> Self {
         let shared = Arc::new(Shared {
             directory: directory.to_owned(),
             kind: content.kind,
@@ -119,12 +134,12 @@ impl Ledger {
             failure_handler: RwLock::new(None),
             replacement_probe: RwLock::new(None),
         });
-        Ok(Arc::new(Self {
-            maintenance: MaintenanceThread::spawn(Arc::clone(&shared)).map_err(StoreError::Io)?,
+        Self {
+            maintenance: MaintenanceThread::default(),
             shared,
             listeners: RwLock::default(),
             last_flush_time: Mutex::new(None),
-        }))
+        }
     }
 
     /// Like [`Ledger::open`], but for corrupt content it returns an empty ledger and the description
@@ -153,7 +168,8 @@ impl Ledger {
             }
             result => (result?, None),
         };
-        Ok((Self::start(content, directory, evidence_cache, disk, options)?, corruption))
+        let ledger = Self::create(content, directory, evidence_cache, disk, options);
+        Ok((ledger.start_maintenance()?, corruption))
     }
 
     /// Returns which of a node's ledgers this is.

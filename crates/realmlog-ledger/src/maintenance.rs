@@ -20,7 +20,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
 /// The same while a writer waits for room.
 const AWAITED_RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Owns the thread, and stops and joins it when dropped.
+/// Owns the thread, and stops and joins it when dropped. The default has no thread.
+#[derive(Default)]
 pub(crate) struct MaintenanceThread {
     is_stopping: Arc<AtomicBool>,
     handle: Option<JoinHandle<()>>,

@@ -5,14 +5,12 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest;
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_ledger::{ExportedFile, Ledger, LedgerKind, LedgerOptions};
+use realmlog_ledger::{ExportedFile, Ledger};
 use realmlog_protocol::{OrganizationId, Timestamp};
-use realmlog_store::disk::Disk;
 
 use crate::config::NodeConfig;
 use crate::data_lock::DataLock;
@@ -135,8 +133,7 @@ pub fn restore_backup(path: &Path, config: &NodeConfig, skip_scrub: bool) -> Res
 }
 
 fn check_ledger(directory: &Path, skip_scrub: bool) -> Result<()> {
-    let (kind, options) = (LedgerKind::Governed, LedgerOptions::default());
-    let ledger = Ledger::open(directory, kind, Arc::default(), Disk::new(), options)?;
+    let ledger = Ledger::open_export(directory)?;
     ensure!(ledger.get_checkpoint_blob()?.is_some(), "it has no checkpoint");
     if !skip_scrub {
         ledger

@@ -56,6 +56,15 @@ impl StoreError {
         }
     }
 
+    /// Classifies an error from appending to a log. Only a lack of space is worth waiting for.
+    pub(crate) fn from_append_error(path: &Path, error: io::Error) -> Self {
+        if is_out_of_space(&error) {
+            return Self::Io(error);
+        }
+        let reason = format!("cannot write {}: {error}", path.display());
+        Self::Interrupted { reason, is_corruption: false }
+    }
+
     /// Returns whether stored data is damaged.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Interrupted { is_corruption: true, .. })

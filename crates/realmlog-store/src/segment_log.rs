@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disk::DiskFile;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::files::{StoreDirectory, format_file_name, read_required};
 use crate::manifest::ReferencedFile;
 use crate::pack::{Pack, PackDescriptor, RangeKind};
@@ -256,7 +256,8 @@ impl SegmentLog {
             return Ok(());
         }
         let (file, offset) = self.open_for_append()?;
-        file.write_all_at(&self.buffer, offset)?;
+        file.write_all_at(&self.buffer, offset)
+            .map_err(|error| StoreError::from_append_error(file.get_path(), error))?;
         let bytes = std::mem::take(&mut self.buffer);
         self.buffer = self.extend_written(file, bytes);
         Ok(())
@@ -281,7 +282,7 @@ impl SegmentLog {
         if let Err(error) = result {
             bytes.append(&mut self.buffer);
             self.buffer = bytes;
-            return Err(error.into());
+            return Err(StoreError::from_append_error(file.get_path(), error));
         }
         Ok(self.extend_written(file, bytes))
     }

@@ -60,6 +60,12 @@ impl StateFile {
         Ok(Self { file, file_identity, boot_id: read_boot_id(), marker })
     }
 
+    /// Adopts attributes that `chown` or `chmod` has changed while the log is open. A failure leaves
+    /// the previous identity, with which the next start may count the files as a copy.
+    pub fn refresh_identity(&mut self, directory: &Path) {
+        self.file_identity = compute_file_identity(directory).unwrap_or(self.file_identity);
+    }
+
     /// Call it once `counter` is durable, and before anything is acknowledged with it.
     pub fn advance_marker(&mut self, counter: u64) -> io::Result<()> {
         self.marker = self.marker.take().map_or(Ok(None), |marker| marker.advance(counter))?;

@@ -192,6 +192,7 @@ impl Writer {
         let (counter, peer_counters) = (queue.state.counter, queue.state.peer_counters.clone());
         drop(queue);
         let state = HardState { counter, peer_counters, ..self.durable_state };
+        self.state_file.refresh_identity(&self.directory);
         self.state_file.write_state(state.clone(), is_closing)?;
         self.state_file.sync()?;
         self.publish_state(state)
