@@ -15,6 +15,20 @@ use crate::ledger::{Ledger, LedgerKind};
 use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
+/// A run without an inner certificate is oversized beyond this. One more commit still fits a frame.
+const MAX_RUN_BYTES: usize = 4 << 20;
+
+/// What to return if the first certificate lies beyond [`MAX_RUN_BYTES`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OversizedRun {
+    /// The whole run.
+    Complete,
+    /// The whole run, with `None` for the bodies of its later commits.
+    OmitBodies,
+    /// Its first commits, with `None` for the certificate.
+    Split,
+}
+
 /// The range and size of a page of commits.
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryRequest {
@@ -44,7 +58,8 @@ pub struct HistoryPage {
     pub last_commit_hash: Hash,
     /// The header of the last commit.
     pub last_header: CommitHeader,
-    /// The last commit's certificate. `None` if this ledger's own station must certify it.
+    /// The last commit's certificate. `None` if this ledger's own station must certify it, or after
+    /// [`OversizedRun::Split`].
     pub certificate: Option<CommitCertificate>,
     /// One item per entry, in order, of every circle. The caller filters them by entitlement.
     pub bodies: Vec<Option<Body>>,
@@ -96,20 +111,31 @@ impl Ledger {
         realm: &RealmId,
         request: &HistoryRequest,
     ) -> Result<Option<HistoryPage>> {
+        self.read_bounded_page(realm, request, OversizedRun::Complete)
+    }
+
+    /// Like [`Ledger::read_history_page`], for a page that must fit a frame or a proposal.
+    pub fn read_bounded_page(
+        &self,
+        realm: &RealmId,
+        request: &HistoryRequest,
+        oversized_run: OversizedRun,
+    ) -> Result<Option<HistoryPage>> {
         self.read_log(realm, request.first_number, |reader| {
-            reader.read_history_page(request, &self.list_own_tenures(realm))
+            reader.read_history_page(request, &self.list_own_tenures(realm), oversized_run)
         })
     }
 
-    /// Like [`Ledger::read_history_page`], where the caller can certify `request.last_number`.
+    /// Like [`Ledger::read_bounded_page`], where the caller can certify `request.last_number`.
     pub fn read_page_to_certify(
         &self,
         realm: &RealmId,
         request: &HistoryRequest,
+        oversized_run: OversizedRun,
     ) -> Result<Option<HistoryPage>> {
         let last_commit = request.last_number..request.last_number.saturating_add(1);
         self.read_log(realm, request.first_number, |reader| {
-            reader.read_history_page(request, std::slice::from_ref(&last_commit))
+            reader.read_history_page(request, std::slice::from_ref(&last_commit), oversized_run)
         })
     }
 
@@ -205,18 +231,30 @@ impl RealmReader<'_> {
         &mut self,
         request: &HistoryRequest,
         own_tenures: &[Range<u64>],
+        oversized_run: OversizedRun,
     ) -> Result<Option<HistoryPage>, StoreError> {
         let (realm, first_number) = (self.view.head.realm, request.first_number);
         let last_number = request.last_number.min(self.view.head.number);
         let mut run = CommitRun { realm, first_number, previous_hash: Hash::ZERO, commits: vec![] };
         let (mut bodies, mut byte_count, mut end) = (Vec::new(), 0, None);
+        let mut uncertified_end = None;
         for number in first_number..=last_number {
             if end.is_some() && self.is_fetch_overdue(number) {
                 break;
             }
+            let omits_bodies = oversized_run == OversizedRun::OmitBodies
+                && end.is_none()
+                && byte_count > MAX_RUN_BYTES;
+            let include_bodies = request.include_bodies && !omits_bodies;
             let DecodedCommit { commit, previous_hash, mut certificate, byte_count: commit_bytes } =
-                self.read_commit(number, last_number, request.include_bodies, &mut bodies)?;
+                self.read_commit(number, last_number, include_bodies, &mut bodies)?;
             byte_count += commit_bytes;
+            if oversized_run == OversizedRun::Split && byte_count > MAX_RUN_BYTES {
+                end = end.or(uncertified_end.take());
+                if end.is_some() {
+                    break;
+                }
+            }
             if byte_count > request.max_bytes && end.is_some() {
                 break;
             }
@@ -230,10 +268,9 @@ impl RealmReader<'_> {
             } else if certificate.is_none() && number == last_number {
                 certificate = self.find_late_certificate(number)?;
             }
-            if is_own || certificate.is_some() {
-                end =
-                    Some(PageEnd { number, previous_hash, entry_count: bodies.len(), certificate });
-            }
+            let can_end = is_own || certificate.is_some();
+            *(if can_end { &mut end } else { &mut uncertified_end }) =
+                Some(PageEnd { number, previous_hash, entry_count: bodies.len(), certificate });
         }
 
         let Some(PageEnd { number, previous_hash, entry_count, mut certificate }) = end else {
@@ -277,9 +314,10 @@ impl RealmReader<'_> {
             }
             for entry in chunk.into_located_entries() {
                 let body = if include_bodies { self.read_body(&entry)? } else { None };
-                decoded.byte_count += HistoryRequest::estimate_entry_bytes(
-                    body.as_ref().map_or(0, |body| body.content.len()),
-                );
+                // A receiver stores a page as one run, and may get an absent body later.
+                let digest = entry.stored.entry.event.body.filter(|_| include_bodies);
+                let body_length = digest.map_or(0, |digest| digest.length as usize);
+                decoded.byte_count += HistoryRequest::estimate_entry_bytes(body_length);
                 bodies.push(body);
                 decoded.commit.entries.push(entry.stored.entry);
             }

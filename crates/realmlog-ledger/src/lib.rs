@@ -64,7 +64,7 @@ pub use error::{LedgerError, Result};
 pub use evidence_closure::{EvidenceClosure, EvidenceReader};
 pub use failure::{FailureHandler, LedgerFailure, ReplacementProbe};
 pub use history::LedgerHistory;
-pub use history_reads::{HistoryPage, HistoryRequest, StoredCommit};
+pub use history_reads::{HistoryPage, HistoryRequest, OversizedRun, StoredCommit};
 pub use ledger::{BatchListener, Ledger, LedgerKind, LedgerOptions};
 pub use ledgers::Ledgers;
 pub use missing_bodies::{RepairPlan, RepairScope};

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use realmlog_core::is_bug_planted;
-use realmlog_ledger::{HistoryPage, HistoryRequest, LedgerError};
+use realmlog_ledger::{HistoryPage, HistoryRequest, LedgerError, OversizedRun};
 use realmlog_protocol::{CertifiedRun, OrganizationId, RealmId};
 use realmlog_store::StoreError;
 
@@ -63,6 +63,11 @@ impl Context {
         {
             return Err(FederationError::NotFound);
         }
+        // A mirror fetches omitted bodies later. A reader of dropped commits would take them for gone.
+        let oversized_run = match request.is_for_dropped_commits() {
+            true => OversizedRun::Complete,
+            false => OversizedRun::OmitBodies,
+        };
         let request = HistoryRequest {
             first_number: request.first_number,
             last_number: request.last_number.min(last_visible),
@@ -72,7 +77,7 @@ impl Context {
         if request.first_number > request.last_number {
             return Err(FederationError::NotFound);
         }
-        let mut page = self.read_certified_page(realm, request, last_visible)?;
+        let mut page = self.read_certified_page(realm, request, last_visible, oversized_run)?;
         if *caller != self.organization {
             self.remove_unentitled_bodies(caller, &mut page).ok_or(FederationError::NotFound)?;
         }
@@ -91,8 +96,9 @@ impl Context {
         realm: &RealmId,
         request: HistoryRequest,
         last_visible: u64,
+        oversized_run: OversizedRun,
     ) -> Result<RunWithBodies> {
-        let page = self.read_page(realm, request, last_visible)?;
+        let page = self.read_page(realm, request, last_visible, oversized_run)?;
         let HistoryPage { run, last_commit_hash, certificate, bodies, .. } =
             page.ok_or(FederationError::NotFound)?;
         let certificate = certificate.or_else(|| self.certify_commits(&[last_commit_hash])?.pop());
@@ -105,6 +111,7 @@ impl Context {
         realm: &RealmId,
         request: HistoryRequest,
         last_visible: u64,
+        oversized_run: OversizedRun,
     ) -> Result<Option<HistoryPage>> {
         // If no requested commit has a certificate, the page extends to the first one that does.
         let extended = HistoryRequest { last_number: last_visible, max_bytes: 0, ..request };
@@ -113,7 +120,7 @@ impl Context {
                 continue;
             }
             for request in [&request, &extended] {
-                if let Some(page) = ledger.read_history_page(realm, request)? {
+                if let Some(page) = ledger.read_bounded_page(realm, request, oversized_run)? {
                     return Ok(Some(page));
                 }
             }
@@ -125,7 +132,7 @@ impl Context {
         if last_visible + 1 < self.get_next_number(realm)
             && station == Some(Some(self.organization))
         {
-            return Ok(mirror.read_page_to_certify(realm, &extended)?);
+            return Ok(mirror.read_page_to_certify(realm, &extended, oversized_run)?);
         }
         Ok(None)
     }

@@ -1,6 +1,7 @@
-//! Responses that need longer than their request's timeout on the link, and sources that trickle.
+//! Responses that outlast their timeout or exceed a frame, and sources that trickle.
 
 use realmlog_core::testing::TestRealm;
+use realmlog_federation::wire::{PageRequest, Request, Response, decode_page};
 use realmlog_ledger::BodyStatus;
 use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::{Action, CircleId, Signable};
@@ -140,4 +141,49 @@ async fn a_member_supplies_the_bodies_that_the_station_trickles() {
     consortium.commit_at_station(&mut realm, 0);
 
     wait_for_large_body(&consortium, &realm, numbers[2]).await;
+}
+
+#[tokio::test]
+async fn a_page_counts_the_bodies_that_its_source_lacks() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    let root = realm.get_root_circle();
+    let circle = CircleId(consortium.append_action(&mut realm, 0, root, Action::CircleCreate));
+    let first_number = realm.get_head().header.number + 1;
+    for _ in 0..4 {
+        append_large_post(&consortium, &mut realm, circle);
+        consortium.commit_at_station(&mut realm, 0);
+        consortium.wait_for_head(&realm, &[1, 2]).await;
+    }
+    consortium.connect_all(&[1, 2]).await;
+
+    let request =
+        PageRequest { realm: realm.id, first_number, last_number: u64::MAX, max_bytes: 2 << 20 };
+    let response = consortium.send_request(1, 2, &Request::History(request)).await;
+
+    let Response::History(page) = response else { panic!("the response is {response:?}") };
+    assert_eq!(decode_page(&page).unwrap().certified.run.commits.len(), 1);
+}
+
+#[tokio::test]
+async fn a_new_node_gets_a_run_whose_bodies_exceed_a_frame() {
+    let mut consortium = Consortium::start(&[1, 2, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.connect_all(&[1, 2]).await;
+    consortium.block_links(0, &[1, 2]);
+    let root = realm.get_root_circle();
+    let numbers = [(); 20].map(|()| append_large_post(&consortium, &mut realm, root));
+    let certified = consortium.commit_at_station(&mut realm, 0);
+    consortium.send_run(2, 1, &certified).await;
+    consortium.wait_for_head(&realm, &[1]).await;
+    consortium.block_links(0, &[2]);
+    wait_for_large_body(&consortium, &realm, numbers[19]).await;
+
+    consortium.restart_node(1, 1, false).await;
+
+    consortium.wait_for_head(&realm, &[1]).await;
+    for number in numbers {
+        wait_for_large_body(&consortium, &realm, number).await;
+    }
 }
