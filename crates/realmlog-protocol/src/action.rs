@@ -57,6 +57,20 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns whether a refusal with `code` also holds for a copy that reaches the station later.
+    pub fn is_refusal_permanent(&self, code: crate::ErrorCode) -> bool {
+        use crate::ErrorCode::{BodyMismatch, RealmClosed, VersionConflict};
+        match (code, self) {
+            (
+                VersionConflict,
+                Self::RecordPut { expected, .. } | Self::RecordDelete { expected, .. },
+            ) => matches!(expected, ExpectedVersion::Exact(_)),
+            (RealmClosed | BodyMismatch, _) => true,
+            // A right that V8 found missing can only be gained after the event's basis.
+            _ => matches!(code.get_rule(), Some(1..=3 | 8)),
+        }
+    }
+
     /// Returns the permission that every scope in the signer's chain must allow.
     pub const fn get_permission(&self) -> Permission {
         match self {

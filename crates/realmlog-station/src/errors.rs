@@ -42,7 +42,12 @@ pub(crate) fn convert_check_error(error: CheckError) -> Rejection {
     }
 }
 
-/// A transient failure is `unknown`, which tells the client to submit the same bytes again.
+/// Gives a retryable code to a failure that is no verdict on an event, such as that of its proposal.
+pub(crate) fn make_retryable(failure: Rejection) -> Rejection {
+    if failure.code.is_retryable() { failure } else { reject!(Internal, "{failure}") }
+}
+
+/// Converts a verdict on one event. A transient one is `unknown`, which tells the client to submit the same bytes again.
 pub(crate) fn convert_to_outcome(rejection: Rejection) -> Outcome {
     match rejection.code.is_retryable() {
         true => Outcome::Unknown(rejection),

@@ -1,9 +1,9 @@
 //! Takes a client's submissions on any node and hands them to the leader's queue.
 
-use foldhash::HashSet;
+mod parts;
+
 use realmlog_protocol::{
-    Action, Outcome, RealmId, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES,
-    reject, require,
+    Action, Outcome, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject, require,
 };
 use realmlog_transport::{Channel, Priority, TransportError, create_call_handler};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use self::parts::{BlockedRealms, count_part_events, refuse_oversized_event};
 use crate::errors::weaken_refusal;
 use crate::node::Node;
 use crate::scheduling::{
@@ -56,7 +57,7 @@ impl Submitter {
     /// possibly before it returns.
     pub fn start_request(&mut self, token: usize, submissions: Vec<Submission>) {
         let (client, handler) = (self.client, self.handler.clone());
-        if self.node.is_leader() && count_request_events(&submissions) == submissions.len() {
+        if self.node.is_leader() && self.node.is_single_part(&submissions) {
             let reply = Reply::Handler(handler, token);
             return self.node.queue_submissions(client, submissions, reply);
         }
@@ -74,43 +75,48 @@ impl Node {
                 body.content.truncate(MAX_BODY_BYTES + 1);
             }
         }
-        match count_request_events(&submissions) == submissions.len() {
+        match self.is_single_part(&submissions) {
             true => self.submit_request(client, submissions).await,
             false => Box::pin(self.submit_in_sequence(client, submissions)).await,
         }
     }
 
-    /// Submits a batch that exceeds one request. To keep each realm's order, its requests run one
-    /// after the other, and stop before an event could overtake one whose outcome is unknown.
+    fn is_single_part(&self, submissions: &[Submission]) -> bool {
+        count_part_events(self, submissions) == submissions.len()
+            && submissions.iter().all(|item| refuse_oversized_event(&item.event).is_none())
+    }
+
+    /// Submits the parts of a batch one after the other, and leaves out the events that could
+    /// overtake an earlier one.
     async fn submit_in_sequence(
         &self,
         client: ClientId,
         mut submissions: Vec<Submission>,
     ) -> Vec<Outcome> {
-        let (mut outcomes, event_count) = (Vec::new(), submissions.len());
-        let mut uncertain_realms = HashSet::default();
+        let (mut outcomes, mut blocked_realms) = (Vec::new(), BlockedRealms::default());
         while !submissions.is_empty() {
-            let request: Vec<_> = submissions.drain(..count_request_events(&submissions)).collect();
-            let realms: Vec<RealmId> =
-                request.iter().map(|submission| submission.event.realm).collect();
-            if realms.iter().any(|realm| uncertain_realms.contains(realm)) {
-                break;
-            }
-            for (realm, outcome) in
-                realms.into_iter().zip(self.submit_request(client, request).await)
-            {
-                if matches!(outcome, Outcome::Unknown(_)) {
-                    uncertain_realms.insert(realm);
+            let (mut part, mut sent_events) = (Vec::new(), Vec::new());
+            for submission in submissions.drain(..count_part_events(self, &submissions)) {
+                let event = &submission.event;
+                let outcome = refuse_oversized_event(event)
+                    .or_else(|| blocked_realms.get_outcome(&event.realm));
+                if outcome.is_none() {
+                    sent_events.push((outcomes.len(), event.realm, event.action.clone()));
+                    part.push(submission);
                 }
                 outcomes.push(outcome);
             }
+            if part.is_empty() {
+                continue;
+            }
+            let part_outcomes = self.submit_request(client, part).await;
+            for ((index, realm, action), outcome) in sent_events.into_iter().zip(part_outcomes) {
+                blocked_realms.record_outcome(realm, &action, &outcome);
+                outcomes[index] = Some(outcome);
+            }
         }
-        let rejection = reject!(
-            Timeout,
-            "the event was not sent, because an earlier event of its batch has no final outcome"
-        );
-        outcomes.resize(event_count, Outcome::Unknown(rejection));
-        outcomes
+        let build_default = || Outcome::Unknown(reject!(Internal, "the leader gave no outcome"));
+        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(build_default)).collect()
     }
 
     async fn submit_request(&self, client: ClientId, submissions: Vec<Submission>) -> Vec<Outcome> {
@@ -185,14 +191,4 @@ impl Node {
 
 fn identify_sender(client: ClientId, submissions: &[Submission]) -> Sender {
     Sender::Client(client, submissions.first().map(|submission| submission.event.evidence_id))
-}
-
-/// Returns how many of the first `submissions` fit in one request.
-fn count_request_events(submissions: &[Submission]) -> usize {
-    let mut byte_count = 0;
-    let fits_request = |submission: &&Submission| {
-        byte_count += estimate_event_bytes(&submission.body);
-        byte_count <= MAX_REQUEST_BYTES
-    };
-    submissions.iter().take_while(fits_request).count()
 }

@@ -76,10 +76,9 @@ async fn submit_control_events(
     let committed = submissions.iter().zip(&results).filter(|(_, result)| result.is_ok());
     let names = committed.flat_map(|(submission, _)| list_name_annotations(submission)).collect();
     state.write_annotations(names).await?;
-    let build_outcome = |result: Result<ControlReceipt, Rejection>| match result
-        .and_then(|receipt| build_commit(&state, receipt))
-    {
-        Ok(commit) => ControlOutcome::Committed(commit),
+    let build_outcome = |result: Result<ControlReceipt, Rejection>| match result {
+        Ok(receipt) => build_commit(&state, receipt)
+            .map_or_else(|error| ControlOutcome::Unknown { error }, ControlOutcome::Committed),
         Err(error) if error.code.is_retryable() => ControlOutcome::Unknown { error },
         Err(error) => ControlOutcome::Refused { error },
     };

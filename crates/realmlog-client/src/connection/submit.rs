@@ -7,8 +7,8 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use foldhash::HashSet;
 use realmlog_protocol::{
-    Action, ErrorCode, ExpectedVersion, OrganizationId, Outcome, RealmId, Rejection, Submission,
-    decode, encode, reject,
+    Action, ErrorCode, OrganizationId, Outcome, RealmId, Rejection, Submission, decode, encode,
+    reject,
 };
 use tokio::time::{Instant, timeout};
 
@@ -215,31 +215,18 @@ fn get_reason(outcome: &Outcome) -> Option<&Rejection> {
 fn merge_outcomes(action: &Action, earlier: &Outcome, latest: Outcome) -> Outcome {
     match (earlier, latest) {
         (Outcome::Committed(_), _) => earlier.clone(),
-        (Outcome::Unknown(_), Outcome::Refused(reason)) if !is_permanent(reason.code, action) => {
+        (Outcome::Unknown(_), Outcome::Refused(reason))
+            if !action.is_refusal_permanent(reason.code) =>
+        {
             Outcome::Unknown(reason)
         }
         (_, latest) => latest,
     }
 }
 
-/// Returns whether a refusal also holds for a delayed copy that reaches the station later.
-fn is_permanent(code: ErrorCode, action: &Action) -> bool {
-    match (code, action) {
-        (
-            ErrorCode::VersionConflict,
-            Action::RecordPut { expected, .. } | Action::RecordDelete { expected, .. },
-        ) => {
-            matches!(expected, ExpectedVersion::Exact(_))
-        }
-        (ErrorCode::RealmClosed | ErrorCode::BodyMismatch, _) => true,
-        // A right that V8 found missing can only be gained after the event's basis.
-        _ => matches!(code.get_rule(), Some(1..=3 | 8)),
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::RecordKey;
+    use realmlog_protocol::{ExpectedVersion, RecordKey};
 
     use super::*;
 

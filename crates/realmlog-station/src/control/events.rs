@@ -12,6 +12,7 @@ use realmlog_protocol::{
 };
 
 use crate::ClientId;
+use crate::errors::make_retryable;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{Applied, Command, RecordKey, StationState};
 use crate::node::Node;
@@ -69,12 +70,12 @@ impl Node {
         measure_control_request(&events)?;
         let request = LeaderRequest::SubmitControl(client, events.clone());
         let results: Vec<Result<ControlReceipt, Rejection>> =
-            self.call_leader_and_apply(request).await?;
+            self.call_leader_and_apply(request).await.map_err(make_retryable)?;
         let confirm =
             |(event, result): (&SignedControlEvent, Result<ControlReceipt, Rejection>)| {
                 let receipt = result?;
                 Ok(ControlReceipt {
-                    revoked_agent: self.confirm_agent_revocation(event)?,
+                    revoked_agent: self.confirm_agent_revocation(event).map_err(make_retryable)?,
                     ..receipt
                 })
             };

@@ -71,11 +71,24 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
             false => add_to_message(&mut messages, route, job.map_item(Outbound::Admitted)),
         }
     });
+    messages.iter_mut().for_each(restore_batches);
     messages
 }
 
+/// Puts the entries of each batch that has a lookup back among its lookups, which came first.
+fn restore_batches(Message { jobs, .. }: &mut Message) {
+    if matches!(jobs[0].item, Outbound::Lookup(..)) {
+        let mut batch_indexes = foldhash::HashMap::default();
+        for (index, job) in jobs.iter().enumerate() {
+            batch_indexes.entry(job.slot.get_batch_id()).or_insert(index);
+        }
+        jobs.sort_by_key(|job| (batch_indexes[&job.slot.get_batch_id()], job.slot.get_index()));
+    }
+}
+
 /// Returns the jobs that can leave now, grouped by route, so that a station's events share
-/// signatures. The events of one request for one realm have one route, and keep their order.
+/// signatures. The events of one request for one realm have one route, because a client's request
+/// is divided by its signers' organizations, and keep their order.
 fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<VerifiedEvent>> {
     let mut jobs_by_route = BTreeMap::<Route, Vec<_>>::new();
     let mut routed_jobs = Vec::with_capacity(jobs.len());
@@ -89,7 +102,7 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
         if organization != node.organization {
             match job.slot.get_sender() {
                 Sender::Client(..) => add_job(organization, Class::Relay, job),
-                Sender::Peer(_) => job.slot.send_rejection(reject!(
+                Sender::Peer(_) => job.slot.refuse_copy(reject!(
                     InvalidAdmission,
                     "only organization {organization} can admit this event"
                 )),
@@ -105,7 +118,7 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
                 UnknownRealm,
                 "this organization has received no commit of realm {realm}"
             ))),
-            Err(rejection) => job.slot.send_rejection(rejection.clone()),
+            Err(rejection) => job.slot.refuse_copy(rejection.clone()),
         }
     }
     for (route, mut jobs) in jobs_by_route {

@@ -4,14 +4,17 @@
 //! it. The leader therefore refuses it once one of those is in the log. Only a batch that has such
 //! an event before another of the same realm costs any lookup.
 
+use std::cmp::Reverse;
+use std::mem::take;
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_core::{VerifiedEntry, is_bug_planted};
 use realmlog_protocol::{Action, Event, EventId, RealmId, Rejection, require};
 
 use super::Lookup;
+use super::receipts::EventKey;
 use crate::errors::{build_overtaken_rejection, convert_ledger_error};
 use crate::node::Node;
 use crate::scheduling::Job;
@@ -33,7 +36,7 @@ impl Drop for UndecidedGuard {
 }
 
 /// Returns whether the action can be refused at one position and pass at a later one.
-pub(super) fn has_precondition(action: &Action) -> bool {
+pub(crate) fn has_precondition(action: &Action) -> bool {
     !matches!(action, Action::MessagePost | Action::MessageEdit(_) | Action::RealmCreate(_))
 }
 
@@ -41,30 +44,44 @@ fn split_batches<Stage>(jobs: &[Job<Stage>]) -> impl Iterator<Item = &[Job<Stage
     jobs.chunk_by(|left, right| left.slot.is_in_batch_of(&right.slot))
 }
 
-/// Lists, last first, the indexes of the events that have a precondition and a later event of their
-/// realm. `get_event` returns nothing for a job that cannot commit.
-fn list_overtakable<'a, Stage>(
-    batch: &'a [Job<Stage>],
-    get_event: impl Fn(&'a Stage) -> Option<&'a Event>,
-) -> Vec<usize> {
-    let events = batch.iter().enumerate().filter_map(|(i, job)| Some((i, get_event(&job.item)?)));
-    if batch.len() < 2 || !events.clone().any(|(_, event)| has_precondition(&event.action)) {
-        return Vec::new();
-    }
-    let mut later_realms = HashSet::default();
-    let is_overtakable = |(_, event): &(usize, &Event)| {
-        !later_realms.insert(event.realm) && has_precondition(&event.action)
-    };
-    events.rev().filter(is_overtakable).map(|(index, _)| index).collect()
+/// An event of a batch. One that cannot commit now can have committed in an earlier attempt.
+struct BatchEvent {
+    key: EventKey,
+    /// Its index among the cycle's entries, unless it is a lookup.
+    entry_index: Option<usize>,
+    is_overtakable: bool,
 }
 
-/// Returns the length of each batch in a message, unless their order needs no protection.
+/// Lists the events of one batch last first, given its entries from `offset` on and its `lookups`.
+/// An entry is overtakable if it has a precondition and a later event of its realm.
+fn list_batch_events(
+    entries: &[Job<VerifiedEntry>],
+    offset: usize,
+    lookups: &[&Job<Lookup>],
+) -> Vec<BatchEvent> {
+    let entries = (offset..).zip(entries).map(|(index, Job { item, slot, .. })| {
+        (slot.get_index(), EventKey::new(item.get_event(), item.get_event_id()), Some(index))
+    });
+    let lookups = lookups.iter().map(|job| (job.slot.get_index(), job.item.key, None));
+    let mut events = Vec::from_iter(entries.chain(lookups));
+    events.sort_by_key(|(index, ..)| Reverse(*index));
+    let mut later_realms = HashSet::default();
+    let build_event = |(_, key, entry_index): (_, EventKey, Option<_>)| {
+        let has_successor = !later_realms.insert(key.realm);
+        let is_overtakable = has_successor && key.has_precondition && entry_index.is_some();
+        BatchEvent { key, entry_index, is_overtakable }
+    };
+    events.into_iter().map(build_event).collect()
+}
+
+/// Returns the length of each batch in a message, unless none has an event that can commit beside
+/// another. `get_event` returns nothing for a job that cannot commit.
 pub(super) fn list_batch_lengths<Stage>(
     jobs: &[Job<Stage>],
     get_event: fn(&Stage) -> Option<&Event>,
 ) -> Option<Vec<usize>> {
     split_batches(jobs)
-        .any(|batch| !list_overtakable(batch, |item| get_event(item)).is_empty())
+        .any(|batch| batch.len() > 1 && batch.iter().any(|job| get_event(&job.item).is_some()))
         .then(|| split_batches(jobs).map(<[_]>::len).collect())
 }
 
@@ -75,29 +92,34 @@ pub(super) fn refuse_overtaken_events(
     jobs: &mut Vec<Job<VerifiedEntry>>,
     lookups: &mut Vec<Job<Lookup>>,
 ) -> UndecidedGuard {
+    let mut lookups_by_batch = HashMap::<_, Vec<_>>::default();
+    for job in lookups.iter() {
+        lookups_by_batch.entry(job.slot.get_batch_id()).or_default().push(job);
+    }
     let (mut ids, mut offset) = (Vec::new(), 0);
-    // Per removed job, its index and the failure of its whole batch, if any.
-    let mut removals = Vec::new();
+    let (mut overtaken_indexes, mut failures) = (HashSet::default(), HashMap::default());
     for batch in split_batches(jobs) {
-        let overtakable = list_overtakable(batch, |entry| Some(entry.get_event()));
-        if !overtakable.is_empty() && !is_bug_planted("overtake_in_repeated_batch") {
-            let overtaken = mark_undecided(node, batch, &overtakable, &mut ids)
-                .and_then(|()| list_overtaken(node, batch, &overtakable));
-            match overtaken {
-                Ok(indexes) => removals.extend(indexes.iter().rev().map(|i| (offset + i, None))),
-                Err(failure) => removals
-                    .extend((offset..offset + batch.len()).map(|i| (i, Some(failure.clone())))),
+        let batch_id = batch[0].slot.get_batch_id();
+        let batch_lookups = lookups_by_batch.get(&batch_id).map_or(&[][..], Vec::as_slice);
+        if batch.len() + batch_lookups.len() > 1
+            && batch.iter().any(|job| has_precondition(&job.item.get_event().action))
+            && !is_bug_planted("overtake_in_repeated_batch")
+        {
+            let events = list_batch_events(batch, offset, batch_lookups);
+            match mark_undecided(node, &events, &mut ids)
+                .and_then(|()| list_overtaken(node, &events))
+            {
+                Ok(indexes) => overtaken_indexes.extend(indexes),
+                Err(failure) => _ = failures.insert(batch_id, failure),
             }
         }
         offset += batch.len();
     }
-    if !removals.is_empty() {
-        let mut removals = removals.into_iter().peekable();
-        for (index, job) in std::mem::take(jobs).into_iter().enumerate() {
-            match removals.next_if(|(removed_index, _)| *removed_index == index) {
-                None => jobs.push(job),
-                Some((_, Some(failure))) => job.slot.send_rejection(failure),
-                Some((_, None)) => lookups.push(job.map_item(|entry| {
+    if !overtaken_indexes.is_empty() {
+        for (index, job) in take(jobs).into_iter().enumerate() {
+            match overtaken_indexes.contains(&index) {
+                false => jobs.push(job),
+                true => lookups.push(job.map_item(|entry| {
                     Lookup::new(
                         entry.get_event(),
                         entry.get_event_id(),
@@ -107,17 +129,36 @@ pub(super) fn refuse_overtaken_events(
             }
         }
     }
+    if !failures.is_empty() {
+        // The lookups fail too, so that the retry still holds them.
+        reject_failed_batches(jobs, &failures);
+        reject_failed_batches(lookups, &failures);
+    }
     UndecidedGuard((!ids.is_empty()).then(|| (node.undecided_events.clone(), ids)))
+}
+
+fn reject_failed_batches<Stage>(
+    jobs: &mut Vec<Job<Stage>>,
+    failures: &HashMap<(usize, u32), Rejection>,
+) {
+    for job in take(jobs) {
+        match failures.get(&job.slot.get_batch_id()) {
+            Some(failure) => job.slot.send_rejection(failure.clone()),
+            None => jobs.push(job),
+        }
+    }
 }
 
 /// It precedes the search of the log, so that an earlier copy is seen in one of the two.
 fn mark_undecided(
     node: &Node,
-    batch: &[Job<VerifiedEntry>],
-    overtakable: &[usize],
+    events: &[BatchEvent],
     marked_ids: &mut Vec<EventId>,
 ) -> Result<(), Rejection> {
-    let ids = overtakable.iter().map(|index| batch[*index].item.get_event_id());
+    let ids = events.iter().filter(|event| event.is_overtakable).map(|event| event.key.event_id);
+    if ids.clone().next().is_none() {
+        return Ok(());
+    }
     let mut undecided = node.undecided_events.lock();
     require!(
         !ids.clone().any(|id| undecided.contains(&id)),
@@ -130,30 +171,24 @@ fn mark_undecided(
     Ok(())
 }
 
-/// Returns, last first, those of `overtakable` behind which the log has an event of their realm.
-fn list_overtaken(
-    node: &Node,
-    batch: &[Job<VerifiedEntry>],
-    overtakable: &[usize],
-) -> Result<Vec<usize>, Rejection> {
-    let (mut committed_realms, mut overtaken) = (HashSet::<RealmId>::default(), Vec::new());
-    let get_realm = |index: &usize| batch[*index].item.get_event().realm;
-    let realms: HashSet<_> = overtakable.iter().map(get_realm).collect();
-    let mut remaining = overtakable.iter().copied().peekable();
-    for (index, Job { item: entry, .. }) in batch.iter().enumerate().rev() {
-        let Event { realm, basis, .. } = &**entry.get_event();
-        let is_behind_commit = committed_realms.contains(realm);
-        overtaken.extend(remaining.next_if_eq(&index).filter(|_| is_behind_commit));
-        if remaining.peek().is_none() {
-            break;
-        }
-        // During a takeover only the mirror has the former station's commits.
-        if !is_behind_commit
-            && realms.contains(realm)
-            && let Some(ledger) = node.ledgers.select_ledger(realm)
+/// Returns the indexes of the overtakable entries behind which the log has an event of their realm.
+fn list_overtaken(node: &Node, events: &[BatchEvent]) -> Result<Vec<usize>, Rejection> {
+    let mut remaining_counts = HashMap::<RealmId, usize>::default();
+    for event in events.iter().filter(|event| event.is_overtakable) {
+        *remaining_counts.entry(event.key.realm).or_default() += 1;
+    }
+    let (mut committed_realms, mut overtaken) = (HashSet::default(), Vec::new());
+    for BatchEvent { key, entry_index, is_overtakable } in events {
+        let Some(remaining_count) = remaining_counts.get_mut(&key.realm) else { continue };
+        *remaining_count -= usize::from(*is_overtakable);
+        if committed_realms.contains(&key.realm) {
+            overtaken.extend(entry_index.filter(|_| *is_overtakable));
+        } else if *remaining_count > 0
+            // During a takeover only the mirror has the former station's commits.
+            && let Some(ledger) = node.ledgers.select_ledger(&key.realm)
         {
-            let found = ledger.find_event_after(realm, &entry.get_event_id(), basis.commit_number);
-            committed_realms.extend(found.map_err(convert_ledger_error)?.map(|_| *realm));
+            let found = ledger.find_event_after(&key.realm, &key.event_id, key.basis.commit_number);
+            committed_realms.extend(found.map_err(convert_ledger_error)?.map(|_| key.realm));
         }
     }
     Ok(overtaken)

@@ -7,11 +7,12 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_core::VerifiedEntry;
 
 use super::Lookup;
-use crate::scheduling::Job;
+use crate::scheduling::{Job, MAX_REQUEST_BYTES, estimate_event_bytes, estimate_job_bytes};
 
 /// Waiting for a faster barrier delays peers' entries less than the tick's timer does.
 const MAX_FAST_BARRIER_DURATION: Duration = Duration::from_millis(2);
@@ -37,6 +38,36 @@ impl ReadyJobs {
         }
         self.entries.append(&mut later.entries);
         self.lookups.append(&mut later.lookups);
+    }
+
+    /// Divides the jobs into parts that each fit in a proposal. A request stays in one part.
+    pub fn split_by_size(self) -> Vec<Self> {
+        if estimate_job_bytes(&self.entries) <= MAX_REQUEST_BYTES {
+            return vec![self];
+        }
+        let mut request_bytes = HashMap::<usize, usize>::default();
+        for job in &self.entries {
+            *request_bytes.entry(job.slot.get_request_id()).or_default() +=
+                estimate_event_bytes(&job.body);
+        }
+        let (mut parts, mut part_bytes) = (vec![Self::default()], 0);
+        let mut part_indexes = HashMap::default();
+        for job in self.entries {
+            let index = *part_indexes.entry(job.slot.get_request_id()).or_insert_with_key(|id| {
+                part_bytes += request_bytes[id];
+                if part_bytes > MAX_REQUEST_BYTES {
+                    part_bytes = request_bytes[id];
+                    parts.push(Self::default());
+                }
+                parts.len() - 1
+            });
+            parts[index].entries.push(job);
+        }
+        for job in self.lookups {
+            let index = part_indexes.get(&job.slot.get_request_id()).copied().unwrap_or(0);
+            parts[index].lookups.push(job);
+        }
+        parts
     }
 }
 

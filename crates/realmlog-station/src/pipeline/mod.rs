@@ -6,6 +6,7 @@ mod barrier;
 mod batch_order;
 mod carry_over;
 mod foreign_receipts;
+mod former_members;
 mod forwarding;
 mod intake;
 mod local_rules;
@@ -21,7 +22,7 @@ use std::mem::take;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-pub(crate) use batch_order::UndecidedEvents;
+pub(crate) use batch_order::{UndecidedEvents, has_precondition};
 pub(crate) use carry_over::CarryOver;
 pub(crate) use intake::register_intake;
 use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};
@@ -97,7 +98,7 @@ enum Purpose {
     Cycle { permit: CyclePermit, batch_bytes: usize },
     /// Its cycle's admissions wait for its station time.
     Barrier(oneshot::Sender<Timestamp>),
-    /// Nothing: its cycle has ended.
+    /// Nothing: its cycle has ended, or has another proposal.
     CarryOver,
 }
 
@@ -143,10 +144,21 @@ async fn order_unclaimed_jobs(node: &Arc<Node>, carry_over: &CarryOver) {
 }
 
 /// Proposes `sequence` and answers its events.
-async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose: Purpose) {
-    let Some(Sequence { proposal, priority, byte_count, waiting }) = sequence else {
-        return node.submit_deferred_proposals();
-    };
+async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, purpose: Purpose) {
+    let Some(sequence) = sequence else { return node.submit_deferred_proposals() };
+    let mut next = propose_sequence(&node, sequence, purpose).await;
+    while let Some(sequence) = next {
+        next = Box::pin(propose_sequence(&node, sequence, Purpose::CarryOver)).await;
+    }
+}
+
+/// Returns the sequence of the entries that had to wait for this one.
+async fn propose_sequence(
+    node: &Arc<Node>,
+    sequence: Sequence,
+    mut purpose: Purpose,
+) -> Option<Sequence> {
+    let Sequence { proposal, priority, byte_count, waiting, dependent_jobs, undecided } = sequence;
     let mut work_bytes = byte_count;
     if let Purpose::Cycle { permit, batch_bytes } = &mut purpose {
         permit.shrink_to(byte_count);
@@ -161,8 +173,27 @@ async fn order_sequence(node: Arc<Node>, sequence: Option<Sequence>, mut purpose
         (purpose, _) => drop(purpose),
     }
     let job_node = node.clone();
-    let answer = move || receipts::answer_events(&job_node, result, waiting);
-    node.workers.run_job(work_bytes > MAX_INLINE_BYTES, answer).await;
+    let is_long = work_bytes > MAX_INLINE_BYTES;
+    let answer = move || {
+        // The dependent entries must not overtake one that will be sent again.
+        let failure = match &result {
+            Ok(applied) => (applied.entry_verdicts.iter()).find_map(|verdict| {
+                verdict.as_ref().err().filter(|error| error.code.is_retryable())
+            }),
+            Err(failure) => Some(failure),
+        };
+        let next = match failure {
+            None => sequencing::continue_sequence(&job_node, dependent_jobs, Vec::new(), undecided),
+            Some(failure) => {
+                drop(undecided);
+                reject_jobs(dependent_jobs, failure);
+                None
+            }
+        };
+        receipts::answer_events(&job_node, result, waiting);
+        next
+    };
+    node.workers.run_job(is_long, answer).await
 }
 
 /// Verifies `batch` during its read barrier, and then calls [`route_cycle`].
@@ -230,8 +261,15 @@ async fn prepare_cycle(
     }
 }
 
-fn build_sequence(node: &Node, jobs: ReadyJobs) -> Option<Sequence> {
-    sequencing::build_sequence(node, jobs.entries, jobs.lookups)
+/// Builds the proposal of `jobs`. The requests that do not fit in it get proposals of their own.
+fn build_sequence(node: &Arc<Node>, jobs: ReadyJobs) -> Option<Sequence> {
+    let build = |jobs: ReadyJobs| sequencing::build_sequence(node, jobs.entries, jobs.lookups);
+    let mut sequences = jobs.split_by_size().into_iter().map(build);
+    let first = sequences.next().flatten();
+    for sequence in sequences {
+        tokio::spawn(order_sequence(node.clone(), sequence, Purpose::CarryOver));
+    }
+    first
 }
 
 fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
@@ -244,7 +282,7 @@ fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     verification::verify_peer_entries(node, &mut cycle);
     local_rules::refuse_noncurrent_keys(node, &mut cycle);
     // Evidence that is absent now may have been applied by the end of the barrier.
-    if verification::load_event_evidence(node, &cycle) == Ok(true) {
+    if let Ok((_pin, true)) = verification::load_event_evidence(node, &cycle) {
         verification::verify_bare_events(node, &mut cycle);
     }
     local_rules::enforce_realm_quota(node, &mut cycle);
@@ -254,9 +292,10 @@ fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
 /// Admits the verified events, forwards those of other stations, and returns those to order here.
 fn route_cycle(node: &Arc<Node>, mut cycle: Cycle, time: AdmissionTime) -> ReadyJobs {
     let mut messages = Vec::new();
-    let load_evidence = |time| verification::load_event_evidence(node, &cycle).map(|_| time);
+    let load_evidence =
+        |time| verification::load_event_evidence(node, &cycle).map(|(pin, _)| (time, pin));
     match time.map(|result| result.and_then(load_evidence)) {
-        Some(Ok(time)) => {
+        Some(Ok((time, _pin))) => {
             verification::verify_bare_events(node, &mut cycle);
             messages = admission::admit_events(node, &mut cycle, time);
         }

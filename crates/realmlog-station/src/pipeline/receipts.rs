@@ -1,17 +1,20 @@
 //! Turns the verdicts of an applied proposal into outcomes. Only applied commits are signed.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use realmlog_core::{VerifiedCommit, is_bug_planted};
 use realmlog_crypto::prefetch_value;
-use realmlog_ledger::LedgerError;
+use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
     Basis, Cursor, ErrorCode, Event, EventId, Hash, Outcome, RealmId, ReceiptBuilder, Rejection,
-    Timestamp, reject,
+    Timestamp, reject, require,
 };
 
-use super::batch_order::{UndecidedGuard, has_precondition};
-use crate::errors::{convert_ledger_error, convert_to_outcome};
+use super::batch_order::has_precondition;
+use super::former_members::{is_own_commit, refuse_former_member};
+use crate::errors::{convert_ledger_error, convert_to_outcome, make_retryable};
 use crate::machine::{Applied, EntryPosition};
 use crate::node::Node;
 use crate::scheduling::{Job, Slot, reject_jobs};
@@ -22,13 +25,13 @@ const MAX_RECEIPT_LEAVES: usize = 64;
 /// What is needed to find an event in the log and to tell whether it has expired.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct EventKey {
-    realm: RealmId,
-    event_id: EventId,
-    basis: Basis,
+    pub realm: RealmId,
+    pub event_id: EventId,
+    pub basis: Basis,
     not_after: Option<Timestamp>,
     /// False in a peer's lookup, whose event can no longer commit.
     #[borsh(skip)]
-    has_precondition: bool,
+    pub has_precondition: bool,
 }
 
 impl EventKey {
@@ -46,7 +49,7 @@ impl EventKey {
 /// An event whose present copy cannot commit. An earlier copy's receipt takes precedence.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lookup {
-    key: EventKey,
+    pub(super) key: EventKey,
     rejection: Rejection,
 }
 
@@ -94,15 +97,13 @@ pub(super) struct WaitingEvents {
     /// One item for each entry of the proposal.
     pub slots: Vec<(EventKey, Slot)>,
     pub lookups: Vec<Job<Lookup>>,
-    pub undecided: UndecidedGuard,
 }
 
 pub(super) fn answer_events(
     node: &Node,
     result: Result<Applied, Rejection>,
-    WaitingEvents { slots, mut lookups, undecided }: WaitingEvents,
+    WaitingEvents { slots, mut lookups }: WaitingEvents,
 ) {
-    drop(undecided);
     let applied = match result {
         Ok(applied) => applied,
         Err(rejection) => {
@@ -125,41 +126,15 @@ pub(super) fn answer_events(
             }
         }
     }
-    let mut repeated_events = Vec::<(Slot, Rejection)>::new();
-    for Job { item: Lookup { key, rejection }, slot, .. } in lookups {
-        // Expiry is judged before the search, so that no copy can commit between the two.
-        let outcome_if_absent = judge_absent_event(node, &key, rejection, applied.time);
-        let outcome = match receipts.find_original(node, &key) {
-            Ok(Some(position)) => {
-                receipts.slots.push((position, slot));
-                continue;
-            }
-            Ok(None) => {
-                node.require_intact_ledger().map_or_else(Outcome::Unknown, |()| outcome_if_absent)
-            }
-            Err(rejection) => convert_to_outcome(rejection),
-        };
-        let is_covered =
-            repeated_events.last().is_some_and(|(last, _)| slot.follows_in_batch(last));
-        match outcome {
-            Outcome::Unknown(rejection)
-                if key.has_precondition
-                    && !is_covered
-                    && !is_bug_planted("repeat_without_successors") =>
-            {
-                repeated_events.push((slot, rejection))
-            }
-            outcome => slot.send_outcome(outcome),
-        }
-    }
-    // Only events without a receipt are sent again, and such an event needs its successors with it.
-    for (repeated, rejection) in repeated_events {
-        for (_, slot) in receipts.slots.extract_if(.., |(_, slot)| slot.follows_in_batch(&repeated))
-        {
-            slot.send_outcome(Outcome::Unknown(rejection.clone()));
-        }
-        repeated.send_outcome(Outcome::Unknown(rejection));
-    }
+    let judge = |Lookup { key, rejection }| judge_absent_event(node, &key, rejection, applied.time);
+    receipts.answer_lookups(node, lookups, judge);
+    receipts.send_receipts(node);
+}
+
+/// Answers `lookups` when no proposal can be made: with a receipt, or as `unknown` with `failure`.
+pub(super) fn answer_without_proposal(node: &Node, lookups: Vec<Job<Lookup>>, failure: &Rejection) {
+    let mut receipts = ReceiptBatch::default();
+    receipts.answer_lookups(node, lookups, |_| Outcome::Unknown(failure.clone()));
     receipts.send_receipts(node);
 }
 
@@ -199,13 +174,65 @@ fn judge_absent_event(
 }
 
 impl ReceiptBatch {
+    /// Adds the receipts of those `lookups` that are in the log. `judge_absent` answers the others.
+    fn answer_lookups(
+        &mut self,
+        node: &Node,
+        lookups: Vec<Job<Lookup>>,
+        judge_absent: impl Fn(Lookup) -> Outcome,
+    ) {
+        let mut repeated_events = Vec::<(Slot, Rejection)>::new();
+        for Job { item: lookup, slot, .. } in lookups {
+            // Both verdicts precede the search, so that no copy can commit between the two.
+            let (key, mut outcome_if_absent) = (lookup.key, judge_absent(lookup));
+            let mut ledger = &node.ledgers.governed;
+            if let (Outcome::Unknown(_), Some(peer)) = (&outcome_if_absent, slot.get_signer_peer())
+                && let Some(verdict) =
+                    refuse_former_member(node, peer, &key.realm, key.basis.commit_number)
+            {
+                (ledger, outcome_if_absent) = (&node.ledgers.mirror, Outcome::Refused(verdict));
+            }
+            let outcome = match self.find_original(node, ledger, &key) {
+                Ok(Some(position)) => {
+                    self.slots.push((position, slot));
+                    continue;
+                }
+                Ok(None) => node
+                    .require_intact_ledger()
+                    .map_or_else(Outcome::Unknown, |()| outcome_if_absent),
+                Err(failure) => Outcome::Unknown(make_retryable(failure)),
+            };
+            let is_covered =
+                repeated_events.last().is_some_and(|(last, _)| slot.follows_in_batch(last));
+            match outcome {
+                Outcome::Unknown(rejection)
+                    if key.has_precondition
+                        && !is_covered
+                        && !is_bug_planted("repeat_without_successors") =>
+                {
+                    repeated_events.push((slot, rejection))
+                }
+                outcome => slot.send_outcome(outcome),
+            }
+        }
+        // Only events without a receipt are sent again, and such an event needs its successors with it.
+        for (repeated, rejection) in repeated_events {
+            for (_, slot) in self.slots.extract_if(.., |(_, slot)| slot.follows_in_batch(&repeated))
+            {
+                slot.send_outcome(Outcome::Unknown(rejection.clone()));
+            }
+            repeated.send_outcome(Outcome::Unknown(rejection));
+        }
+    }
+
     fn find_original(
         &mut self,
         node: &Node,
+        ledger: &Arc<Ledger>,
         key: &EventKey,
     ) -> Result<Option<EntryPosition>, Rejection> {
-        let ledger = &node.ledgers.governed;
-        if ledger.get_head(&key.realm).is_none() {
+        let is_mirror = !Arc::ptr_eq(ledger, &node.ledgers.governed);
+        if !is_mirror && ledger.get_head(&key.realm).is_none() {
             return Ok(None);
         }
         let cursor = match key.event_id.0 == key.realm.0 {
@@ -214,10 +241,22 @@ impl ReceiptBatch {
                 .find_event_after(&key.realm, &key.event_id, key.basis.commit_number)
                 .map_err(convert_ledger_error)?,
         };
+        // A mirror can be removed at any time, and then finds nothing.
+        require!(
+            !is_mirror
+                || is_own_commit(
+                    node,
+                    &key.realm,
+                    cursor.map_or(key.basis.commit_number, |cursor| cursor.commit_number)
+                ),
+            StationUnavailable,
+            "realm {} has moved to another station",
+            key.realm
+        );
         let Some(Cursor { commit_number, entry_index }) = cursor else { return Ok(None) };
         let commit_index = match self.earlier_commits.get(&(key.realm, commit_number)) {
             Some(commit_index) => *commit_index,
-            None => self.load_commit(node, key.realm, commit_number)?,
+            None => self.load_commit(ledger, key.realm, commit_number)?,
         };
         node.counters.originals_found.add(1);
         Ok(Some(EntryPosition { commit_index, entry_index }))
@@ -225,14 +264,12 @@ impl ReceiptBatch {
 
     fn load_commit(
         &mut self,
-        node: &Node,
+        ledger: &Ledger,
         realm: RealmId,
         commit_number: u64,
     ) -> Result<usize, Rejection> {
-        let stored = node
-            .ledgers
-            .governed
-            .read_commit(&realm, commit_number)
+        let stored = ledger
+            .read_commit_without_bodies(&realm, commit_number)
             .map_err(convert_ledger_error)?;
         let stored = stored.ok_or_else(|| {
             reject!(StorageUnavailable, "commit {commit_number} of realm {realm} is not readable")

@@ -1,18 +1,19 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
+use foldhash::HashSet;
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, RealmId, Rejection, reject};
 use tokio::time::Instant;
 
 use super::Lookup;
-use super::batch_order::refuse_overtaken_events;
-use super::receipts::{EventKey, WaitingEvents};
-use crate::errors::{convert_consensus_error, convert_ledger_error};
-use crate::machine::{Proposal, list_entry_evidence};
+use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
+use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
+use crate::errors::convert_consensus_error;
+use crate::machine::{EntryWithBody, Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
-use crate::scheduling::{Job, Slot, estimate_job_bytes, reject_jobs};
+use crate::scheduling::{Job, Slot, estimate_job_bytes};
 
 pub(super) struct Sequence {
     pub proposal: EncodedProposal,
@@ -20,6 +21,10 @@ pub(super) struct Sequence {
     /// What the proposal's entries count for in the queue.
     pub byte_count: usize,
     pub waiting: WaitingEvents,
+    /// The entries that can only be judged once `proposal` is applied, and those behind them.
+    pub dependent_jobs: Vec<Job<VerifiedEntry>>,
+    /// It covers `dependent_jobs` too.
+    pub undecided: UndecidedGuard,
 }
 
 /// `lookups` change no state and are not replicated. They wait for the proposal all the same,
@@ -30,6 +35,16 @@ pub(super) fn build_sequence(
     mut lookups: Vec<Job<Lookup>>,
 ) -> Option<Sequence> {
     let undecided = refuse_overtaken_events(node, &mut jobs, &mut lookups);
+    continue_sequence(node, jobs, lookups, undecided)
+}
+
+/// Like [`build_sequence`], for `jobs` whose batches have been checked and are kept in `undecided`.
+pub(super) fn continue_sequence(
+    node: &Node,
+    mut jobs: Vec<Job<VerifiedEntry>>,
+    mut lookups: Vec<Job<Lookup>>,
+    undecided: UndecidedGuard,
+) -> Option<Sequence> {
     if jobs.is_empty() && lookups.is_empty() {
         return None;
     }
@@ -37,7 +52,7 @@ pub(super) fn build_sequence(
     let is_disk_full = node.consensus.check_disk_space(Priority::Normal, byte_count)
         == Err(ConsensusError::DiskFull);
     if is_disk_full {
-        refuse_all_but_erasures(&mut jobs, &mut lookups);
+        refuse_all_but_erasures(node, &mut jobs, &mut lookups);
         if jobs.is_empty() && lookups.is_empty() {
             return None;
         }
@@ -48,22 +63,27 @@ pub(super) fn build_sequence(
     let ids = list_entry_evidence(jobs.iter().map(|job| job.item.get_entry()));
     let missing_ids = node.ledgers.governed.list_missing_evidence(&ids).unwrap_or(ids);
     let has_all_evidence = evidence.add_closures(&node.ledgers, missing_ids).is_ok();
-    let (mut entries, mut slots) = (Vec::with_capacity(jobs.len()), Vec::with_capacity(jobs.len()));
+    let mut entries = Vec::<EntryWithBody>::with_capacity(jobs.len());
+    let mut slots = Vec::<(EventKey, Slot)>::with_capacity(jobs.len());
     let mut postponed = Vec::<(RealmId, Slot, Rejection)>::new();
+    let (mut dependent_jobs, mut dependent_realms) = (Vec::new(), HashSet::default());
     for Job { item: entry, body, slot } in jobs {
         // The events of a request keep their order in each realm.
         let realm = entry.get_event().realm;
+        if dependent_realms.contains(&(slot.get_batch_id(), realm)) {
+            dependent_jobs.push(Job { item: entry, body, slot });
+            continue;
+        }
         let mut earlier =
             postponed.iter().rev().take_while(|(_, other, _)| other.is_in_batch_of(&slot));
         if let Some((.., rejection)) = earlier.find(|(other_realm, ..)| *other_realm == realm) {
             postponed.push((realm, slot, rejection.clone()));
             continue;
         }
-        if !has_all_evidence && let Err(rejection) = add_evidence(node, &mut evidence, &entry) {
-            slot.send_rejection(rejection);
-            continue;
-        }
-        let verdict = check_redaction_target(node, entry.get_event())
+        let evidence_verdict =
+            if has_all_evidence { Ok(()) } else { add_evidence(node, &mut evidence, &entry) };
+        let verdict = evidence_verdict
+            .and_then(|()| check_redaction_target(node, entry.get_event()))
             .and_then(|()| {
                 let event = entry.get_event();
                 node.check_acceptance_key(
@@ -75,6 +95,13 @@ pub(super) fn build_sequence(
         if let Err(rejection) = verdict {
             if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {
                 postponed.push((realm, slot, rejection));
+                continue;
+            }
+            let earlier = entries.iter().zip(&slots).rev();
+            let mut earlier = earlier.take_while(|(_, (_, other))| slot.is_in_batch_of(other));
+            if earlier.any(|((other, _), _)| may_allow_redaction(other, &entry)) {
+                dependent_realms.insert((slot.get_batch_id(), realm));
+                dependent_jobs.push(Job { item: entry, body, slot });
                 continue;
             }
             let item = Lookup::new(entry.get_event(), entry.get_event_id(), rejection);
@@ -91,13 +118,19 @@ pub(super) fn build_sequence(
         proposal,
         priority,
         byte_count,
-        waiting: WaitingEvents { slots, lookups, undecided },
+        waiting: WaitingEvents { slots, lookups },
+        dependent_jobs,
+        undecided,
     })
 }
 
-/// Keeps the erasures that follow no other event of their request and realm. A lookup would cost a
-/// log entry too.
-fn refuse_all_but_erasures(jobs: &mut Vec<Job<VerifiedEntry>>, lookups: &mut Vec<Job<Lookup>>) {
+/// Keeps the erasures that follow no other event of their request and realm. A refusal would cost a
+/// log entry too, so the other events get their earlier receipt or `unknown`.
+fn refuse_all_but_erasures(
+    node: &Node,
+    jobs: &mut Vec<Job<VerifiedEntry>>,
+    lookups: &mut Vec<Job<Lookup>>,
+) {
     let mut refused = Vec::<Job<VerifiedEntry>>::new();
     for job in std::mem::take(jobs) {
         let event = job.item.get_event();
@@ -108,9 +141,12 @@ fn refuse_all_but_erasures(jobs: &mut Vec<Job<VerifiedEntry>>, lookups: &mut Vec
         if is_kept { jobs.push(job) } else { refused.push(job) }
     }
     let rejection = convert_consensus_error(ConsensusError::DiskFull);
-    reject_jobs(refused, &rejection);
+    let convert = |entry: VerifiedEntry| {
+        Lookup::new(entry.get_event(), entry.get_event_id(), rejection.clone())
+    };
+    lookups.extend(refused.into_iter().map(|job| job.map_item(convert)));
     if jobs.is_empty() {
-        reject_jobs(lookups.drain(..), &rejection);
+        answer_without_proposal(node, std::mem::take(lookups), &rejection);
     }
 }
 
@@ -121,7 +157,21 @@ fn check_redaction_target(node: &Node, event: &Event) -> Result<(), Rejection> {
     let Some(ledger) = node.ledgers.select_ledger(&event.realm) else { return Ok(()) };
     ledger
         .check_redaction_target(&event.realm, event.circle, message)
-        .map_err(convert_ledger_error)?
+        .map_err(|error| reject!(StorageUnavailable, "{error}"))?
+}
+
+/// Returns whether `later` is a redaction whose target `earlier` may end as a record's current value.
+fn may_allow_redaction(earlier: &VerifiedEntry, later: &VerifiedEntry) -> bool {
+    let (earlier, later) = (earlier.get_event(), later.get_event());
+    matches!(later.action, Action::MessageRedact(_))
+        && earlier.realm == later.realm
+        && match earlier.action {
+            Action::RecordPut { .. } | Action::RecordDelete { .. } => {
+                earlier.circle == later.circle
+            }
+            Action::RealmClose => true,
+            _ => false,
+        }
 }
 
 fn pace_removal(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {

@@ -1,21 +1,44 @@
 //! The checks that need no realm state: signatures in pooled batches, then bodies.
 
-use realmlog_core::{SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent, Verifier};
+use realmlog_core::{
+    CheckError, EvidencePin, Pending, SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent,
+    Verifier,
+};
 use realmlog_crypto::prefetch_value;
-use realmlog_protocol::{Body, ErrorCode, Rejection, SignedEvent};
+use realmlog_protocol::{Body, ErrorCode, Rejection, SignedEvent, reject};
 
 use super::Cycle;
 use crate::errors::convert_check_error;
 use crate::node::Node;
-use crate::scheduling::Job;
+use crate::scheduling::{Job, Slot};
 
-/// Brings the evidence of the cycle's bare events into the cache. Returns whether all of it exists.
-pub(super) fn load_event_evidence(node: &Node, cycle: &Cycle) -> Result<bool, Rejection> {
+/// Brings the evidence of the cycle's bare events into the cache, where the result keeps it. Also
+/// returns whether all of it exists.
+pub(super) fn load_event_evidence<'a>(
+    node: &'a Node,
+    cycle: &Cycle,
+) -> Result<(EvidencePin<'a>, bool), Rejection> {
     cycle.bare_events.iter().for_each(|job| prefetch_value(&*job.item));
     let mut ids = Vec::with_capacity(cycle.bare_events.len());
     ids.extend(cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()));
-    let missing_ids = node.evidence.list_missing(&ids);
-    missing_ids.iter().try_fold(true, |is_complete, id| Ok(node.load_evidence(id)? && is_complete))
+    let pin = node.evidence.pin_evidence(ids.clone());
+    let mut is_complete = true;
+    for id in node.evidence.list_missing(&ids) {
+        is_complete &= node.load_evidence(&id)?;
+    }
+    Ok((pin, is_complete))
+}
+
+/// The cache can evict an object before its use, which says nothing about the event.
+fn convert_verification_error(node: &Node, error: CheckError) -> Rejection {
+    match error {
+        CheckError::Pending(Pending::MissingEvidence(id))
+            if node.load_evidence(&id) != Ok(false) =>
+        {
+            reject!(Overloaded, "evidence {id} was not in the cache when the event was verified")
+        }
+        error => convert_check_error(error),
+    }
 }
 
 /// Moves the cycle's bare events to its verified events, or refuses them.
@@ -62,9 +85,18 @@ fn verify_jobs<Input, Output, Refused>(
         jobs.into_iter().map(|job| (job.item, (job.body, job.slot))).unzip();
     let bodies: Vec<_> = remainders.iter().filter_map(|(body, _)| body.as_ref()).collect();
     let mut digests = Body::compute_digests(bodies.into_iter()).collect::<Vec<_>>().into_iter();
+    // The events behind one that must be sent again would overtake it.
+    let mut last_failure = None::<(Slot, Rejection)>;
     for (result, (body, slot)) in verify_batch(inputs).into_iter().zip(remainders) {
-        let result = result.map_err(|unverified| convert_check_error(unverified.error));
+        let result =
+            result.map_err(|unverified| convert_verification_error(node, unverified.error));
         let digest = body.as_ref().and_then(|_| digests.next());
+        if let Some((_, failure)) =
+            last_failure.as_ref().filter(|(failed, _)| slot.follows_in_batch(failed))
+        {
+            slot.send_rejection(failure.clone());
+            continue;
+        }
         let check_body = |item: Output| match get_event(&item).body == digest {
             true => Ok(item),
             false => get_event(&item).check_body(body.as_ref()).map(|()| item),
@@ -73,6 +105,11 @@ fn verify_jobs<Input, Output, Refused>(
             |item: Output| check_names(get_event(&item), body.as_ref()).map(|()| item);
         match result.and_then(check_body).and_then(check_names) {
             Ok(item) => verified_jobs.push(Job { item, body, slot }),
+            Err(failure) if failure.code.is_retryable() => {
+                if let Some((slot, failure)) = last_failure.replace((slot, failure)) {
+                    slot.send_rejection(failure);
+                }
+            }
             Err(rejection) => {
                 if matches!(
                     rejection.code,
@@ -80,8 +117,11 @@ fn verify_jobs<Input, Output, Refused>(
                 ) {
                     node.queue.record_bad_signature(slot.get_sender());
                 }
-                slot.send_rejection(rejection);
+                slot.refuse_copy(rejection);
             }
         }
+    }
+    if let Some((slot, failure)) = last_failure {
+        slot.send_rejection(failure);
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use realmlog_core::{BoxedEntry, VerifiedEvent};
 use realmlog_crypto::prefetch_value;
-use realmlog_protocol::{Body, Outcome, Rejection, SignedEvent, encode_with_capacity, reject};
+use realmlog_protocol::{
+    Body, OrganizationId, Outcome, Rejection, SignedEvent, encode_with_capacity, reject,
+};
 use realmlog_transport::Responder;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -15,7 +17,7 @@ use tokio::time::Instant;
 use super::Sender;
 use super::budget::Reservation;
 use super::send_window::WindowShare;
-use crate::errors::{convert_to_outcome, weaken_refusal};
+use crate::errors::{convert_to_outcome, make_retryable, weaken_refusal};
 use crate::pipeline::Lookup;
 
 /// What one event counts for, beside its body, in memory bounds and in fair shares.
@@ -156,6 +158,7 @@ impl Iterator for Slots {
             is_urgent: self.is_urgent,
             is_in_doubt: false,
             is_new: true,
+            is_bare: true,
             window_share: None,
         })
     }
@@ -178,6 +181,8 @@ pub(crate) struct Slot {
     pub is_in_doubt: bool,
     /// Cleared when the event first enters a cycle.
     pub(super) is_new: bool,
+    /// Whether the event arrived without an admission or a verdict of its organization.
+    pub(super) is_bare: bool,
     /// Held from the decision to send the event to another station until that attempt ends.
     pub window_share: Option<Arc<WindowShare>>,
 }
@@ -193,9 +198,32 @@ impl Slot {
         now - self.arrival_time
     }
 
+    /// Returns what the slots of one request share, while any of them exists.
+    pub fn get_request_id(&self) -> usize {
+        Arc::as_ptr(&self.completion).addr()
+    }
+
+    /// Like [`Self::get_request_id`], for one client request within a peer's.
+    pub fn get_batch_id(&self) -> (usize, u32) {
+        (self.get_request_id(), self.batch_index)
+    }
+
+    /// Returns the event's index in its request.
+    pub fn get_index(&self) -> u32 {
+        self.index
+    }
+
+    /// Returns the organization that has admitted the event or asks for it, unless it is this one.
+    pub fn get_signer_peer(&self) -> Option<OrganizationId> {
+        match self.get_sender() {
+            Sender::Peer(organization) if !self.is_bare => Some(organization),
+            _ => None,
+        }
+    }
+
     /// Returns whether one client request holds the events of both slots.
     pub fn is_in_batch_of(&self, other: &Slot) -> bool {
-        Arc::ptr_eq(&self.completion, &other.completion) && self.batch_index == other.batch_index
+        self.get_batch_id() == other.get_batch_id()
     }
 
     pub fn follows_in_batch(&self, other: &Slot) -> bool {
@@ -223,12 +251,19 @@ impl Slot {
         outcomes[self.index as usize] = Some(outcome);
     }
 
+    /// Answers `unknown`, whatever the code of `rejection`. A refusal needs a [`Lookup`], which
+    /// searches the log first, or [`Self::refuse_copy`].
     pub fn send_rejection(self, rejection: Rejection) {
-        self.send_outcome(convert_to_outcome(rejection));
+        self.send_outcome(Outcome::Unknown(make_retryable(rejection)));
+    }
+
+    /// Refuses without a search of the log, because this copy is invalid or cannot be routed.
+    pub fn refuse_copy(self, verdict: Rejection) {
+        self.send_outcome(convert_to_outcome(verdict));
     }
 }
 
-/// Answers every job with `rejection`.
+/// Answers every job `unknown`, with `rejection` as the reason.
 pub(crate) fn reject_jobs<Stage>(
     jobs: impl IntoIterator<Item = Job<Stage>>,
     rejection: &Rejection,

@@ -119,7 +119,10 @@ impl WorkQueue {
         });
         let bodies = items.iter().map(|(_, body)| body);
         if let Some((_, slots)) = self.reserve_slots(sender, bodies, is_urgent, reply) {
-            let build_job = |((item, body), slot)| Job { item, body, slot };
+            let build_job = |((item, body), mut slot): (_, Slot)| {
+                slot.is_bare = matches!(item, Work::Bare(_));
+                Job { item, body, slot }
+            };
             let mut jobs: Vec<_> = items.into_iter().zip(slots).map(build_job).collect();
             let batch_indexes = (0..)
                 .zip(batch_lengths)

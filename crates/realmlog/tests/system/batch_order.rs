@@ -3,7 +3,10 @@
 use anyhow::ensure;
 use bytes::Bytes;
 use realmlog_client::Client;
-use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, Outcome, RealmId, Submission};
+use realmlog_protocol::{
+    Action, Cursor, ErrorCode, ExpectedVersion, MessageReference, Outcome, RealmId, Scope,
+    Submission,
+};
 use realmlog_testkit::{partition_nodes_one_way, retry_until_ok};
 
 use crate::partners::{Partners, connect_to_node};
@@ -118,4 +121,100 @@ async fn refused_event_does_not_commit_behind_its_successor_in_an_abandoned_prop
         panic!("{outcomes:?}")
     };
     assert_eq!(reason.code, ErrorCode::VersionConflict);
+}
+
+async fn submit_request(client: &Client, batch: &[Submission]) -> Vec<Option<Cursor>> {
+    let find_cursor = |outcome| match outcome {
+        Outcome::Committed(receipt) => Some(receipt.get_cursor()),
+        Outcome::Unknown(reason) if reason.code != ErrorCode::Timeout => panic!("{reason}"),
+        _ => None,
+    };
+    client.connection().submit_once(batch).await.unwrap().into_iter().map(find_cursor).collect()
+}
+
+async fn sign_action(signer: &Client, realm: RealmId, action: Action, length: usize) -> Submission {
+    let basis = signer.get_head(realm).await.unwrap().get_basis();
+    let content = Bytes::from(vec![0; length]);
+    signer.credential().sign_event(realm, realm.get_root_circle(), basis, action, content)
+}
+
+/// The station orders at most 4 MiB at once, and that boundary follows the deletion.
+#[tokio::test]
+async fn repeated_large_request_keeps_its_order() {
+    let federation = start_federation(1, 1).await;
+    let owner = federation.organization(0).enroll_person("owner").await.unwrap();
+    let realm = owner.create_realm("notes", federation.organization(0).id()).await.unwrap();
+    let key = owner.hash_record_key(realm, realm.get_root_circle(), "other").await.unwrap();
+    let expected = ExpectedVersion::Any;
+    let other_put = Action::RecordPut { key, expected, hold_until: None, override_hold: false };
+
+    // Only after a post can the request be divided so that the put commits.
+    for (filler, is_put_committed) in [(Action::MessagePost, true), (other_put, false)] {
+        let mut batch = Vec::new();
+        for _ in 0..4 {
+            batch.push(sign_action(&owner, realm, filler.clone(), (1 << 20) - 1_400).await);
+        }
+        batch.extend(sign_deletion_and_put(&owner, realm, &format!("{is_put_committed}")).await);
+        let cursors = submit_request(&owner, &batch).await;
+
+        let is_committed = Vec::from_iter(cursors.iter().map(Option::is_some));
+        assert_eq!(submit_request(&owner, &batch).await, cursors);
+        assert_eq!(is_committed, [true, true, true, true, false, is_put_committed]);
+        assert!(submit_request(&owner, &batch[5..]).await[0].is_some());
+    }
+}
+
+#[tokio::test]
+async fn refused_event_does_not_commit_behind_the_event_of_a_revoked_agent() {
+    let federation = start_federation(2, 1).await;
+    let owner = federation.organization(0).enroll_person("owner").await.unwrap();
+    let member = federation.organization(1).enroll_person("member").await.unwrap();
+    let realm = create_shared_realm(&owner, &member).await;
+
+    for (key, person) in [("own", &owner), ("foreign", &member)] {
+        let credential = person.delegate("agent", Scope::default(), TIMEOUT * 10).await.unwrap();
+        let agent = Client::new(person.connection().clone(), credential);
+        let [deletion, _] = sign_deletion_and_put(person, realm, key).await;
+        let [_, put] = sign_deletion_and_put(&agent, realm, key).await;
+        let batch = [deletion, put];
+        let cursors = submit_request(person, &batch).await;
+        assert!(matches!(cursors[..], [None, Some(_)]), "{key}: {cursors:?}");
+        person.revoke_grant(agent.credential().grant_id()).await.unwrap();
+
+        assert_eq!(submit_request(person, &batch).await, cursors, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn events_of_two_organizations_commit_in_the_order_of_their_request() {
+    let federation = start_federation(2, 1).await;
+    let owner = federation.organization(0).enroll_person("owner").await.unwrap();
+    let member = federation.organization(1).enroll_person("member").await.unwrap();
+    let realm = create_shared_realm(&owner, &member).await;
+    member.post_message(realm, realm.get_root_circle(), "first").await.unwrap();
+    let mut batch = Vec::new();
+    for signer in [&member, &owner, &member, &owner] {
+        batch.push(sign_action(signer, realm, Action::MessagePost, 1).await);
+    }
+
+    let cursors = submit_request(&owner, &batch).await;
+
+    assert!(cursors[0].is_some() && cursors.is_sorted(), "{cursors:?}");
+}
+
+#[tokio::test]
+async fn one_request_deletes_a_record_and_redacts_its_value() {
+    let federation = start_federation(1, 1).await;
+    let owner = federation.organization(0).enroll_person("owner").await.unwrap();
+    let realm = owner.create_realm("notes", federation.organization(0).id()).await.unwrap();
+    let [deletion, put] = sign_deletion_and_put(&owner, realm, "key").await;
+    let (author, post) = (owner.credential().identity(), put.event.compute_id());
+    submit_request(&owner, &[put]).await;
+    let redaction = Action::MessageRedact(MessageReference { author, post });
+    let post = sign_action(&owner, realm, Action::MessagePost, 1).await;
+    let batch = [deletion, sign_action(&owner, realm, redaction, 0).await, post];
+
+    let cursors = submit_request(&owner, &batch).await;
+
+    assert!(cursors[0].is_some() && cursors.is_sorted(), "{cursors:?}");
 }

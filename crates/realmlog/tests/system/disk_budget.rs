@@ -141,13 +141,7 @@ async fn fast_writer_is_refused_before_any_replica_exceeds_the_budget() {
     assert_within_budget(&watcher);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn full_station_commits_redactions_and_removals() {
-    let (partners, watcher) = start_partners(3, None).await;
-    let (station, owner) = (&partners.organizations[1], &partners.persons[1]);
-    let realm = create_shared_realm(owner, &partners.persons[0]).await;
-    let root = realm.get_root_circle();
-    let post = owner.post_message(realm, root, "secret").await.unwrap().event_id;
+async fn fill_disks(station: &realmlog_testkit::Organization) {
     for node in station.nodes() {
         let used_bytes = realmlog_server::measure_path(&node.data_directory()).unwrap();
         let filler = vec![1; (BUDGET_BYTES * 92 / 100 - used_bytes) as usize];
@@ -160,6 +154,44 @@ async fn full_station_commits_redactions_and_removals() {
         };
         retry_until_ok(TIMEOUT, check_disk).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_station_answers_retries_and_keeps_the_order_of_a_forwarded_request() {
+    use realmlog_protocol::{Action, Outcome};
+    let (partners, _watcher) = start_partners(1, None).await;
+    let (owner, member) = (&partners.persons[1], &partners.persons[0]);
+    let realm = create_shared_realm(owner, member).await;
+    let root = realm.get_root_circle();
+    let post = member.post_message(realm, root, "secret").await.unwrap().event_id;
+    let basis = member.get_head(realm).await.unwrap().get_basis();
+    let sign = |action| member.credential().sign_event(realm, root, basis, action, "".into());
+    let committed = [sign(Action::MessagePost)];
+    let Outcome::Committed(receipt) = member.connection().submit(&committed).await.remove(0) else {
+        panic!("the post did not commit")
+    };
+    fill_disks(&partners.organizations[1]).await;
+    let message = MessageReference { author: member.credential().identity(), post };
+    let batch = [sign(Action::MessagePost), sign(Action::MessageRedact(message))];
+
+    let outcomes = member.connection().submit_once(&batch).await.unwrap();
+    let retry = member.connection().submit_once(&committed).await.unwrap().remove(0);
+
+    assert!(matches!(outcomes[..], [Outcome::Unknown(_), Outcome::Unknown(_)]), "{outcomes:?}");
+    assert!(
+        matches!(&retry, Outcome::Committed(copy) if copy.header == receipt.header),
+        "{retry:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_station_commits_redactions_and_removals() {
+    let (partners, watcher) = start_partners(3, None).await;
+    let (station, owner) = (&partners.organizations[1], &partners.persons[1]);
+    let realm = create_shared_realm(owner, &partners.persons[0]).await;
+    let root = realm.get_root_circle();
+    let post = owner.post_message(realm, root, "secret").await.unwrap().event_id;
+    fill_disks(station).await;
 
     let message = MessageReference { author: owner.credential().identity(), post };
     owner.redact_message(realm, root, message).await.unwrap();

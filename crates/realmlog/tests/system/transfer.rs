@@ -1,5 +1,7 @@
 //! The life of a realm: its creation at another station, transfers under load, and its end.
 
+mod retry_outcomes;
+
 use std::fs;
 use std::time::Duration;
 

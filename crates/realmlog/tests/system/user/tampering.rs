@@ -47,28 +47,29 @@ async fn lost_response_is_retried_without_a_duplicate() {
     assert_eq!(client.get_head(project.realm).await.unwrap().event_count, head.event_count + 1);
 }
 
-/// The failure shrinks the send window, and a retry that it cut would hide the put from the station.
+/// The failures shrink the send window, and a retry that it cut would hide the put from the station.
 #[tokio::test]
 async fn lost_response_does_not_reorder_a_batch() {
     let project = Project::start(1).await;
     let (realm, circle) = (project.realm, project.tasks);
-    let must_lose_response = Arc::new(AtomicBool::new(false));
-    let trigger = must_lose_response.clone();
+    let loss_count = Arc::new(AtomicUsize::new(0));
+    let remaining_count = loss_count.clone();
     let lose_response = move |path: &str, body: &mut Vec<u8>| {
-        if path == BATCH_PATH && trigger.swap(false, Ordering::Relaxed) {
+        if path == BATCH_PATH && remaining_count.load(Ordering::Relaxed) > 0 {
+            remaining_count.fetch_sub(1, Ordering::Relaxed);
             body.clear();
         }
     };
     let client = connect_through_proxy(&project, lose_response).await;
     let value = vec![0; 100_000];
-    let posts = vec![Draft::new(circle, Action::MessagePost, value.clone()); 20];
+    let posts = vec![Draft::new(circle, Action::MessagePost, value.clone()); 3];
     client.send_all(realm, posts).await.unwrap();
     let expected = ExpectedVersion::Any;
     let put = client.create_record_draft(realm, circle, "key", value, expected).await.unwrap();
     let key = client.hash_record_key(realm, circle, "key").await.unwrap();
     let deletion = Action::RecordDelete { key, expected, override_hold: false };
     let body = encode(&RecordBody { key: "key".into(), value: Bytes::new() });
-    must_lose_response.store(true, Ordering::Relaxed);
+    loss_count.store(8, Ordering::Relaxed);
 
     let results = client.send_all(realm, vec![Draft::new(circle, deletion, body), put]).await;
 

@@ -1,0 +1,121 @@
+//! Divides a client's request into the parts that must run one after the other.
+//!
+//! Within a part the leader keeps the order, also when the request is repeated. Between parts,
+//! [`BlockedRealms`] does: no part starts while an earlier event could still commit behind it.
+
+use foldhash::HashMap;
+use realmlog_crypto::MerklePath;
+use realmlog_protocol::{
+    Action, ErrorCode, Event, EvidenceId, EvidenceObject, OrganizationId, Outcome, RealmId,
+    Rejection, Submission, reject,
+};
+
+use crate::node::Node;
+use crate::pipeline::has_precondition;
+use crate::scheduling::{MAX_REQUEST_BYTES, estimate_event_bytes};
+
+/// Returns the refusal of an event that is invalid and larger than [`estimate_event_bytes`] allows for.
+pub(super) fn refuse_oversized_event(event: &Event) -> Option<Outcome> {
+    let Action::RealmTransfer(transfer) = &event.action else { return None };
+    let (length, max_length) =
+        (transfer.acceptance.batch.path.siblings.len(), MerklePath::MAX_LENGTH);
+    (length > max_length).then(|| {
+        Outcome::Refused(reject!(
+            InvalidTransfer,
+            "the acceptance's path has {length} hashes; the limit is {max_length}"
+        ))
+    })
+}
+
+/// Returns the length of the first part of `submissions`.
+pub(super) fn count_part_events(node: &Node, submissions: &[Submission]) -> usize {
+    let fitting_count = count_fitting_events(submissions);
+    let independent_count = count_independent_events(node, &submissions[..fitting_count]);
+    if independent_count < fitting_count || fitting_count == submissions.len() {
+        return independent_count;
+    }
+    // The refusal of a part's last event blocks its realm, so a part ends where that is unlikely.
+    let mut events = submissions[..fitting_count].iter();
+    events.rposition(|item| !has_precondition(&item.event.action)).map_or(fitting_count, |i| i + 1)
+}
+
+fn count_fitting_events(submissions: &[Submission]) -> usize {
+    let mut byte_count = 0;
+    let fits_request = |submission: &&Submission| {
+        byte_count += estimate_event_bytes(&submission.body);
+        byte_count <= MAX_REQUEST_BYTES
+    };
+    submissions.iter().take_while(fits_request).count()
+}
+
+/// Counts the events before the first that another organization admits than the earlier events of
+/// its realm, so that it takes another route.
+fn count_independent_events(node: &Node, submissions: &[Submission]) -> usize {
+    if submissions.len() < 2 {
+        return submissions.len();
+    }
+    let mut first_signers = HashMap::<RealmId, EvidenceId>::default();
+    let is_independent = |Submission { event, .. }: &&Submission| {
+        let first_signer = first_signers.entry(event.realm).or_insert(event.evidence_id);
+        *first_signer == event.evidence_id
+            || matches!(event.action, Action::RealmCreate(_))
+            || find_organization(node, first_signer) == find_organization(node, &event.evidence_id)
+    };
+    submissions.iter().take_while(is_independent).count()
+}
+
+/// A bundle that this node lacks is a new one of its own organization, or is refused.
+fn find_organization(node: &Node, evidence_id: &EvidenceId) -> OrganizationId {
+    if let Ok(bundle) = node.evidence.get_bundle(evidence_id) {
+        return bundle.get_organization();
+    }
+    match node.ledgers.get_evidence(evidence_id) {
+        Ok(Some(EvidenceObject::Grant(part))) => part.grant.organization,
+        _ => node.organization,
+    }
+}
+
+/// Why an earlier event could still commit behind the remaining events of its realm.
+enum Obstacle {
+    UnknownOutcome,
+    /// A repetition of the request could meet the precondition that failed with this code.
+    Refusal(ErrorCode),
+}
+
+/// The realms whose remaining events are not sent.
+#[derive(Default)]
+pub(super) struct BlockedRealms(HashMap<RealmId, Obstacle>);
+
+impl BlockedRealms {
+    /// Returns the outcome of an event that must not be sent. Another copy may have committed.
+    pub fn get_outcome(&self, realm: &RealmId) -> Option<Outcome> {
+        Some(Outcome::Unknown(match self.0.get(realm)? {
+            Obstacle::UnknownOutcome => reject!(
+                Timeout,
+                "the event was not sent, because an earlier event of its batch has no final outcome"
+            ),
+            Obstacle::Refusal(code) => reject!(
+                Timeout,
+                "the event was not sent, because an earlier event of its batch got {code} and could \
+                 commit behind it in a repetition; submit it again without the refused events"
+            ),
+        }))
+    }
+
+    /// Records the outcomes of one part in order.
+    pub fn record_outcome(&mut self, realm: RealmId, action: &Action, outcome: &Outcome) {
+        let is_undecided = matches!(self.0.get(&realm), Some(Obstacle::UnknownOutcome));
+        match outcome {
+            _ if is_undecided || matches!(action, Action::RealmCreate(_)) => {}
+            // The station refuses every copy of the events before it in its part.
+            Outcome::Committed(_) => _ = self.0.remove(&realm),
+            Outcome::Unknown(_) => _ = self.0.insert(realm, Obstacle::UnknownOutcome),
+            Outcome::Refused(Rejection { code, .. })
+                if has_precondition(action) && !action.is_refusal_permanent(*code) =>
+            {
+                self.0.insert(realm, Obstacle::Refusal(*code));
+            }
+            Outcome::Refused(_) | Outcome::Expired(_) => {}
+        }
+    }
+}
