@@ -1,5 +1,6 @@
 //! The handle of an archive on one node, and its threads.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -45,6 +46,8 @@ pub struct Archive {
     pub(crate) evidence: Mutex<ArchivedEvidence>,
     pub(crate) organization: OrganizationId,
     pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
+    /// The cutoff time of the last round in which this node has archived all commits, or zero.
+    pub(crate) archived_time: AtomicU64,
     write_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
@@ -87,6 +90,7 @@ impl Archive {
             evidence: Mutex::default(),
             organization,
             last_cleanup_time: Mutex::default(),
+            archived_time: AtomicU64::default(),
             write_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
             governed: Arc::downgrade(governed),

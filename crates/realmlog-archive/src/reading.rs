@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -10,7 +11,7 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use realmlog_ledger::{
     BodyStatus, CommitRanges, LogId, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
 };
-use realmlog_protocol::RealmId;
+use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
 
 use crate::archive::{Archive, Session};
 use crate::block::{BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES, is_body_missing};
@@ -321,6 +322,10 @@ impl RemoteHistory for ArchiveSource {
         self.run_read(async |session| {
             session.find_values(realm, IndexKey::Commit(key), session.catalog.volume_count).await
         })
+    }
+
+    fn get_archived_time(&self, _station: &OrganizationId) -> Timestamp {
+        self.0.archived_time.load(Ordering::Relaxed)
     }
 
     fn verify_copies(&self, commits: &CommitRanges) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::try_join_all;
 use realmlog_ledger::RemoteCommit;
@@ -88,6 +89,7 @@ impl Session {
         if !builder.commits.is_empty() || self.needs_empty_volume(&builder.volume).await? {
             return builder.write_volume().await.map(Some);
         }
+        self.archive.archived_time.store(builder.volume.cutoff_time, Ordering::Relaxed);
         for task in self.list_erasure_tasks() {
             if round.failed_tasks.iter().all(|(failed, _)| *failed != task) {
                 match self.run_erasure_task(task).await {

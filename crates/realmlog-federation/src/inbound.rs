@@ -224,6 +224,7 @@ impl Context {
             }
             Message::Cursor(cursor) => {
                 self.initial_heads.complete_listing(link);
+                self.record_listing(link);
                 self.inbound.advance_cursor(link, cursor);
             }
             Message::Runs(runs) => return Ok(Some(PushedData::Runs(runs))),

@@ -4,6 +4,7 @@ mod fetch;
 mod lookup;
 mod policy;
 mod room;
+mod summaries;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use realmlog_ledger::{
     AppliedBatch, RealmHead, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
 };
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -30,6 +31,7 @@ pub(crate) struct Dropping {
     has_paused: AtomicBool,
     /// The heads that each station's last listing lacked. It may need their logs for a recovery.
     heads_ahead: Mutex<HashMap<OrganizationId, HashMap<RealmId, u64>>>,
+    summaries: summaries::Summaries,
 }
 
 struct PeerHistory(Weak<Context>);
@@ -74,13 +76,15 @@ impl RemoteHistory for PeerHistory {
     }
 
     fn get_policy(&self, realm: &RealmId) -> ReleasePolicy {
-        let Some(context) = self.0.upgrade() else { return ReleasePolicy::Keep };
-        match context.select_release_policy(realm) {
-            ReleasePolicy::ReleaseWhenShort if context.is_ahead_of_station(realm) => {
-                ReleasePolicy::Keep
-            }
-            policy => policy,
-        }
+        self.0.upgrade().map_or(ReleasePolicy::Keep, |context| context.select_release_policy(realm))
+    }
+
+    fn get_archived_time(&self, station: &OrganizationId) -> Timestamp {
+        self.0.upgrade().map_or(0, |context| match *station == context.organization {
+            // The policy keeps what the own station needs.
+            true => Timestamp::MAX,
+            false => context.find_archived_time(station).unwrap_or(0),
+        })
     }
 }
 
@@ -89,6 +93,7 @@ impl Context {
     pub fn enable_dropping(self: &Arc<Self>) -> Result<()> {
         self.exempt_earlier_realms()?;
         self.register_lookup_handler();
+        self.start_dropping_summaries();
         self.ledgers.mirror.set_remote_history(Arc::new(PeerHistory(Arc::downgrade(self))));
         Ok(())
     }
@@ -99,11 +104,9 @@ impl Context {
         self.dropping.heads_ahead.lock().insert(station, numbers);
     }
 
-    fn is_ahead_of_station(&self, realm: &RealmId) -> bool {
-        self.ledgers.mirror.get_head(realm).is_some_and(|head| {
-            let heads = self.dropping.heads_ahead.lock();
-            heads.get(&head.station).and_then(|numbers| numbers.get(realm)) == Some(&head.number)
-        })
+    fn is_ahead_of_station(&self, head: &RealmHead) -> bool {
+        let heads = self.dropping.heads_ahead.lock();
+        heads.get(&head.station).and_then(|numbers| numbers.get(&head.realm)) == Some(&head.number)
     }
 
     /// The mirror's listener. A fetched block has only the bodies to which the node was entitled.

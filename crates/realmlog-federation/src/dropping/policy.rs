@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_core::RealmState;
 use realmlog_ledger::{RealmHead, ReleasePolicy};
-use realmlog_protocol::{RealmId, decode, encode};
+use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
 
 use crate::bodies::find_removed_organization;
 use crate::context::Context;
@@ -42,15 +42,32 @@ impl Context {
         if (current.is_denied && !exempt.is_denied) || (current.has_left && !exempt.has_left) {
             ReleasePolicy::ReleaseNow
         } else if self.can_fetch_again(&head) || self.is_joining(&head) {
-            ReleasePolicy::ReleaseWhenShort
+            match self.find_first_kept_commit(&head) {
+                None => ReleasePolicy::ReleaseWhenShort,
+                Some(0) => ReleasePolicy::Keep,
+                Some(number) => ReleasePolicy::ReleaseBefore(number),
+            }
         } else {
             ReleasePolicy::Keep
         }
     }
 
+    fn can_supply_history(&self, station: &OrganizationId) -> bool {
+        self.find_archived_time(station).is_some()
+    }
+
+    /// Returns whether the log ends with the organization's removal or departure.
+    pub(super) fn is_former_member(&self, head: &RealmHead) -> bool {
+        let mirror = &self.ledgers.mirror;
+        !self.is_member(&head.realm)
+            && mirror.get_last_visible_commit(&head.realm, &self.organization) == Some(head.number)
+    }
+
     /// A former member gets no bodies, and an absent station may never return.
     fn can_fetch_again(&self, head: &RealmHead) -> bool {
-        self.is_member(&head.realm) && !self.is_denied(head) && self.is_connected_to(&head.station)
+        self.is_member(&head.realm)
+            && !self.is_denied(head)
+            && self.can_supply_history(&head.station)
     }
 
     /// Returns whether the mirror is on its way to the commit that admits the organization, which
@@ -60,7 +77,7 @@ impl Context {
             self.ledgers.mirror.get_last_visible_commit(&head.realm, &self.organization);
         last_visible != Some(head.number)
             && !self.is_denied(head)
-            && self.is_connected_to(&head.station)
+            && self.can_supply_history(&head.station)
     }
 
     /// A former station keeps the realm until this one has imported it and certified a commit.
@@ -68,7 +85,7 @@ impl Context {
         let find_station = |state: &RealmState| state.find_station_at(head.number);
         head.station == self.organization
             && self.ledgers.mirror.read_state(&head.realm, find_station).flatten().is_some_and(
-                |station| station != self.organization && self.is_connected_to(&station),
+                |station| station != self.organization && self.can_supply_history(&station),
             )
     }
 
@@ -137,8 +154,11 @@ impl Context {
     pub fn replay_resumed_realms(&self) -> Result<()> {
         let mirror = &self.ledgers.mirror;
         let mut realms = mirror.list_abandoned_realms();
-        realms
-            .retain(|realm| mirror.get_head(realm).is_some_and(|head| self.can_fetch_again(&head)));
+        realms.retain(|realm| {
+            mirror
+                .get_head(realm)
+                .is_some_and(|head| self.can_fetch_again(&head) && !self.is_ahead_of_station(&head))
+        });
         if realms.is_empty() {
             return Ok(());
         }

@@ -12,10 +12,13 @@ use realmlog_federation::wire::{
 use realmlog_federation::{
     Federation, FederationConfig, FederationCounters, RealmCondition, StationLink,
 };
-use realmlog_ledger::{BodyStatus, Ledger, LedgerKind, LedgerOptions, Ledgers};
+use realmlog_ledger::{
+    BodyStatus, Ledger, LedgerKind, LedgerOptions, Ledgers, RemoteCommit, RemoteHistory, RemoteKey,
+};
 use realmlog_protocol::{
     Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
-    KeyEpoch, RealmId, Role, Signable, SigningKey, decode, encode, limits::MAX_BODY_BYTES,
+    KeyEpoch, OrganizationId, RealmId, Role, Signable, SigningKey, decode, encode,
+    limits::MAX_BODY_BYTES,
 };
 use realmlog_store::disk::Disk;
 use realmlog_transport::testing::TestNetwork;
@@ -45,6 +48,22 @@ fn attach_body(entry: VerifiedEntry) -> (VerifiedEntry, Option<Body>) {
 pub struct TestStation {
     pub signer: Mutex<TestOrganization>,
     pub commits_ahead: Mutex<Vec<(RealmId, u64)>>,
+    pub archived_time: Mutex<u64>,
+}
+
+/// The governed ledger releases nothing, so only the archived time is used.
+impl RemoteHistory for TestStation {
+    fn read_commits(&self, _: &RealmId, _: u64) -> Result<Vec<RemoteCommit>, String> {
+        Err("the test station has released no commit".to_owned())
+    }
+
+    fn find_commits(&self, _: &RealmId, _: RemoteKey) -> Result<Vec<u64>, String> {
+        Ok(Vec::new())
+    }
+
+    fn get_archived_time(&self, _: &OrganizationId) -> u64 {
+        *self.archived_time.lock()
+    }
 }
 
 impl StationLink for TestStation {
@@ -98,6 +117,7 @@ impl Node {
         };
         let federation =
             Federation::new(config, ledgers.clone(), cache.clone(), transport.clone()).unwrap();
+        ledgers.governed.set_remote_history(station.clone());
         federation.start(station);
         Self { federation, transport, ledgers, cache, disk, directory }
     }
@@ -198,6 +218,7 @@ impl Consortium {
             let station = Arc::new(TestStation {
                 signer: Mutex::new(keys.clone()),
                 commits_ahead: Mutex::default(),
+                archived_time: Mutex::new(u64::MAX),
             });
             let network = get_network();
             let transports = network.add_organization(

@@ -42,6 +42,7 @@ const PASS_PAUSE_FACTOR: u32 = 4;
 pub(super) struct SweepProgress {
     abandoned_location: Option<u64>,
     pack_location: u64,
+    archived_location: u64,
     last_abandoned_check: Option<Instant>,
     last_pack_sweep: Option<Instant>,
     /// What releases have earned for sweeping packs, less what has been swept.
@@ -97,7 +98,37 @@ impl Shared {
         {
             content.write_checkpoint(content.plan_checkpoint(None))?;
         }
-        Ok(self.free_space(content, progress, now)? || is_collecting)
+        let has_more_work = self.free_space(content, progress, now)?
+            || match self.must_drop_unarchived_commits() {
+                // The sweep of archived commits has left the others in packs.
+                true => {
+                    progress.sweeps.archived_location > 0
+                        && self.sweep_next_span(content, &mut progress.sweeps, now)?
+                }
+                false => self.sweep_archived_commits(content, &mut progress.sweeps, now)?,
+            };
+        Ok(has_more_work || is_collecting)
+    }
+
+    /// Sweeps the next span that is older than some station's archive, so that archived commits go
+    /// before the unarchived ones that block the oldest span. Returns `false` if there is none.
+    fn sweep_archived_commits(
+        &self,
+        content: &Content,
+        sweeps: &mut SweepProgress,
+        now: u64,
+    ) -> Result<bool> {
+        let is_next = |span: &Span| {
+            !span.is_compacted() && span.get_record_locations().end > sweeps.archived_location
+        };
+        let Some(span) = content.store.list_spans().into_iter().find(is_next) else {
+            return Ok(false);
+        };
+        if !self.create_plan(content, &span, now)?.is_some_and(|plan| plan.is_partly_archived()) {
+            return Ok(false);
+        }
+        sweeps.archived_location = span.get_record_locations().end;
+        self.sweep_span(content, &span, true, now).map(|_| true)
     }
 
     fn claim_turn(&self, last_time: &mut Option<Instant>) -> bool {

@@ -20,7 +20,9 @@ pub(crate) use collection::EvidenceMarks;
 pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
 pub use fetching::{allow_remote_wait, detect_pending_fetch};
 use realmlog_core::CommitSummary;
-use realmlog_protocol::{Action, CommitCertificate, Entry, EventId, Hash, MessageId, RealmId};
+use realmlog_protocol::{
+    Action, CommitCertificate, Entry, EventId, Hash, MessageId, OrganizationId, RealmId, Timestamp,
+};
 pub(crate) use release::ReleaseProgress;
 pub use stubs::DroppedBlock;
 pub(crate) use stubs::{ANCHOR_COMMIT_INTERVAL, ChunkStub};
@@ -108,6 +110,12 @@ pub trait RemoteHistory: Send + Sync {
         ReleasePolicy::ReleaseWhenShort
     }
 
+    /// Returns the commit time up to which `station` could recover its realms from its archive. A
+    /// mirror drops later commits only when it has no other way to make room. It must not block.
+    fn get_archived_time(&self, _station: &OrganizationId) -> Timestamp {
+        Timestamp::MAX
+    }
+
     /// Returns whether the source has just verified its copy of `commits` and their bodies, which a
     /// governed ledger is about to release. The ledger asks again after `false`.
     fn verify_copies(&self, _commits: &CommitRanges) -> bool {
@@ -119,6 +127,11 @@ impl Ledger {
     /// Sets the source of released commits, once. Without one, the ledger releases nothing.
     pub fn set_remote_history(&self, source: Arc<dyn RemoteHistory>) {
         self.shared.lock_content().remote.source.get_or_init(|| source);
+    }
+
+    /// Returns [`RemoteHistory::get_archived_time`], or zero without a source.
+    pub fn get_archived_time(&self, station: &OrganizationId) -> Timestamp {
+        self.shared.lock_content().get_archived_time(station)
     }
 
     /// Removes the fetched commits of `realm` from memory.

@@ -5,7 +5,7 @@
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
-use realmlog_protocol::{Action, Cursor, Entry, RealmId};
+use realmlog_protocol::{Action, Cursor, Entry, OrganizationId, RealmId, Timestamp};
 use realmlog_store::disk::BudgetLevel;
 use realmlog_store::{BodyLocation, KeptItems, Record, Result, Span, StoreReader, filter_local};
 
@@ -35,6 +35,8 @@ pub(super) struct RealmPlan {
     pub policy: ReleasePolicy,
     /// The commits from this number on stay, whatever the policy is.
     first_kept_number: u64,
+    /// A mirror's commits after this time stay for now.
+    archived_time: Timestamp,
     /// The length of the remote prefix in the last checkpoint.
     saved_commit_count: u64,
     /// The first commit whose ids a governed ledger needs, by the same checkpoint.
@@ -97,6 +99,14 @@ impl Shared {
         content.store.seal_span(get_time_ms, self.options.span_bytes)
     }
 
+    /// Returns whether the mirror has to choose between stopping a writer and dropping such commits.
+    pub(super) fn must_drop_unarchived_commits(&self) -> bool {
+        let budget = self.disk.get_budget();
+        budget.get_level() >= BudgetLevel::Warning
+            || budget.is_room_awaited()
+            || budget.is_shortage_injected()
+    }
+
     pub(super) fn get_span_bytes(&self) -> u64 {
         if self.disk.get_budget().is_shortage_injected() { 1 } else { self.options.span_bytes }
     }
@@ -139,7 +149,7 @@ impl Shared {
         let plan = SpanPlan {
             content,
             reader: content.store.create_reader(),
-            realms: content.plan_realms()?,
+            realms: content.plan_realms(self.must_drop_unarchived_commits())?,
             min_local_history_ms,
             cutoff_time: now.saturating_sub(min_local_history_ms),
             seal_time: span.get_seal_time(),
@@ -190,7 +200,11 @@ impl Content {
             || self.remote.source.get().is_some_and(|source| source.verify_copies(commits))
     }
 
-    fn plan_realms(&self) -> Result<HashMap<u64, RealmPlan>> {
+    pub(super) fn get_archived_time(&self, station: &OrganizationId) -> Timestamp {
+        self.remote.source.get().map_or(0, |source| source.get_archived_time(station))
+    }
+
+    fn plan_realms(&self, drops_unarchived_commits: bool) -> Result<HashMap<u64, RealmPlan>> {
         let saved: LedgerState = read_snapshot(&self.store, &LEDGER_STATE_KEY)?.unwrap_or_default();
         let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         let plan_realm = |view: RealmView| {
@@ -208,6 +222,10 @@ impl Content {
                 view.start_location,
                 RealmPlan {
                     first_local_ids: view.first_local_ids,
+                    archived_time: match drops_unarchived_commits {
+                        true => Timestamp::MAX,
+                        false => self.get_archived_time(&view.head.station),
+                    },
                     view,
                     policy,
                     first_kept_number,
@@ -234,13 +252,23 @@ impl SpanPlan<'_> {
                     || (realm.keeps_tail && age_ms < self.min_local_history_ms)
             }
             LedgerKind::Mirror => {
-                self.seal_time.min(header.summary.timestamp) <= self.cutoff_time
-                    || age_ms >= self.min_local_history_ms
+                header.summary.timestamp <= realm.archived_time
+                    && (self.seal_time.min(header.summary.timestamp) <= self.cutoff_time
+                        || age_ms >= self.min_local_history_ms)
             }
         };
         realm.policy == ReleasePolicy::ReleaseWhenShort
             && !is_releasable
             && !realm.keeps_commit(header.commit_number)
+    }
+
+    /// Returns whether the span is old enough to go, and some but not all stations have archived its time.
+    pub fn is_partly_archived(&self) -> bool {
+        let realms = self.realms.values();
+        let mut realms = realms.filter(|realm| realm.policy == ReleasePolicy::ReleaseWhenShort);
+        self.seal_time <= self.cutoff_time
+            && realms.clone().any(|realm| realm.archived_time < self.seal_time)
+            && realms.any(|realm| realm.archived_time >= self.seal_time)
     }
 
     /// Fills `kept`, or returns the first commit that blocks the release.

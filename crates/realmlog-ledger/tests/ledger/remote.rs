@@ -83,7 +83,8 @@ pub fn wait_for_release(ledger: &TestLedger) {
     wait_until("only packs are left", || {
         ledger.write_checkpoint("");
         ledger.confirm_remote_prefixes(ledger.mark_remote_prefixes());
-        ledger.list_files(".records").len() == ledger.list_files(".pack.records").len()
+        let paths = ledger.list_files(".records");
+        paths.iter().all(|path| path.to_string_lossy().ends_with(".pack.records"))
     });
 }
 
