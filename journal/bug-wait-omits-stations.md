@@ -11,3 +11,6 @@
 **Cost.** Until a node has fetched a lost mirror again, `--wait` also fails for an unreachable organization that shares no realm.
 
 **Test.** `restore::revocations::wait_for_a_revocation_names_the_station_of_a_lost_mirror`, and the case.
+
+**No fix.** An event that was admitted before a revocation can still commit at another station until that stores the notice. Preventing it would make each revocation wait for every station, or each
+commit for the signer's organization, and one unreachable organization could then block them. `--wait` is the confirmation that this window has closed, and it fails while it has not.

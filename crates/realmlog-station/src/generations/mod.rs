@@ -11,6 +11,7 @@ mod confirmation;
 mod exchange;
 mod head_log;
 mod loss_proofs;
+mod offsets;
 mod resumption;
 
 use std::sync::Arc;

@@ -201,9 +201,8 @@ impl Node {
         // The members remember the earlier generations that the backup lacks. Their word is unsigned.
         let mut first_commits = commit_counts.clone();
         let may_lack_generations = self.may_lack_generations()?;
-        for GenerationEntry { realm, generation, .. } in
-            self.exchange_with_members(peers, is_affected).await?
-        {
+        let remembered = self.exchange_with_members(peers, is_affected).await?;
+        for &GenerationEntry { realm, generation, .. } in &remembered {
             // No recovery keeps a realm without its genesis.
             if may_lack_generations
                 && generation.is_successor()
@@ -214,7 +213,8 @@ impl Node {
             }
         }
         // Each recovery has a new station key, so repeating this step changes nothing.
-        let seed = self.read_state().control.get_checkpoint().station_certificate.0;
+        let remembered = remembered.iter().map(|entry| entry.generation).collect();
+        let seed = self.choose_generation_seed(remembered).await?;
         let create_entry = |(realm, first_commit)| {
             let generation = self.get_generation(&realm).create_successor(first_commit, seed);
             GenerationEntry { realm, generation, is_governed: true }

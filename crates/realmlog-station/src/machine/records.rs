@@ -7,8 +7,8 @@ use bytes::Bytes;
 use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    Domain, GrantId, Hash, KeyEpoch, OrganizationId, PersonId, RealmId, Rejection, decode, encode,
-    reject,
+    Domain, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId, PersonId, RealmId, Rejection,
+    decode, encode, reject,
 };
 
 use super::{Machine, SignedCheckpoint};
@@ -41,6 +41,8 @@ pub(crate) enum RecordKey {
     PersonRevocation(PersonId),
     /// The checkpoints of this organization that ones of other key epochs have replaced, oldest first.
     ReplacedCheckpoints(OrganizationId),
+    /// The seed of the generations that start under the key of this certificate.
+    GenerationSeed(EvidenceId),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -3,6 +3,7 @@
 mod acceptances;
 mod control;
 mod failures;
+mod generations;
 mod harness;
 mod lineages;
 mod notices;
