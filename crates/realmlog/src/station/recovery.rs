@@ -51,7 +51,13 @@ pub struct Arguments {
 
 pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()> {
     let key: CertifiedKey = read_json_file(&arguments.key)?;
-    let nodes = StationNodes::connect(&arguments.config.load()?).await?;
+    let config = arguments.config.load()?;
+    if config.archive.is_none() {
+        eprintln!(
+            "node.toml has no [archive] table; if the station got an archive after the backup, add the table and restore again before clients write"
+        );
+    }
+    let nodes = StationNodes::connect(&config).await?;
     let (node, status) = nodes.get_primary_node();
     let key_epoch = key.get_key_epoch();
     let is_new_key = status.key_epoch < Some(key_epoch);
