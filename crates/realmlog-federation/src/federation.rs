@@ -211,6 +211,15 @@ impl Federation {
             .await
     }
 
+    /// Like [`Self::request_bodies`], from a node that governs the mirror's last commit of `realm`.
+    pub async fn request_station_bodies(
+        &self,
+        realm: RealmId,
+        cursors: &[Cursor],
+    ) -> Result<Vec<Option<Body>>> {
+        self.0.request_station_bodies(realm, cursors).await
+    }
+
     /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.
     pub async fn request_bodies(
         &self,

@@ -71,6 +71,15 @@ impl PeerServices for FederationAdapter {
         async move { federation.complete_bodies(realm).await.is_ok() }.boxed()
     }
 
+    fn request_transferred_bodies(
+        &self,
+        realm: RealmId,
+        cursors: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>> {
+        let federation = self.0.clone();
+        async move { federation.request_station_bodies(realm, &cursors).await.ok() }.boxed()
+    }
+
     fn request_bodies(
         &self,
         peer: OrganizationId,

@@ -35,6 +35,14 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Returns true once the mirror ledger holds every body of a realm transferred to this station.
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool>;
 
+    /// Like [`Self::request_bodies`], from the former station of a realm transferred to this one.
+    /// Returns `None` unless the node that answers governs the whole log, so that it lacks only lost bodies.
+    fn request_transferred_bodies(
+        &self,
+        realm: RealmId,
+        cursors: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
+
     /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.
     /// Returns `None` if `peer` does not answer.
     fn request_bodies(

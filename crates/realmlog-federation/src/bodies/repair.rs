@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_ledger::{AppliedBatch, AppliedRun, RepairPlan, RepairScope};
 use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, encode};
-use realmlog_transport::{Link, Priority};
+use realmlog_transport::{Link, Priority, Session};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -167,10 +167,8 @@ impl Context {
         plan: &RepairPlan,
         station: OrganizationId,
     ) -> Result<()> {
-        let page = PageRequest::for_authority_probe(realm, plan.commit_count - 1);
         let settle = async |link| -> Result<()> {
-            let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
-            self.call_peer(link, &Request::History(page), REQUEST_TIMEOUT).await?;
+            let session = self.probe_authority(link, realm, plan.commit_count - 1).await?;
             let mut sources = vec![link];
             if self.fetch_planned_bodies(realm, plan, &mut sources).await? == 0 {
                 return Ok(());
@@ -193,6 +191,29 @@ impl Context {
             }
         }
         result
+    }
+
+    /// Returns the session on which the node at `link` has confirmed that it governs commit `number`.
+    async fn probe_authority(&self, link: Link, realm: RealmId, number: u64) -> Result<Session> {
+        let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
+        let page = PageRequest::for_authority_probe(realm, number);
+        self.call_peer(link, &Request::History(page), REQUEST_TIMEOUT).await?;
+        Ok(session)
+    }
+
+    /// Like [`Self::request_bodies`], from the gateway of the station of the mirror's last commit.
+    pub async fn request_station_bodies(
+        &self,
+        realm: RealmId,
+        cursors: &[Cursor],
+    ) -> Result<Vec<Option<Body>>> {
+        let number = self.get_next_number(&realm).saturating_sub(1);
+        let station = self.find_body_authority(&realm, number).ok_or(FederationError::NotFound)?;
+        self.register_peer(station);
+        let link = Link::Organization(station);
+        let session = self.probe_authority(link, realm, number).await?;
+        let bodies = self.request_bodies(link, realm, cursors).await?;
+        if session.is_closed() { Err(FederationError::Unavailable) } else { Ok(bodies) }
     }
 
     /// Returns the station, other members, the former station and the siblings.
