@@ -18,7 +18,7 @@ use crate::forged_history::transfer_with_conflicting_handoff;
 use crate::support::{Consortium, Node, Organization, wait_until};
 
 /// Restarts the nodes of organization `index` with small spans, and with a short disk if `is_short`.
-async fn enable_dropping(consortium: &mut Consortium, index: usize, is_short: bool) {
+pub async fn enable_dropping(consortium: &mut Consortium, index: usize, is_short: bool) {
     let options = &mut consortium.organizations[index].ledger_options;
     options.span_bytes = 1;
     options.min_local_history = Duration::ZERO;
@@ -41,7 +41,7 @@ async fn create_filled_realms<const COUNT: usize>() -> (Consortium, [TestRealm; 
     (consortium, realms)
 }
 
-fn is_dropped(node: &Node, realm: &TestRealm, number: u64) -> bool {
+pub fn is_dropped(node: &Node, realm: &TestRealm, number: u64) -> bool {
     let mirror = &node.ledgers.mirror;
     let is_dropped = mirror.count_remote_commits(&realm.id) > number && {
         mirror.forget_remote_commits(&realm.id);

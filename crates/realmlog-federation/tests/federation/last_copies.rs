@@ -6,30 +6,8 @@ use realmlog_core::testing::TestRealm;
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_protocol::Action;
 
+use crate::dropping::{enable_dropping, is_dropped};
 use crate::support::{Consortium, Node, wait_until};
-
-/// Restarts the nodes of organization `index` with small spans, and with a short disk if `is_short`.
-async fn enable_dropping(consortium: &mut Consortium, index: usize, is_short: bool) {
-    let options = &mut consortium.organizations[index].ledger_options;
-    options.span_bytes = 1;
-    options.min_local_history = Duration::ZERO;
-    options.maintenance_interval = Duration::from_millis(20);
-    for node_index in 0..consortium.organizations[index].nodes.len() {
-        consortium.restart_node(index, node_index, true).await;
-        let disk = &consortium.organizations[index].nodes[node_index].disk;
-        disk.get_budget().set_usage(if is_short { 7 << 40 } else { 0 }, 10 << 40);
-    }
-}
-
-fn is_dropped(node: &Node, realm: &TestRealm, number: u64) -> bool {
-    let mirror = &node.ledgers.mirror;
-    let is_dropped = mirror.count_remote_commits(&realm.id) > number && {
-        mirror.forget_remote_commits(&realm.id);
-        mirror.read_commit(&realm.id, number).is_err()
-    };
-    mirror.forget_remote_commits(&realm.id);
-    is_dropped
-}
 
 fn set_used_percent(node: &Node, percent: u64) {
     node.disk.get_budget().set_usage(percent << 40, 100 << 40);
