@@ -289,6 +289,9 @@ impl Machine {
             Command::ImportRun { run, bodies, is_last } => {
                 self.import_run(batch, run.run, Some(run.certificate), bodies, is_last)?
             }
+            Command::ImportRunPrefix { run, bodies } => {
+                self.import_run(batch, *run, None, bodies, false)?
+            }
             Command::ImportArchivedRuns(runs) => self.import_archived_runs(batch, runs)?,
             Command::CompleteImport(realm) => self.complete_import(&realm),
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,

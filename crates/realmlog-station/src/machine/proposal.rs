@@ -10,9 +10,9 @@ use realmlog_archive::{ArchivedRun, CatalogUpdate};
 use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
-    Body, CertifiedRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId, KeyEpoch,
-    PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp, encode,
-    encode_with_capacity,
+    Body, CertifiedRun, CommitRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId,
+    KeyEpoch, PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
+    encode, encode_with_capacity,
 };
 use tokio::sync::oneshot;
 
@@ -101,6 +101,11 @@ pub(crate) enum Command {
     RemoveRealmMarks(MarkKind, Vec<RealmId>),
     /// Stores verified redactions of closed realms that a member has returned.
     ImportClosedRedactions(Vec<Entry>),
+    /// Appends the first commits of a run that is too large for one `ImportRun`, which follows.
+    ImportRunPrefix {
+        run: Box<CommitRun>,
+        bodies: Vec<Option<Body>>,
+    },
 }
 
 impl From<Command> for Proposal {

@@ -6,15 +6,15 @@ use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{
-    AppliedBatch, BodyStatus, HistoryPage, HistoryRequest, Ledger, RealmHead, RemoteCommit,
-    allow_remote_wait,
+    AppliedBatch, BodyStatus, HistoryPage, HistoryRequest, Ledger, OversizedRun, RealmHead,
+    RemoteCommit, allow_remote_wait,
 };
 use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject, require};
 
 use super::import_room::ImportPacer;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, Proposal};
+use crate::machine::{Command, Proposal, StationState};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 
@@ -217,8 +217,12 @@ impl Node {
                 include_bodies: true,
             };
             let mirror = self.ledgers.mirror.clone();
+            let oversized_run = match self.has_machine_version(StationState::INTEGRITY_VERSION)? {
+                true => OversizedRun::Split,
+                false => OversizedRun::Complete,
+            };
             let read_page = move || {
-                let page = mirror.read_history_page(&realm, &request);
+                let page = mirror.read_bounded_page(&realm, &request, oversized_run);
                 let page = page.map_err(convert_ledger_error)?;
                 if let Some(page) = page.as_ref().filter(|_| requires_bodies) {
                     check_absent_bodies(&mirror, page)?;
@@ -227,10 +231,7 @@ impl Node {
             };
             let page = tokio::task::spawn_blocking(|| allow_remote_wait((), read_page)).await;
             let page = page.map_err(|error| reject!(Internal, "{error}"))??;
-            let Some(HistoryPage {
-                run, certificate: Some(certificate), bodies, last_header, ..
-            }) = page
-            else {
+            let Some(HistoryPage { run, certificate, bodies, last_header, .. }) = page else {
                 return Err(reject!(
                     ReplicaBehind,
                     "the mirror has no certified run of realm {realm} from commit {first_number}"
@@ -245,10 +246,15 @@ impl Node {
             let evidence_ids = run.commits.iter().flat_map(Commit::list_evidence_ids);
             evidence.add_closures(
                 &self.ledgers,
-                evidence_ids.chain([certificate.station_certificate]),
+                evidence_ids.chain(certificate.iter().map(|it| it.station_certificate)),
             )?;
-            let run = Box::new(CertifiedRun { run, certificate });
-            let command = Command::ImportRun { run, bodies, is_last: is_last && opens_realm };
+            let command = match certificate {
+                Some(certificate) => {
+                    let run = Box::new(CertifiedRun { run, certificate });
+                    Command::ImportRun { run, bodies, is_last: is_last && opens_realm }
+                }
+                None => Command::ImportRunPrefix { run: Box::new(run), bodies },
+            };
             self.replicate(
                 Proposal { command: Some(command), ..evidence.into_proposal() },
                 Vec::new(),

@@ -25,11 +25,21 @@ fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
 
 /// Moves the appended commits of `realm` to the mirror of `node`.
 pub fn mirror_commits(node: &TestNode, realm: &mut TestRealm, station: &TestOrganization) {
+    mirror_commits_with_bodies(node, realm, station, Vec::new());
+}
+
+/// Like [`mirror_commits`], with one of `bodies` per entry. The commits share one certificate.
+pub fn mirror_commits_with_bodies(
+    node: &TestNode,
+    realm: &mut TestRealm,
+    station: &TestOrganization,
+    bodies: Vec<Option<Body>>,
+) {
     store_evidence(node, &station.evidence);
     let verifier = Verifier::new(node.ledgers.mirror.get_evidence_cache(), SignaturePolicy::Verify);
     let run = verifier.verify_runs(vec![realm.take_run(station)]).remove(0).unwrap();
     let mut batch = node.ledgers.mirror.begin_batch();
-    let outcome = batch.apply_commits(&realm.id, run.commits, Vec::new(), Some(run.certificate));
+    let outcome = batch.apply_commits(&realm.id, run.commits, bodies, Some(run.certificate));
     assert_eq!(outcome.unwrap().failure, None);
     batch.finish().unwrap();
 }

@@ -7,7 +7,7 @@ use realmlog_protocol::*;
 use realmlog_station::{ClientId, StationKeys};
 use realmlog_transport::{Channel, Frame, Priority, Session, Transport};
 
-use crate::acceptances::{mirror_commits, transfer_to_cluster};
+use crate::acceptances::{mirror_commits, mirror_commits_with_bodies, transfer_to_cluster};
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 
@@ -208,4 +208,41 @@ async fn genesis_of_a_dropped_realm_does_not_commit_again() {
     let outcome = node.station.submit(ClientId::generate(), vec![genesis]).await;
     assert!(format!("{outcome:?}").contains("has dropped"), "{outcome:?}");
     assert!(node.ledgers.governed.get_head(&realm).is_none());
+}
+
+#[tokio::test]
+async fn run_that_exceeds_a_proposal_is_imported_with_all_its_bodies() {
+    const POST_COUNT: u64 = 12;
+    let cluster = Cluster::start(1).await;
+    let node = cluster.wait_for_leader().await;
+    let mut former = TestOrganization::new(3, &Arc::default());
+    former.publish_evidence(cluster.keys.identity.list_evidence());
+    let owner = former.add_person();
+    let mut realm = TestRealm::create(&former, &owner, &former);
+    let (id, body) = (realm.id, Body::new(vec![7; limits::MAX_BODY_BYTES]));
+    let mut bodies = vec![Some(TestRealm::build_default_body())];
+    for _ in 0..POST_COUNT {
+        let mut event = realm.build_event(&owner, realm.get_root_circle(), Action::MessagePost);
+        event.body = Some(body.compute_digest());
+        realm.commit_entry(former.admit_event(event.sign(&owner.key))).unwrap();
+        bodies.push(Some(body.clone()));
+    }
+    transfer_to_cluster(&cluster, &mut realm, &owner, &former);
+    bodies.push(Some(TestRealm::build_default_body()));
+    let partner = start_partner(&cluster, 1, encode(&Vec::<u8>::new()));
+    let entry = partner.directory().get_own_organization().entry.clone();
+    node.transport.directory().insert_entry(entry).unwrap();
+    commit_key(&cluster, 1, true).await;
+    mirror_commits_with_bodies(node, &mut realm, &former, bodies);
+    let peers = Arc::<UnreachablePeers>::default();
+    peers.reports.lock().unwrap().insert(partner.local_node().organization, Vec::new());
+
+    node.station.set_peer_services(peers);
+
+    let is_imported = || node.ledgers.governed.get_commit_count(&id) == POST_COUNT + 2;
+    wait_for("the import", async || is_imported().then_some(())).await;
+    for number in 1..=POST_COUNT {
+        let commit = node.ledgers.governed.read_commit(&id, number).unwrap().unwrap();
+        assert!(commit.bodies == [Some(body.clone())], "commit {number} lacks its body");
+    }
 }
