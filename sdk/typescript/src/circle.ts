@@ -38,8 +38,8 @@ import type { Writer } from "./writer.js";
 
 export interface DeleteOptions {
   /**
-   * The version that the record must have. The default is the one that this client last read or
-   * claimed, or else `any`, which overwrites.
+   * The version that the record must have. It is required for a record that this client has read
+   * or claimed. For any other, the default is `any`, which overwrites.
    */
   expected?: ExpectedVersion;
   /** Ignores another actor's hold. It needs the admin role. */
@@ -185,9 +185,7 @@ export class Circle {
 
   /** Reads a record, and verifies the station's proof of its value or absence. */
   async getRecord(key: string): Promise<RealmRecord | null> {
-    const record = await fetchRecord(this.#session, this.id, key, await this.#hashKey(key));
-    this.#session.seenVersions.observeRead(this.id + key, record?.version ?? "absent");
-    return record;
+    return fetchRecord(this.#session, this.id, key, await this.#hashKey(key));
   }
 
   /** Returns the records whose key starts with `prefix`, sorted by key, without proofs. */
@@ -201,9 +199,6 @@ export class Circle {
     { limit = DEFAULT_PAGE_ITEMS, after }: { limit?: number; after?: string | null } = {},
   ): Promise<RecordPage> {
     const { records, next } = await fetchRecords(this.#session, this.id, prefix, limit, after);
-    for (const { key, version } of records.values()) {
-      this.#session.seenVersions.observeRead(this.id + key, version);
-    }
     return { records: [...records.values()], next };
   }
 
@@ -321,25 +316,14 @@ export class Circle {
   ): Promise<Committed> {
     const { seenVersions } = this.#session;
     const record = this.id + key;
-    const expected = options.expected ?? seenVersions.getExpected(record);
+    if (options.expected == null) seenVersions.checkUnread(record, key);
+    const expected = options.expected ?? "any";
     const type = value ? "record.put" : "record.delete";
     const action = createRecordAction(type, await this.#hashKey(key), { ...options, expected });
-    try {
-      const body = encode(RECORD_BODY, { key, value: value ?? Buffer.alloc(0) });
-      const committed = await this.sendAction(action, body);
-      seenVersions.observeWrite(
-        record,
-        value ? committed.version : "absent",
-        options.holdUntil != null,
-      );
-      return committed;
-    } catch (error) {
-      const code = error instanceof RealmlogError && error.code;
-      if (code === "version_conflict" || code === "invalid_cursor") {
-        seenVersions.observeConflict(record, expected);
-      }
-      throw error;
-    }
+    const body = encode(RECORD_BODY, { key, value: value ?? Buffer.alloc(0) });
+    const committed = await this.sendAction(action, body);
+    seenVersions.observeWrite(record, options.holdUntil != null);
+    return committed;
   }
 
   /** An action with another author or circle than the post's would name no message. */

@@ -89,6 +89,7 @@ export async function fetchRecord(
     throw new InvalidResponseError(`proof at commit ${header.number} precedes ${minCommit}`);
   }
   await session.verifyCommit(header, certificate, former_station ?? head.station);
+  session.seenVersions.observeRead(circle + key);
   return record && parseRecord(key, record);
 }
 
@@ -112,7 +113,9 @@ export async function fetchRecords(
     const { head, records: views, next } = await session.fetchJson<RecordPageView>(path, query);
     if (records.size === 0) cursor = computeCursor(head);
     for (const view of views) {
-      if (view.key !== null) records.set(view.hashed_key, parseRecord(view.key, view));
+      if (view.key === null) continue;
+      records.set(view.hashed_key, parseRecord(view.key, view));
+      session.seenVersions.observeRead(circle + view.key);
     }
     if (next === null || records.size >= limit) return { records, cursor, next };
     query.after = next;
@@ -139,6 +142,7 @@ export async function* followRecords(
     const { key, version: knownVersion } = known.get(action.key) ?? { key: event.key, version: -1 };
     const version = computeRecordVersion(event.cursor);
     if (!key?.startsWith(prefix) || version <= knownVersion) continue;
+    session.seenVersions.observeRead(circle + key);
     if (action.type === "record.delete") {
       known.delete(action.key);
       yield { key, value: null, text: "", version, hold_until: null, is_deleted: true };

@@ -1,6 +1,9 @@
-/** The record versions that a client has read or claimed, which a later write expects. */
+/** The records that a client has read or claimed, and the claims that it has extended. */
 
-import type { ExpectedVersion } from "./protocol.js";
+import { RealmlogError } from "./errors.js";
+import { isLost } from "./generation.js";
+import { MAX_ENTRIES_PER_COMMIT } from "./protocol.js";
+import type { Generation } from "./types.js";
 
 const MAX_ENTRIES = 262_144;
 /** Deleting the first key of a large `Map` again and again is slow, so many go at once. */
@@ -8,60 +11,61 @@ const EVICTION_COUNT = 4096;
 
 /** A circle id followed by a key. */
 type RecordId = string;
-type Entries = Map<RecordId, ExpectedVersion>;
 
-function storeEntry<Entry>(entries: Map<RecordId, Entry>, record: RecordId, entry: Entry): void {
-  entries.delete(record);
-  entries.set(record, entry);
-  if (entries.size < MAX_ENTRIES + EVICTION_COUNT) return;
-  for (const oldest of entries.keys()) {
-    if (entries.size <= MAX_ENTRIES) return;
-    entries.delete(oldest);
-  }
-}
-
-/** A claim outranks later reads, which would let a late result overwrite another. */
+/** Any task can use a client, so it cannot know which of its reads a write follows. */
 export class SeenVersions {
-  readonly #claims: Entries = new Map();
-  readonly #reads: Entries = new Map();
+  /** Null once there are more than `MAX_ENTRIES`: every record then counts as read. */
+  #readRecords: Set<RecordId> | null = new Set();
   /** The first and last version of a claim that only this client's extensions have changed. */
   readonly #extensions = new Map<RecordId, [first: number, last: number]>();
+  #generation?: Generation;
 
   /** Returns the version to which this client has extended the claim with `version`. */
   getExtendedVersion(record: RecordId, version: number): number {
+    if (isLost(this.#generation, Math.floor(version / MAX_ENTRIES_PER_COMMIT))) return version;
     const [first, last] = this.#extensions.get(record) ?? [version, version];
     return first <= version && version <= last ? last : version;
   }
 
   observeExtension(record: RecordId, previous: number, version: number): void {
-    const [first, last] = this.#extensions.get(record) ?? [previous, previous];
-    storeEntry(this.#extensions, record, [last === previous ? first : previous, version]);
-  }
-
-  getExpected(record: RecordId): ExpectedVersion {
-    return this.#claims.get(record) ?? this.#reads.get(record) ?? "any";
-  }
-
-  observeRead(record: RecordId, version: ExpectedVersion): void {
-    storeEntry(this.#reads, record, version);
-  }
-
-  /** A record that was never read or claimed stays unconditional. */
-  observeWrite(record: RecordId, version: ExpectedVersion, isHeld: boolean): void {
-    if (isHeld) {
-      storeEntry(this.#claims, record, version);
-      return;
-    }
-    this.#extensions.delete(record);
-    if (this.#claims.delete(record) || this.#reads.has(record)) {
-      storeEntry(this.#reads, record, version);
+    const extensions = this.#extensions;
+    const [first, last] = extensions.get(record) ?? [previous, previous];
+    extensions.delete(record);
+    extensions.set(record, [last === previous ? first : previous, version]);
+    if (extensions.size < MAX_ENTRIES + EVICTION_COUNT) return;
+    for (const oldest of extensions.keys()) {
+      if (extensions.size <= MAX_ENTRIES) return;
+      extensions.delete(oldest);
     }
   }
 
-  /** Keeps a lost claim's version, so that a repeated write fails too, until the next read. */
-  observeConflict(record: RecordId, expected: ExpectedVersion): void {
-    if (this.#claims.get(record) !== expected) return;
-    this.#claims.delete(record);
-    storeEntry(this.#reads, record, expected);
+  /** Forgets the extensions that the recovery which started `generation` has lost. */
+  observeGeneration(generation: Generation | undefined): void {
+    this.#generation = generation;
+    const firstVersion = (generation?.first_commit ?? 0) * MAX_ENTRIES_PER_COMMIT;
+    for (const [record, [, last]] of this.#extensions) {
+      if (last >= firstVersion) this.#extensions.delete(record);
+    }
+  }
+
+  /** Throws if a write of `record` without an expected version could lose an update. */
+  checkUnread(record: RecordId, key: string): void {
+    if (this.#readRecords && !this.#readRecords.has(record)) return;
+    throw new RealmlogError(
+      "invalid_request",
+      `this client may have read or claimed record ${JSON.stringify(key)}; use updateRecord, ` +
+        'or pass expected: the version that you read, "absent", or "any" to overwrite',
+    );
+  }
+
+  observeRead(record: RecordId): void {
+    if (this.#readRecords && this.#readRecords.add(record).size > MAX_ENTRIES) {
+      this.#readRecords = null;
+    }
+  }
+
+  observeWrite(record: RecordId, isHeld: boolean): void {
+    if (isHeld) this.observeRead(record);
+    else this.#extensions.delete(record);
   }
 }

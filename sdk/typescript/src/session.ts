@@ -181,7 +181,10 @@ export class RealmSession {
   }
 
   #observeHead(head: Head): void {
-    if (head.generation?.offset !== this.#generation?.offset) this.minCommit = undefined;
+    if (head.generation?.offset !== this.#generation?.offset) {
+      this.minCommit = undefined;
+      this.seenVersions.observeGeneration(head.generation);
+    }
     this.#generation = head.generation;
     this.#observeCommit(head, head.station);
   }

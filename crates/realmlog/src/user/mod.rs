@@ -1,6 +1,5 @@
 //! The commands of people and agents, which `docs/cli.md` describes. They use only the SDK.
 
-mod callers;
 mod circle;
 pub mod completions;
 mod console;
@@ -26,6 +25,7 @@ mod seen_version;
 mod seen_versions;
 mod session;
 mod status;
+mod version_files;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};

@@ -84,7 +84,7 @@ pub struct RecordReference {
 #[derive(Args)]
 pub struct Condition {
     /// The version that the record must have: a number, `absent`, or `any` to overwrite [default:
-    /// the version that you last read or claimed, or else any]
+    /// the version that --worker last read or claimed; any for a record that was never read]
     #[arg(long, value_name = "VERSION", value_parser = parse_version)]
     expect: Option<ExpectedVersion>,
     /// Ignore another holder; needs the admin role
@@ -173,7 +173,7 @@ async fn list_records(
 ) -> Result<()> {
     let limit = query.limit.unwrap_or(usize::MAX);
     let page = access.client.collect_records(access.realm, access.circle, query, limit).await?;
-    access.observe_records(&page.records);
+    access.observe_records(&page.records)?;
     let rows = page.records.iter().map(|view| {
         let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
         let value = format_content(&view.value, view.body_status);

@@ -1,20 +1,23 @@
 //! Record reads, writes and claims for commands and MCP tools.
 //!
-//! A write that follows a read or a claim of its record expects that version.
+//! A write that follows a read or a claim of its record expects that version, or fails if that
+//! version is unknown.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use realmlog_client::{BodyStatus, Client, Committed, Content, EventView, RecordView, RecordWrite};
 use realmlog_protocol::{
     Action, CircleId, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
 };
 
-use super::callers::truncate_hash;
-use super::seen_version::{Observation, SeenVersion, Source};
+use super::seen_version::{Observation, SeenVersion};
 use super::seen_versions::SeenVersions;
+use super::version_files::{ReadState, truncate_hash};
+
+const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
 /// The records of one circle.
 pub struct RecordAccess<'a> {
@@ -26,7 +29,7 @@ pub struct RecordAccess<'a> {
 
 #[derive(Clone, Copy, Default)]
 pub struct WriteOptions {
-    /// `None` means the version last read or claimed, or else any.
+    /// `None` means the version last read or claimed, or any for a record that was never read.
     pub expected: Option<ExpectedVersion>,
     pub hold: Option<Duration>,
     pub override_hold: bool,
@@ -39,33 +42,25 @@ pub struct ClaimOptions {
     pub is_extension: bool,
 }
 
-struct WriteOrigin {
-    seen: Option<SeenVersion>,
-    /// Whether the caller passed the expected version.
-    is_explicit: bool,
-    /// Whether a write with a hold continues a claim at the expected version.
-    is_extension: bool,
-}
-
 impl RecordAccess<'_> {
     pub async fn get_record(&self, key: &str) -> Result<Option<RecordView>> {
         let view = self.client.get_record(self.realm, self.circle, key).await?;
         let record = view.as_ref().map(|view| (view.version, &view.value));
-        self.store_observation(key, describe_read(record));
+        self.store_reads(vec![(self.compute_id(key), describe_read(record))])?;
         Ok(view)
     }
 
     /// Counts `views` as read.
-    pub fn observe_records(&self, views: &[RecordView]) {
+    pub fn observe_records(&self, views: &[RecordView]) -> Result<()> {
         let describe = |view: &RecordView| {
             let entry = describe_read(Some((view.version, &view.value)));
             Some((self.compute_id(view.key.as_ref()?), entry))
         };
-        self.seen_versions.store_observations(views.iter().filter_map(describe).collect());
+        self.store_reads(views.iter().filter_map(describe).collect())
     }
 
     /// Counts the record events of any circle of the realm as reads.
-    pub fn observe_events(&self, events: &[EventView]) {
+    pub fn observe_events(&self, events: &[EventView]) -> Result<()> {
         let describe = |event: &EventView| {
             let is_put = matches!(event.action, Action::RecordPut { .. });
             let entry =
@@ -76,7 +71,7 @@ impl RecordAccess<'_> {
         let mut events = Vec::from_iter(events);
         events.sort_by_key(|event| event.cursor);
         let newest_reads = BTreeMap::from_iter(events.into_iter().filter_map(describe));
-        self.seen_versions.store_observations(newest_reads.into_iter().collect());
+        self.store_reads(newest_reads.into_iter().collect())
     }
 
     /// Puts `value`, or deletes the record if it is `None`.
@@ -87,14 +82,15 @@ impl RecordAccess<'_> {
         options: WriteOptions,
     ) -> Result<Committed> {
         let WriteOptions { expected, hold, override_hold } = options;
-        let seen = self.find_seen_version(key, expected.is_none())?;
-        self.check_ambiguity(
-            key,
-            expected.is_none() && seen.is_some_and(|seen| seen.is_ambiguous_for_write()),
-        )?;
-        let origin = WriteOrigin { seen, is_explicit: expected.is_some(), is_extension: true };
-        let expected = expected.or(seen.map(|seen| seen.version)).unwrap_or(ExpectedVersion::Any);
-        self.send_write(key, value, RecordWrite { expected, hold, override_hold }, origin).await
+        let expected = match expected {
+            Some(expected) => expected,
+            None => match self.find_read_state(key)? {
+                ReadState::Unread => ExpectedVersion::Any,
+                ReadState::Seen(seen) => seen.version,
+                ReadState::Unknown => return Err(self.report_unknown_version(key)),
+            },
+        };
+        self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
     }
 
     async fn send_write(
@@ -102,40 +98,33 @@ impl RecordAccess<'_> {
         key: &str,
         value: Option<Bytes>,
         write: RecordWrite,
-        WriteOrigin { seen, is_explicit, is_extension }: WriteOrigin,
     ) -> Result<Committed> {
-        let RecordWrite { expected, hold, .. } = write;
         let result = match value.clone() {
             Some(value) => self.client.put_record(self.realm, self.circle, key, value, write).await,
             None => self.client.delete_record(self.realm, self.circle, key, write).await,
         };
-        match (&result, seen) {
-            (Ok(committed), _) => {
+        let is_seen_version = || {
+            let state = self.find_read_state(key);
+            matches!(state, Ok(ReadState::Seen(seen)) if seen.version == write.expected)
+        };
+        match &result {
+            Ok(committed) => {
                 let version = ExpectedVersion::Exact(committed.get_record_version());
-                let version = value.map_or(ExpectedVersion::Absent, |_| version);
-                let observation = match hold {
-                    Some(_) => Observation::Claim {
-                        version,
-                        extended: is_extension.then_some(expected),
-                        is_explicit,
-                    },
-                    None => Observation::Write { version, expected, is_explicit },
+                let observation = Observation::Write {
+                    version: value.as_ref().map_or(ExpectedVersion::Absent, |_| version),
+                    fingerprint: value.map(|value| compute_fingerprint(&Some(Content(value)))),
+                    is_claim: write.hold.is_some(),
                 };
-                self.store_observation(key, observation);
+                self.store_outcome(key, observation);
             }
-            (Err(error), Some(seen))
-                if error.code() == ErrorCode::VersionConflict && expected == seen.version =>
-            {
-                return Err(self.report_conflict(key, seen, is_explicit));
+            Err(error) if error.code() == ErrorCode::VersionConflict && is_seen_version() => {
+                return Err(self.report_conflict(key, Observation::WriteConflict));
             }
             // The version is of a lost history. A read may replace it, as after a conflict.
-            (Err(error), Some(seen)) if error.code() == ErrorCode::InvalidCursor => {
-                self.store_observation(
-                    key,
-                    Observation::Conflict { expected: seen.version, is_explicit },
-                );
+            Err(error) if error.code() == ErrorCode::InvalidCursor => {
+                self.store_outcome(key, Observation::WriteConflict);
             }
-            _ => {}
+            Err(_) => {}
         }
         Ok(result?)
     }
@@ -148,26 +137,13 @@ impl RecordAccess<'_> {
     ) -> Result<(Committed, Content)> {
         let view = self.client.get_record(self.realm, self.circle, key).await?;
         let (view, value) = require_value(key, view)?;
-        let seen = self.find_seen_version(key, false)?;
-        self.check_claim(key, &view, &options, seen)?;
+        self.check_claim(key, &view, &options)?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
-        let origin = WriteOrigin {
-            seen,
-            is_explicit: options.expected.is_some(),
-            is_extension: options.is_extension,
-        };
-        let claim = self.send_write(key, Some(value.0.clone()), write, origin);
-        Ok((claim.await?, value))
+        Ok((self.send_write(key, Some(value.0.clone()), write).await?, value))
     }
 
-    fn check_claim(
-        &self,
-        key: &str,
-        view: &RecordView,
-        options: &ClaimOptions,
-        seen: Option<SeenVersion>,
-    ) -> Result<()> {
+    fn check_claim(&self, key: &str, view: &RecordView, options: &ClaimOptions) -> Result<()> {
         let (version, expected) = (view.version, options.expected.unwrap_or(view.version));
         require!(
             version == expected,
@@ -181,26 +157,8 @@ impl RecordAccess<'_> {
             RecordHeld,
             "record {key:?} is held until {hold_end}; if that is your claim, extend it instead"
         );
-        let seen = seen.filter(|_| options.expected.is_none());
-        let is_ambiguous = |seen: SeenVersion| match options.is_extension {
-            true => seen.is_ambiguous_for_write(),
-            false => seen.is_ambiguous_for_claim(),
-        };
-        self.check_ambiguity(key, seen.is_some_and(is_ambiguous))?;
-        let is_outdated = |seen: &SeenVersion| match seen.source {
-            _ if options.is_extension => seen.version != ExpectedVersion::Exact(version),
-            // An abandoned claim changes the version but not the task.
-            Source::Read(fingerprint) => {
-                seen.version != ExpectedVersion::Absent
-                    && fingerprint != compute_fingerprint(&view.value)
-            }
-            Source::Claim | Source::Other => false,
-        };
-        if let Some(seen) = seen.filter(is_outdated) {
-            return Err(self.report_conflict(key, seen, false));
-        }
         let is_own_claim =
-            options.expected.is_some() || seen.is_some_and(|seen| seen.source == Source::Claim);
+            options.expected.is_some() || self.check_claim_read(key, view, options)?;
         require!(
             !options.is_extension || (is_own_claim && view.hold.is_some()),
             VersionConflict,
@@ -209,41 +167,86 @@ impl RecordAccess<'_> {
         Ok(())
     }
 
-    fn report_conflict(&self, key: &str, seen: SeenVersion, is_explicit: bool) -> anyhow::Error {
-        self.store_observation(key, Observation::Conflict { expected: seen.version, is_explicit });
+    /// Fails unless `view` is what the caller last saw. Returns whether the caller has a claim.
+    fn check_claim_read(
+        &self,
+        key: &str,
+        view: &RecordView,
+        options: &ClaimOptions,
+    ) -> Result<bool> {
+        let state = match self.find_read_state(key) {
+            // A server has its own reads in memory, and its claim returns the value.
+            Ok(ReadState::Unknown) | Err(_) if self.seen_versions.is_server() => ReadState::Unread,
+            state => state?,
+        };
+        match state {
+            ReadState::Unread => Ok(false),
+            ReadState::Unknown if !self.seen_versions.is_worker() => {
+                Err(self.report_unknown_version(key))
+            }
+            ReadState::Unknown if options.is_extension => Ok(false),
+            ReadState::Unknown => {
+                self.store_outcome(key, Observation::ClaimConflict);
+                let message = "may have been written after you last read it; read it again";
+                Err(reject!(VersionConflict, "record {key:?} {message}").into())
+            }
+            ReadState::Seen(SeenVersion { version, fingerprint, is_claim }) => {
+                if options.is_extension {
+                    if version != ExpectedVersion::Exact(view.version) {
+                        return Err(self.report_conflict(key, Observation::WriteConflict));
+                    }
+                // An abandoned claim changes the version but not the task.
+                } else if fingerprint.is_some_and(|seen| seen != compute_fingerprint(&view.value)) {
+                    return Err(self.report_conflict(key, Observation::ClaimConflict));
+                }
+                Ok(is_claim)
+            }
+        }
+    }
+
+    fn report_conflict(&self, key: &str, conflict: Observation) -> anyhow::Error {
+        self.store_outcome(key, conflict);
         let message =
             "was written after you last read or claimed it; read it again before you write";
         reject!(VersionConflict, "record {key:?} {message}").into()
     }
 
-    fn check_ambiguity(&self, key: &str, is_ambiguous: bool) -> Result<()> {
-        if is_ambiguous {
-            self.store_observation(key, Observation::Refusal);
-        }
-        require!(
-            !is_ambiguous,
-            InvalidRequest,
-            "commands under the calling process have read or claimed several versions of record \
-             {key:?}, so it is unknown which is yours; run `record get` and this command directly \
-             from one shell, pass --expect VERSION, or give each worker its own --worker NAME or \
-             REALMLOG_WORKER"
-        );
-        Ok(())
+    fn report_unknown_version(&self, key: &str) -> anyhow::Error {
+        let remedy = match self.seen_versions.is_server() {
+            true => "`get` it first, or pass `expected_version` or `overwrite`",
+            false => {
+                "pass --expect VERSION (`any` overwrites), or read and write it with one \
+                 --worker NAME or REALMLOG_WORKER"
+            }
+        };
+        let message =
+            "has been read or claimed, and it is unknown which version this write follows";
+        reject!(InvalidRequest, "record {key:?} {message}; {remedy}").into()
     }
 
-    fn find_seen_version(&self, key: &str, is_required: bool) -> Result<Option<SeenVersion>> {
-        match self.seen_versions.find_entry(self.compute_id(key)) {
-            Err(error) if is_required => Err(reject!(
-                InvalidRequest,
-                "cannot keep record versions in the realmlog home directory ({error}); set REALMLOG_HOME, or give the expected version"
-            )
-            .into()),
-            entry => Ok(entry.unwrap_or_default()),
-        }
+    fn find_read_state(&self, key: &str) -> Result<ReadState> {
+        self.seen_versions.find_read_state(self.compute_id(key)).map_err(|error| {
+            let remedy = "set REALMLOG_HOME, or give the expected version";
+            reject!(InvalidRequest, "{STORAGE_ERROR} ({error}); {remedy}").into()
+        })
     }
 
-    fn store_observation(&self, key: &str, observation: Observation) {
-        self.seen_versions.store_observations(vec![(self.compute_id(key), observation)]);
+    fn store_reads(&self, reads: Vec<(Hash, Observation)>) -> Result<()> {
+        if reads.is_empty() {
+            return Ok(());
+        }
+        self.seen_versions.store_observations(&reads).context(STORAGE_ERROR)
+    }
+
+    /// The caller must learn the write's outcome, so a failure to store it is only a warning.
+    fn store_outcome(&self, key: &str, outcome: Observation) {
+        if let Err(error) =
+            self.seen_versions.store_observations(&[(self.compute_id(key), outcome)])
+        {
+            eprintln!(
+                "warning: {STORAGE_ERROR} ({error}); give the expected version of record {key:?}"
+            );
+        }
     }
 
     /// An agent keeps its entries when its grant is renewed.
@@ -269,7 +272,7 @@ fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
     Observation::Read {
         version: record
             .map_or(ExpectedVersion::Absent, |(version, _)| ExpectedVersion::Exact(version)),
-        fingerprint: record.map_or(0, |(_, value)| compute_fingerprint(value)),
+        fingerprint: record.map(|(_, value)| compute_fingerprint(value)),
     }
 }
 

@@ -33,7 +33,7 @@ pub struct SessionArguments {
     /// PEM certificates to trust, instead of the context's or the system's
     #[arg(long, global = true, env = "REALMLOG_CA_CERTIFICATE", value_name = "FILE")]
     ca_certificate: Option<PathBuf>,
-    /// Keep the record versions that you read and claim apart from those of other workers
+    /// Remember the record versions that you read and claim under this name, which only one sequential worker may use
     #[arg(long, global = true, env = "REALMLOG_WORKER", value_name = "NAME")]
     worker: Option<String>,
     /// How long to retry a request

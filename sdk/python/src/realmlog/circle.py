@@ -175,11 +175,7 @@ class Circle:
 
     async def get_record(self, key: str) -> Record | None:
         """Read a record, and verify the station's proof of its value or absence."""
-        record = await fetch_record(self._session, self.id, key, await self._hash_key(key))
-        self._session.seen_versions.observe_read(
-            (self.id, key), record.version if record else "absent"
-        )
-        return record
+        return await fetch_record(self._session, self.id, key, await self._hash_key(key))
 
     async def list_records(self, prefix: str = "") -> list[Record]:
         """Return the records whose key starts with `prefix`, sorted by key, without proofs."""
@@ -190,8 +186,6 @@ class Circle:
     ) -> RecordPage:
         """Like `list_records`, for the first `limit` records after another page's `next`."""
         records, _, token = await fetch_records(self._session, self.id, prefix, limit, after)
-        for record in records.values():
-            self._session.seen_versions.observe_read((self.id, record.key), record.version)
         return RecordPage(list(records.values()), token)
 
     def watch_records(
@@ -211,8 +205,8 @@ class Circle:
     ) -> Committed:
         """Write a record whose version is `expected`. Without `hold_until`, end any own hold.
 
-        The default is the version that this client last read or claimed, or else `"any"`, which
-        overwrites.
+        `expected` is required for a record that this client has read or claimed. For any other, the
+        default is `"any"`, which overwrites.
         """
         check_record_key(key)
         return await self._write_record(
@@ -311,20 +305,15 @@ class Circle:
     ) -> Committed:
         """Put `value`, or delete the record if it is `None`."""
         seen_versions, record = self._session.seen_versions, (self.id, key)
-        expected = seen_versions.get_expected(record) if expected is None else expected
+        if expected is None:
+            seen_versions.check_unread(record)
+            expected = "any"
         action_type = "record.delete" if value is None else "record.put"
         hashed_key = await self._hash_key(key)
         action = create_record_action(action_type, hashed_key, expected, hold_until, override_hold)
-        try:
-            committed = await self.send_action(
-                action, RECORD_BODY.encode({"key": key, "value": value or b""})
-            )
-        except RealmlogError as error:
-            if error.code in ("version_conflict", "invalid_cursor"):
-                seen_versions.observe_conflict(record, expected)
-            raise
-        version: ExpectedVersion = "absent" if value is None else committed.version
-        seen_versions.observe_write(record, version, is_held=hold_until is not None)
+        body = RECORD_BODY.encode({"key": key, "value": value or b""})
+        committed = await self.send_action(action, body)
+        seen_versions.observe_write(record, is_held=hold_until is not None)
         return committed
 
     async def _wait_until_redacted(self, post: str) -> bool:

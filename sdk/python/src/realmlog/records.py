@@ -55,6 +55,7 @@ async def fetch_record(
         raise InvalidResponseError(f"proof at commit {header['number']} precedes {min_commit}")
     station = response["former_station"] or response["head"]["station"]
     await session.verify_commit(header, proof["certificate"], station)
+    session.seen_versions.observe_read((circle, key))
     return record
 
 
@@ -80,6 +81,7 @@ async def fetch_records(
         for view in page["records"]:
             if view["key"] is not None:
                 records[view["hashed_key"]] = parse_record(view["key"], view)
+                session.seen_versions.observe_read((circle, view["key"]))
         after = page["next"]
         if after is None or len(records) >= limit:
             return records, cursor, after
@@ -103,6 +105,7 @@ async def follow_records(
             version = compute_record_version(event.cursor)
             if key is None or not key.startswith(prefix) or version <= known_version:
                 continue
+            session.seen_versions.observe_read((circle, key))
             if is_deleted:
                 known.pop(action["key"], None)
                 yield Record(key, None, version, is_deleted=True)

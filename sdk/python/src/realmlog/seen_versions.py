@@ -1,58 +1,63 @@
-"""The record versions that a client has read or claimed, which a later write expects."""
+"""The records that a client has read or claimed, and the claims that it has extended."""
 
 from collections import OrderedDict
-from typing import TypeVar
 
-from .types import ExpectedVersion
+from .errors import RealmlogError
+from .generation import Generation
+from .protocol import MAX_ENTRIES_PER_COMMIT
 
 MAX_ENTRIES = 262_144
 
 RecordId = tuple[str, str]
 """A circle id and a key."""
-Entry = TypeVar("Entry")
-
-
-def store_entry(entries: OrderedDict[RecordId, Entry], record: RecordId, entry: Entry) -> None:
-    entries[record] = entry
-    entries.move_to_end(record)
-    if len(entries) > MAX_ENTRIES:
-        entries.popitem(last=False)
 
 
 class SeenVersions:
-    """A claim outranks later reads, which would let a late result overwrite another."""
+    """Any task can use a client, so it cannot know which of its reads a write follows."""
 
     def __init__(self) -> None:
-        self._claims: OrderedDict[RecordId, ExpectedVersion] = OrderedDict()
-        self._reads: OrderedDict[RecordId, ExpectedVersion] = OrderedDict()
+        # `None` once there are more than `MAX_ENTRIES`: every record then counts as read.
+        self._read_records: set[RecordId] | None = set()
         # The first and last version of a claim that only this client's extensions have changed.
         self._extensions: OrderedDict[RecordId, tuple[int, int]] = OrderedDict()
+        self._generation = Generation()
 
     def get_extended_version(self, record: RecordId, version: int) -> int:
         """Return the version to which this client has extended the claim with `version`."""
         first, last = self._extensions.get(record, (version, version))
-        return last if first <= version <= last else version
+        is_lost = self._generation.is_lost(version // MAX_ENTRIES_PER_COMMIT)
+        return last if first <= version <= last and not is_lost else version
 
     def observe_extension(self, record: RecordId, previous: int, version: int) -> None:
-        first, last = self._extensions.get(record, (previous, previous))
-        store_entry(self._extensions, record, (first if last == previous else previous, version))
+        first, last = self._extensions.pop(record, (previous, previous))
+        self._extensions[record] = first if last == previous else previous, version
+        if len(self._extensions) > MAX_ENTRIES:
+            self._extensions.popitem(last=False)
 
-    def get_expected(self, record: RecordId) -> ExpectedVersion:
-        return self._claims.get(record, self._reads.get(record, "any"))
+    def observe_generation(self, generation: Generation) -> None:
+        """Forget the extensions that the recovery which started `generation` has lost."""
+        self._generation = generation
+        for record, (_, last) in list(self._extensions.items()):
+            if last // MAX_ENTRIES_PER_COMMIT >= generation.first_commit:
+                del self._extensions[record]
 
-    def observe_read(self, record: RecordId, version: ExpectedVersion) -> None:
-        store_entry(self._reads, record, version)
+    def check_unread(self, record: RecordId) -> None:
+        """Fail if a write of `record` without an expected version could lose an update."""
+        if self._read_records is None or record in self._read_records:
+            message = (
+                f"this client may have read or claimed record {record[1]!r}; use update_record, "
+                'or pass expected: the version that you read, "absent", or "any" to overwrite'
+            )
+            raise RealmlogError("invalid_request", message)
 
-    def observe_write(self, record: RecordId, version: ExpectedVersion, *, is_held: bool) -> None:
-        """A record that was never read or claimed stays unconditional."""
+    def observe_read(self, record: RecordId) -> None:
+        if self._read_records is not None:
+            self._read_records.add(record)
+            if len(self._read_records) > MAX_ENTRIES:
+                self._read_records = None
+
+    def observe_write(self, record: RecordId, *, is_held: bool) -> None:
         if is_held:
-            store_entry(self._claims, record, version)
-            return
-        self._extensions.pop(record, None)
-        if self._claims.pop(record, None) is not None or record in self._reads:
-            store_entry(self._reads, record, version)
-
-    def observe_conflict(self, record: RecordId, expected: ExpectedVersion) -> None:
-        """Keep a lost claim's version, so that a repeated write fails too, until the next read."""
-        if self._claims.get(record) == expected:
-            store_entry(self._reads, record, self._claims.pop(record))
+            self.observe_read(record)
+        else:
+            self._extensions.pop(record, None)

@@ -102,6 +102,7 @@ class RealmSession:
         generation = Generation.from_head(head)
         if generation != self._generation:
             self._generation, self.min_commit = generation, None
+            self.seen_versions.observe_generation(generation)
         self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
         self._commit_time = max(self._commit_time, head["timestamp"])
 

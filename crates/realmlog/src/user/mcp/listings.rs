@@ -59,7 +59,7 @@ impl AgentTools {
         limit: usize,
     ) -> Result<Value> {
         let access = self.open_records(path).await?;
-        let (mut list, mut cursor) = (self.budget.start_list(), None);
+        let (mut list, mut cursor, mut views) = (self.budget.start_list(), None, Vec::new());
         loop {
             let record_count = RECORDS_PER_REQUEST.min(limit - list.items.len());
             let page = self
@@ -69,7 +69,7 @@ impl AgentTools {
             let cursor = *cursor.get_or_insert(page.head.get_cursor());
             let fits = |view: &&RecordView| list.push_item(view, Some(select_value(view)));
             let listed = &page.records[..page.records.iter().take_while(fits).count()];
-            access.observe_records(listed);
+            views.extend_from_slice(listed);
             let is_full = listed.len() < page.records.len();
             query.after = if is_full {
                 listed.last().map_or(query.after, |view| view.event_id)
@@ -77,6 +77,7 @@ impl AgentTools {
                 page.next
             };
             if is_full || query.after.is_none() || list.items.len() == limit {
+                access.observe_records(&views)?;
                 return Ok(
                     json!({ "records": list.items, "next": query.after, "cursor": cursor.to_string() }),
                 );
@@ -104,7 +105,7 @@ impl AgentTools {
                 (None, _) => break (page.head, page.cursor, page.has_more),
             }
         };
-        self.access_records(realm, realm.get_root_circle()).observe_events(&events);
+        self.access_records(realm, realm.get_root_circle()).observe_events(&events)?;
         Ok(
             json!({ "head": head, "events": list.items, "cursor": cursor.to_string(), "has_more": has_more }),
         )

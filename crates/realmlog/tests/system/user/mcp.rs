@@ -2,8 +2,8 @@
 
 use realmlog_client::{Client, Content};
 use realmlog_protocol::{ExpectedVersion, Permission, Scope};
-use rmcp::model::CallToolRequestParams;
-use rmcp::service::RunningService;
+use rmcp::model::{CallToolRequest, CallToolRequestParams, CancelledNotificationParam};
+use rmcp::service::{PeerRequestOptions, RunningService};
 use rmcp::transport::TokioChildProcess;
 use rmcp::{RoleClient, ServiceExt};
 use serde_json::{Value, json};
@@ -225,6 +225,8 @@ async fn late_result_does_not_overwrite_another_with_the_same_credential() {
     for (worker_index, tool, mut arguments, expected_code) in [
         (0, "claim", json!({}), None),
         (1, "claim", json!({}), Some("record_held")),
+        (1, "claim", json!({ "extend": true }), Some("version_conflict")),
+        (1, "put", json!({ "value": "unread" }), Some("invalid_request")),
         (0, "claim", json!({}), Some("record_held")),
         (0, "claim", json!({ "extend": true, "hold_seconds": 0 }), None),
         (1, "claim", json!({}), None),
@@ -241,5 +243,41 @@ async fn late_result_does_not_overwrite_another_with_the_same_credential() {
         arguments["key"] = "task".into();
         let result = call_tool(&workers[worker_index], tool, arguments.clone()).await;
         assert_eq!(result["error"]["code"].as_str(), expected_code, "{tool} {arguments}: {result}");
+    }
+}
+
+#[tokio::test]
+async fn result_of_a_cancelled_call_does_not_count_as_read() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let (service, _cli) = start_server(&project).await;
+    for (key, is_answered_first) in [("pending", false), ("answered", true)] {
+        alice.put_record(*realm, *tasks, key, "old", ExpectedVersion::Any).await.unwrap();
+        let cursor = &call_tool(&service, "list", json!({})).await["cursor"];
+        let arguments = json!({ "circle": "shared/tasks", "after": cursor });
+        let wait = CallToolRequestParams::new("wait")
+            .with_arguments(arguments.as_object().unwrap().clone());
+        let options = PeerRequestOptions::no_options();
+        let handle = service
+            .send_cancellable_request(CallToolRequest::new(wait).into(), options)
+            .await
+            .unwrap();
+        let cancellation = CancelledNotificationParam::new(Some(handle.id.clone()), None);
+        let write = alice.put_record(*realm, *tasks, key, "new", ExpectedVersion::Any);
+        if is_answered_first {
+            write.await.unwrap();
+            handle.await_response().await.unwrap();
+            service.notify_cancelled(cancellation).await.unwrap();
+        } else {
+            service.notify_cancelled(cancellation).await.unwrap();
+            write.await.unwrap();
+        }
+        // A later call lets a `wait` that is still running receive the event.
+        call_tool(&service, "post", json!({ "text": "next" })).await;
+        let put = json!({ "key": key, "value": "outdated" });
+        let result = call_tool(&service, "put", put.clone()).await;
+        assert_eq!(result["error"]["code"], "version_conflict", "{key}");
+        call_tool(&service, "get", json!({ "key": key })).await;
+        assert!(call_tool(&service, "put", put).await["version"].is_u64());
     }
 }

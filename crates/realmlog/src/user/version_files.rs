@@ -1,0 +1,199 @@
+//! The files in which commands keep the record versions that they have read or claimed.
+//!
+//! A record that has been read never counts as unread again, because a write would then overwrite.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_client::get_home_directory;
+use realmlog_protocol::{Domain, Hash};
+
+use super::seen_version::{Observation, SeenVersion};
+
+const DIRECTORY_NAME: &str = "record-versions";
+/// Entries in each of the 256 files. The oldest that is not a claim is evicted first.
+const MAX_FILE_ENTRIES: usize = 1_024;
+
+/// What a write or claim without an expected version follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadState {
+    Unread,
+    Seen(SeenVersion),
+    /// The caller may have read or claimed the record, at an unknown version.
+    Unknown,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct WorkerEntry {
+    record: u64,
+    worker: u64,
+    seen: SeenVersion,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct VersionFile {
+    /// The most recently updated last.
+    entries: Vec<WorkerEntry>,
+    /// Records that were read or claimed without a worker name, or whose entry was evicted.
+    unattributed_records: BTreeSet<u64>,
+    /// Whether this file has replaced an invalid one, which may have listed any record.
+    is_incomplete: bool,
+}
+
+impl VersionFile {
+    fn load(path: &Path) -> io::Result<Self> {
+        let Some(content) = read_optional_file(path)? else { return Ok(Self::default()) };
+        Ok(borsh::from_slice(&content).unwrap_or(Self { is_incomplete: true, ..Self::default() }))
+    }
+
+    fn save(&self, path: &Path) -> io::Result<()> {
+        let temporary_path = path.with_extension("new");
+        fs::write(&temporary_path, borsh::to_vec(self)?)?;
+        fs::rename(temporary_path, path)
+    }
+
+    fn get_read_state(&self, record: u64, worker: Option<u64>) -> ReadState {
+        let mut entries = self.entries.iter().filter(|entry| entry.record == record);
+        match entries.find(|entry| worker.is_none_or(|worker| entry.worker == worker)) {
+            Some(entry) if worker.is_some() => ReadState::Seen(entry.seen),
+            None if !self.is_incomplete && !self.unattributed_records.contains(&record) => {
+                ReadState::Unread
+            }
+            _ => ReadState::Unknown,
+        }
+    }
+
+    fn apply_observation(&mut self, record: u64, worker: Option<u64>, observation: Observation) {
+        let Some(worker) = worker else {
+            self.unattributed_records.extend(observation.update_entry(None).map(|_| record));
+            return;
+        };
+        let entries = &mut self.entries;
+        let index = entries.iter().position(|old| (old.record, old.worker) == (record, worker));
+        let old = index.map(|index| entries.remove(index).seen);
+        let Some(seen) = observation.update_entry(old) else { return };
+        if entries.len() >= MAX_FILE_ENTRIES {
+            let index = entries.iter().position(|entry| !entry.seen.is_claim).unwrap_or(0);
+            self.unattributed_records.insert(entries.remove(index).record);
+        }
+        entries.push(WorkerEntry { record, worker, seen });
+    }
+}
+
+/// Fails if the files cannot be written, because an earlier command's read may then be missing.
+pub fn load_read_state(id: Hash, worker_name: Option<&str>) -> io::Result<ReadState> {
+    let (directory, _lock) = lock_directory()?;
+    let path = directory.join(get_file_name(id));
+    let file = VersionFile::load(&path)?;
+    file.save(&path)?;
+    let state = file.get_read_state(truncate_hash(id), worker_name.map(compute_worker_id));
+    let is_unlisted_read = state == ReadState::Unread
+        && (fs::exists(directory.join(get_marker_name(id)))?
+            || is_in_format_1(&directory, id, worker_name)?);
+    Ok(if is_unlisted_read { ReadState::Unknown } else { state })
+}
+
+/// Fails if a later [`load_read_state`] could succeed and miss one of `observations`.
+pub fn save_observations(
+    observations: &[(Hash, Observation)],
+    worker_name: Option<&str>,
+) -> io::Result<()> {
+    use ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    update_files(observations, worker_name.map(compute_worker_id)).or_else(|error| {
+        match error.kind() {
+            // These last until someone changes the directory, and `load_read_state` reports them.
+            AlreadyExists | NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem => {
+                Ok(())
+            }
+            _ => Err(error),
+        }
+    })
+}
+
+pub fn truncate_hash(hash: Hash) -> u64 {
+    u64::from_le_bytes(*hash.0.last_chunk().expect("a hash has 32 bytes"))
+}
+
+fn update_files(observations: &[(Hash, Observation)], worker: Option<u64>) -> io::Result<()> {
+    let mut updates = BTreeMap::<_, Vec<_>>::new();
+    for (id, observation) in observations {
+        updates.entry(get_file_name(*id)).or_default().push((*id, *observation));
+    }
+    let (directory, _lock) = lock_directory()?;
+    for (name, observations) in updates {
+        let path = directory.join(name);
+        let result = VersionFile::load(&path).and_then(|mut file| {
+            for (id, observation) in &observations {
+                file.apply_observation(truncate_hash(*id), worker, *observation);
+            }
+            file.save(&path)
+        });
+        if result.is_err() {
+            // An empty file needs no data block, so a full file system still takes it.
+            for (id, _) in observations.iter().filter(|(_, item)| item.update_entry(None).is_some())
+            {
+                File::create(directory.join(get_marker_name(*id)))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the files of release 0.2.0 list the record, whose id they hold as plain bytes.
+fn is_in_format_1(directory: &Path, id: Hash, worker_name: Option<&str>) -> io::Result<bool> {
+    let id = worker_name.map_or(id, |name| Domain::RecordKey.hash(&(id, name)));
+    let content = read_optional_file(&directory.join(format!("{:02x}.bin", id.0[0])))?;
+    Ok(content.is_some_and(|content| content.windows(id.0.len()).any(|bytes| bytes == id.0)))
+}
+
+fn compute_worker_id(name: &str) -> u64 {
+    truncate_hash(Domain::RecordKey.hash(&name))
+}
+
+fn get_file_name(id: Hash) -> String {
+    format!("{:02x}.v2", id.0[0])
+}
+
+fn get_marker_name(id: Hash) -> String {
+    format!("{id}.read")
+}
+
+fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        content => content.map(Some),
+    }
+}
+
+fn lock_directory() -> io::Result<(PathBuf, File)> {
+    let home = get_home_directory().map_err(|error| io::Error::new(ErrorKind::NotFound, error))?;
+    let directory = home.join(DIRECTORY_NAME);
+    DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+    let lock = File::create(directory.join("lock"))?;
+    lock.lock()?;
+    Ok((directory, lock))
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::ExpectedVersion;
+
+    use super::*;
+
+    #[test]
+    fn record_of_an_evicted_entry_does_not_count_as_unread() {
+        let read = Observation::Read { version: ExpectedVersion::Exact(1), fingerprint: Some(1) };
+        let mut file = VersionFile::default();
+        file.apply_observation(0, Some(1), read);
+        for record in 1..=MAX_FILE_ENTRIES as u64 {
+            assert!(matches!(file.get_read_state(0, Some(1)), ReadState::Seen(_)));
+            file.apply_observation(record, Some(2), read);
+        }
+        assert_eq!(file.get_read_state(0, Some(1)), ReadState::Unknown);
+        assert_eq!(file.get_read_state(1, Some(1)), ReadState::Unread);
+    }
+}
