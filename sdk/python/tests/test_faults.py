@@ -119,14 +119,15 @@ async def test_watch_has_no_gap_or_repeat_if_records_change_between_pages(
 
     async def write_before_second_page(request):
         if request.path.endswith("/records") and request.query["after"]:
-            await asyncio.gather(*(circle.put_record(key, "new") for key in [*keys, "unrelated"]))
+            writes = (circle.put_record(key, "new", expected="any") for key in [*keys, "unrelated"])
+            await asyncio.gather(*writes)
         return await fetch_json(request)
 
     monkeypatch.setattr(alice.connection, "fetch_json", write_before_second_page)
     values = {key: [] for key in keys}
     async with aclosing(circle.watch_records("task-")) as records:
         record = await anext(records)
-        await circle.delete_record("task-0")
+        await circle.delete_record("task-0", expected="any")
         while not record.is_deleted:
             values[record.key].append(record.text)
             record = await anext(records)

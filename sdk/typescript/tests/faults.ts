@@ -106,13 +106,14 @@ test("a watch has no gap or repeat if records change between pages", async (cont
   const fetchJson = alice.connection.fetchJson.bind(alice.connection);
   context.mock.method(alice.connection, "fetchJson", async (request: Request) => {
     if (request.path.endsWith("/records") && request.query?.after) {
-      await Promise.all([...keys, "unrelated"].map((key) => circle.putRecord(key, "new")));
+      const overwriteRecord = (key: string) => circle.putRecord(key, "new", { expected: "any" });
+      await Promise.all([...keys, "unrelated"].map(overwriteRecord));
     }
     return fetchJson(request);
   });
   const histories = new Map<string, string>();
   for await (const record of circle.watchRecords("task-")) {
-    if (histories.size === 0) await circle.deleteRecord("task-0");
+    if (histories.size === 0) await circle.deleteRecord("task-0", { expected: "any" });
     if (record.is_deleted && record.key === "task-0") break;
     histories.set(record.key, `${histories.get(record.key) ?? ""}${record.text};`);
   }
