@@ -36,7 +36,7 @@ def run_scenario():
 
     run_cli("post", "project", "internal only")
     invite_status = run_cli("invite", "guest", "project/vendor", check=False).returncode
-    run_cli("record", "put", "project/work", "password", "replaced")
+    run_cli("record", "put", "project/work", "password", "replaced", "--expect", "any")
     erasure = run_cli("record", "erase", "project/work", "password", check=False)
 
     run_cli("post", "project/work", "marker")

@@ -13,7 +13,8 @@ realmlog record claim project "task-$1" --hold 1s --json >claim.json
 [ -z "$IS_CONTROL" ] || option="--expect $(find_version claim.json)"
 (until [ -e "written-$1" ]; do sleep 0.1; done; realmlog record put project "task-$1" stale $option >/dev/null 2>&1; echo $? >job.status) &
 sleep 2
-realmlog record claim project "task-$1" >/dev/null && realmlog record put project "task-$1" fresh >/dev/null || failed=1
+realmlog record claim project "task-$1" --expect "$(find_version claim.json)" --json >second.json &&
+    realmlog record put project "task-$1" fresh --expect "$(find_version second.json)" >/dev/null || failed=1
 touch "written-$1"; wait
 [ -z "$failed" ] || exit 1
 
