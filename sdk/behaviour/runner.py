@@ -1,5 +1,6 @@
 """Interprets the steps of a case. README.md has their format."""
 
+import base64
 import json
 import os
 import re
@@ -57,6 +58,17 @@ def kill_nodes(organization: str) -> None:
     organizations = run_cli(["dev", "status"])["result"]["organizations"]
     for node in next(item["nodes"] for item in organizations if item["name"] == organization):
         os.kill(node["process_id"], signal.SIGKILL)
+
+
+def edit_credential(step: Fields) -> None:
+    """Overwrite the file's `fields`, and replace the last copy of `old` in its bundle by `new`."""
+    path = Path(step["path"])
+    document = json.loads(path.read_text()) | step.get("fields", {})
+    if "old" in step:
+        parts = base64.b64decode(document["bundle"]).rsplit(bytes.fromhex(step["old"]), 1)
+        assert len(parts) == 2, f"the bundle does not contain {step['old']}"
+        document["bundle"] = base64.b64encode(bytes.fromhex(step["new"]).join(parts)).decode()
+    path.write_text(json.dumps(document))
 
 
 def matches_expectation(actual: Any, expected: Any) -> bool:
@@ -158,6 +170,12 @@ class CaseRun:
             return {"result": None}
         if step["call"] == "inject_faults":
             self.faults[step["path"]] = deque(step["faults"])
+            return {"result": None}
+        if step["call"] == "edit_credential":
+            edit_credential(step)
+            return {"result": None}
+        if step["call"] == "create_link":
+            Path(step["path"]).symlink_to(step["target"])
             return {"result": None}
         if step["call"] == "sleep":
             time.sleep(step["seconds"])

@@ -6,7 +6,7 @@ use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::files::write_private_file;
+use crate::files::{lock_file, write_private_file};
 use crate::{Client, ClientError, Connection, ConnectionOptions, Credential, Result};
 
 /// The nodes of one organization, and the credential to use there.
@@ -73,10 +73,25 @@ pub fn get_home_directory() -> Result<PathBuf> {
     )
 }
 
+fn get_default_path() -> Result<PathBuf> {
+    Ok(get_home_directory()?.join("contexts.toml"))
+}
+
 impl Contexts {
     /// Reads `contexts.toml` in [`get_home_directory`].
     pub fn load_default() -> Result<Self> {
-        Self::load(&get_home_directory()?.join("contexts.toml"))
+        Self::load(&get_default_path()?)
+    }
+
+    /// Applies `change` to `contexts.toml` in [`get_home_directory`] and returns the saved contexts.
+    /// Other processes' updates wait, so none is lost.
+    pub fn update_default(change: impl FnOnce(&mut Self) -> Result<()>) -> Result<Self> {
+        let path = get_default_path()?;
+        let _lock = lock_file(&path)?;
+        let mut contexts = Self::load(&path)?;
+        change(&mut contexts)?;
+        contexts.save()?;
+        Ok(contexts)
     }
 
     /// Reads `path`. A missing file has no contexts.
@@ -90,7 +105,8 @@ impl Contexts {
         Ok(Self { path: path.to_owned(), ..contexts })
     }
 
-    /// Writes the contexts back to the file that they were loaded from.
+    /// Writes the contexts back to the file that they were loaded from, replacing any change made
+    /// since. [`Self::update_default`] keeps concurrent changes.
     pub fn save(&self) -> Result<()> {
         let text =
             toml::to_string(self).map_err(|error| ClientError::from_file(&self.path, error))?;

@@ -15,6 +15,7 @@ use realmlog_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::files::{KeyFile, read_json_file, write_json_file};
+use crate::signed_lifetime::decode_lifetime;
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 
@@ -76,9 +77,11 @@ impl Credential {
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let file: CredentialFile = read_json_file(path)?;
-        Self::new(file.key.into_key(path)?, file.bundle)
-            .map(|credential| credential.with_lifetime(file.lifetime_ms.map(Duration::from_millis)))
-            .map_err(|error| ClientError::from_file(path, error))
+        let credential = Self::new(file.key.into_key(path)?, file.bundle)
+            .map_err(|error| ClientError::from_file(path, error))?;
+        // No signature covers `lifetime_ms`, so it can only shorten the lifetime.
+        let lifetimes = file.lifetime_ms.map(Duration::from_millis).zip(credential.find_lifetime());
+        Ok(credential.with_lifetime(lifetimes.map(|(recorded, signed)| recorded.min(signed))))
     }
 
     /// Writes a credential file with mode 0600, replacing `path` atomically.
@@ -144,7 +147,10 @@ impl Credential {
         let Some(EvidenceObject::Grant(part)) = self.bundle().objects.last() else { return None };
         let milliseconds = self.grant().expires_at?.saturating_sub(part.proof.summary.timestamp);
         let seconds = (milliseconds.saturating_add(500) / 1000).max(1);
-        self.0.lifetime.or(Some(Duration::from_secs(seconds)))
+        self.0
+            .lifetime
+            .or(decode_lifetime(self.grant().nonce))
+            .or(Some(Duration::from_secs(seconds)))
     }
 
     /// Signs an event with a random nonce and salt. The event has no body if `content` is empty

@@ -1,15 +1,16 @@
 //! Private files: atomic writes with mode 0600, and the key file format.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+mod replacement;
+
+use std::fs;
 use std::path::Path;
 
 use realmlog_protocol::{EvidenceBundle, SigningKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
+use self::replacement::{Access, replace_file};
+pub use self::replacement::{FileLock, lock_file};
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 
@@ -74,9 +75,19 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Writes `value` as JSON, like [`write_private_file`].
 pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_json(path, value, Access::Private)
+}
+
+/// Like [`write_json_file`], with mode 0644, for a `value` that holds no secret.
+pub fn write_public_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_json(path, value, Access::Public)
+}
+
+fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
     let text =
         serde_json::to_string_pretty(value).map_err(|error| ClientError::from_file(path, error))?;
-    write_private_file(path, (text + "\n").as_bytes())
+    replace_file(path, (text + "\n").as_bytes(), access)
+        .map_err(|error| ClientError::from_file(path, error))
 }
 
 /// Gives a file that holds no secret mode 0644, so that a service's user can read it.
@@ -85,18 +96,11 @@ pub fn make_file_public(path: &Path) -> Result<()> {
         .map_err(|error| ClientError::from_file(path, error))
 }
 
-/// Replaces `path` atomically and durably with a file of mode 0600. Creates missing parent
-/// directories with mode 0700.
+/// Replaces `path` atomically and durably with a file of mode 0600 that has the previous file's
+/// owner. Follows symbolic links, and creates missing parent directories with mode 0700.
+///
+/// Hold [`lock_file`] from the read to this call if `content` depends on the previous content.
 pub fn write_private_file(path: &Path, content: &[u8]) -> Result<()> {
-    let write = || -> io::Result<()> {
-        let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        let directory = parent.unwrap_or(Path::new("."));
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().map_err(|error| ClientError::from_file(path, error))
+    replace_file(path, content, Access::Private)
+        .map_err(|error| ClientError::from_file(path, error))
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use realmlog_protocol::{Grant, GrantKind, GrantTerms, PublicKey, Scope};
 
+use crate::signed_lifetime::encode_lifetime;
 use crate::{SaltedName, get_time_after};
 
 /// A grant to issue. The constructors give no expiry. They let an agent read and write content
@@ -58,6 +59,7 @@ impl GrantRequest {
     /// Makes the grant expire after `lifetime`, by the local clock.
     pub fn with_lifetime(mut self, lifetime: Duration) -> Self {
         self.terms.expires_at = Some(get_time_after(lifetime));
+        self.terms.nonce = encode_lifetime(self.terms.nonce, lifetime);
         self
     }
 }

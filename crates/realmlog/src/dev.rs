@@ -173,12 +173,15 @@ async fn create_federation(directory: &Path, specs: Vec<OrganizationSpec>) -> Re
     write_json_file(&directory.join(STATE_FILE_NAME), &state)?;
     federation.start_organizations(0..members.len()).await?;
 
-    let mut contexts = Contexts::load_default()?;
+    let mut new_contexts = Contexts::default();
     for ((organization, person_name), description) in members.iter().zip(&state.organizations) {
-        create_contexts(organization, person_name, description, &mut contexts).await?;
+        create_contexts(organization, person_name, description, &mut new_contexts).await?;
     }
-    contexts.set_current(&state.organizations[0].contexts[0])?;
-    Ok(contexts.save()?)
+    Contexts::update_default(|contexts| {
+        new_contexts.iter().for_each(|(name, context)| contexts.insert(name, context.clone()));
+        contexts.set_current(&state.organizations[0].contexts[0])
+    })?;
+    Ok(())
 }
 
 fn describe_organization(
@@ -319,16 +322,18 @@ async fn stop_nodes(state: &DevState) -> Result<usize> {
 }
 
 fn remove_files(directory: &Path, state: &DevState) -> Result<()> {
-    let mut contexts = Contexts::load_default()?;
-    for organization in &state.organizations {
-        for name in &organization.contexts {
-            let path = contexts.get(name).ok().and_then(|context| context.credential_path.as_ref());
-            if path.is_some_and(|path| path.starts_with(&organization.key_directory)) {
-                contexts.remove(name);
+    Contexts::update_default(|contexts| {
+        for organization in &state.organizations {
+            for name in &organization.contexts {
+                let path =
+                    contexts.get(name).ok().and_then(|context| context.credential_path.as_ref());
+                if path.is_some_and(|path| path.starts_with(&organization.key_directory)) {
+                    contexts.remove(name);
+                }
             }
         }
-    }
-    contexts.save()?;
+        Ok(())
+    })?;
     let key_directories = state.organizations.iter().map(|member| &member.key_directory);
     for path in state
         .nodes()

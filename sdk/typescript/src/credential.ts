@@ -1,9 +1,10 @@
 /** A signing key with its evidence bundle, and the file that holds them. */
 
-import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { decode, encode } from "./borsh.js";
 import { RealmlogError } from "./errors.js";
-import { generateHex, SigningKey } from "./keys.js";
+import { writePrivateFile } from "./files.js";
+import { SigningKey } from "./keys.js";
 import {
   BUNDLE,
   computeHash,
@@ -13,7 +14,9 @@ import {
   type Grant,
   type Identity,
   READ_TOKEN,
+  type StateProof,
 } from "./protocol.js";
+import { decodeLifetime } from "./signed-lifetime.js";
 import { getTimeAfter } from "./types.js";
 
 const FILE_VERSION = 1;
@@ -22,11 +25,16 @@ const FILE_VERSION = 1;
 export class Credential {
   readonly grant: Grant;
   readonly grantId: string;
+  /** The unverified proof that the organization has committed `grant`. */
+  readonly proof: StateProof;
   readonly evidenceId: string;
   readonly identity: Identity;
   /** The earliest expiry from the person downward. */
   readonly expiresAt: number | null;
-  /** The lifetime of the signer's own grant. Unless given, the time from its commit to its expiry. */
+  /**
+   * The lifetime of the signer's own grant. Unless given, the one that the issuer signed, or else
+   * the time from its commit to its expiry.
+   */
   readonly lifetimeMs: number | null;
 
   constructor(
@@ -39,6 +47,7 @@ export class Credential {
     if (!(lastObject && "grant" in lastObject)) throw new TypeError("the bundle has no last grant");
     this.grant = lastObject.grant.grant.content;
     this.grantId = computeHash(GRANT, this.grant);
+    this.proof = lastObject.grant.proof;
     this.evidenceId = computeHash(EVIDENCE, lastObject);
     this.identity = { organization: this.grant.organization, person: this.grant.person };
     if (this.grant.subject_key !== key.publicKey) {
@@ -49,8 +58,9 @@ export class Credential {
       .filter((grant) => grant.kind !== "administrator" || grant === this.grant)
       .flatMap((grant) => (grant.expires_at === null ? [] : Number(grant.expires_at)));
     this.expiresAt = expiries.length > 0 ? Math.min(...expiries) : null;
-    const durationMs = Number(this.grant.expires_at) - lastObject.grant.proof.summary.timestamp;
-    const derivedMs = Math.max(1, Math.round(durationMs / 1000)) * 1000;
+    const durationMs = Number(this.grant.expires_at) - this.proof.summary.timestamp;
+    const derivedMs =
+      decodeLifetime(this.grant.nonce) ?? Math.max(1, Math.round(durationMs / 1000)) * 1000;
     this.lifetimeMs = this.grant.expires_at === null ? null : (lifetimeMs ?? derivedMs);
   }
 
@@ -59,7 +69,10 @@ export class Credential {
     try {
       const { version, secret_key, bundle, lifetime_ms } = JSON.parse(readFileSync(path, "utf8"));
       if (version !== FILE_VERSION) throw new TypeError(`unsupported version ${version}`);
-      return new Credential(new SigningKey(secret_key), Buffer.from(bundle, "base64"), lifetime_ms);
+      const signed = new Credential(new SigningKey(secret_key), Buffer.from(bundle, "base64"));
+      // No signature covers `lifetime_ms`, so it can only shorten the lifetime.
+      const isShorter = lifetime_ms && lifetime_ms < (signed.lifetimeMs ?? 0);
+      return isShorter ? new Credential(signed.key, signed.bundle, lifetime_ms) : signed;
     } catch (error) {
       // A SyntaxError quotes the file, which holds the secret key.
       const reason = error instanceof SyntaxError ? "invalid JSON" : error;
@@ -67,7 +80,7 @@ export class Credential {
     }
   }
 
-  /** Replaces `path` atomically with a credential file of mode 0600. */
+  /** Replaces `path` atomically with a credential file of mode 0600 that has the same owner. */
   save(path: string): void {
     const document = JSON.stringify({
       version: FILE_VERSION,
@@ -75,13 +88,7 @@ export class Credential {
       bundle: this.bundle.toString("base64"),
       lifetime_ms: this.lifetimeMs && Math.round(this.lifetimeMs),
     });
-    const temporaryPath = `${path}.${generateHex(8)}`;
-    try {
-      writeFileSync(temporaryPath, document, { mode: 0o600, flag: "wx", flush: true });
-      renameSync(temporaryPath, path);
-    } finally {
-      rmSync(temporaryPath, { force: true });
-    }
+    writePrivateFile(path, document);
   }
 
   /** Returns whether `expiresAt` has passed, by the local clock. */

@@ -4,7 +4,7 @@ import { encode } from "./borsh.js";
 import type { Connection } from "./connection.js";
 import { Credential } from "./credential.js";
 import { convertParseErrors, isRetryable, RealmlogError, UnknownOutcomeError } from "./errors.js";
-import { generateHex, SigningKey } from "./keys.js";
+import { SigningKey } from "./keys.js";
 import {
   AGENT,
   type Basis,
@@ -17,6 +17,7 @@ import {
   type Permission,
   type SaltedName,
 } from "./protocol.js";
+import { generateGrantNonce } from "./signed-lifetime.js";
 import type { Signer } from "./signer.js";
 import { mayHaveBeenProcessed } from "./submission.js";
 import { getTimeAfter } from "./types.js";
@@ -117,7 +118,7 @@ export async function issueAgentGrant(
     subject_key: key.publicKey,
     agent: deriveAgentId(issuer.grant, terms.identity_nonce),
     enrolling_key: null,
-    nonce: generateHex(16),
+    nonce: generateGrantNonce(lifetimeMs),
   });
   const outcome = await commitControlAction(connection, issuer, { grant }, name);
   const bundle = Buffer.from(outcome.bundle ?? "", "base64");

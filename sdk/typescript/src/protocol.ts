@@ -195,6 +195,8 @@ export const RECORD_STATE_VALUE = defineDomain(
   0x31,
   defineStruct({ variant: U8, version: U64, body_digest: BODY_DIGEST, hold: defineOption(HOLD) }),
 );
+export const GRANT_STATE_KEY = defineDomain(0x30, defineStruct({ variant: U8, grant: HASH }));
+export const GRANT_STATE_VALUE = defineDomain(0x31, defineStruct({ variant: U8 }));
 
 const PERMISSION = defineNames<Permission>(
   ...(Object.keys(ACTION_VARIANTS) as Permission[]),

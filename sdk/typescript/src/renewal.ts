@@ -2,10 +2,18 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Backoff } from "./backoff.js";
+import { decode } from "./borsh.js";
 import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
-import { isRetryable, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { InvalidResponseError, isRetryable, RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { deriveAgentId, issueAgentGrant, runAsIssuer } from "./grants.js";
+import {
+  type Station,
+  verifyCommitSignature,
+  verifyStateValue,
+  verifyStationIdentity,
+} from "./proofs.js";
+import { BUNDLE, computeHash, EVIDENCE, GRANT_STATE_KEY, GRANT_STATE_VALUE } from "./protocol.js";
 import type { Signer } from "./signer.js";
 import { getTimeAfter } from "./types.js";
 
@@ -15,6 +23,7 @@ const MAX_POLL_INTERVAL_MS = 1000;
 const MIN_POLL_INTERVAL_MS = 50;
 /** A suspend has outdated the request, or the issuer awaits its own renewal. */
 const OUTDATED_CODES = ["grant_expired", "unknown_grant", "stale_basis"];
+const LIVE_GRANT_VARIANT = 5;
 
 export interface RenewalOptions {
   /** The default is the lifetime of the current grant. */
@@ -22,13 +31,47 @@ export interface RenewalOptions {
   signal?: AbortSignal;
 }
 
+/** Verifies the station certificate `id` of `bundle` from the bundle's genesis. */
+function verifyStation(bundle: Buffer, id: string): Station {
+  const objects = decode(BUNDLE, bundle);
+  const [genesis] = objects.flatMap((object) => ("genesis" in object ? object.genesis : []));
+  const object = objects.find((object) => computeHash(EVIDENCE, object) === id);
+  if (!(genesis && object && "station_certificate" in object)) {
+    throw new InvalidResponseError(`the bundle lacks its genesis or certificate ${id}`);
+  }
+  const certificate = object.station_certificate;
+  const rotations = objects
+    .flatMap((object) => ("root_rotation" in object ? object.root_rotation : []))
+    .slice(0, certificate.content.key_epoch.root_generation);
+  return verifyStationIdentity({ genesis, rotations, certificate }, id);
+}
+
+/** Checks that the grant's organization has committed it. An agent can edit its own file. */
+function verifyGrant({ bundle, proof, grantId, identity }: Credential): void {
+  try {
+    const station = verifyStation(bundle, proof.certificate.station_certificate);
+    if (station.organization !== identity.organization) {
+      throw new InvalidResponseError(`the proof is of organization ${station.organization}`);
+    }
+    const keyHash = computeHash(GRANT_STATE_KEY, { variant: LIVE_GRANT_VARIANT, grant: grantId });
+    const valueHash = computeHash(GRANT_STATE_VALUE, { variant: LIVE_GRANT_VARIANT });
+    verifyCommitSignature(verifyStateValue(proof, keyHash, valueHash), proof.certificate, station);
+  } catch (error) {
+    if (!(error instanceof InvalidResponseError)) throw error;
+    const message = `the bundle does not prove that grant ${grantId} was issued`;
+    throw new RealmlogError("invalid_request", `${message}; it was edited or is damaged`);
+  }
+}
+
 /** Gives the agent a new key. */
-export function renewAgent(
+export async function renewAgent(
   connection: Connection,
   issuer: Signer,
-  { grant, grantId }: Credential,
+  credential: Credential,
   lifetimeMs: number | null,
 ): Promise<Credential> {
+  verifyGrant(credential);
+  const { grant, grantId } = credential;
   return runAsIssuer(issuer, (parent) => {
     if (deriveAgentId(parent.grant, grant.identity_nonce) !== grant.agent) {
       throw new RealmlogError("invalid_request", `only its issuer can renew grant ${grantId}`);
@@ -88,12 +131,12 @@ export async function runRenewal(
   issuer: Signer,
   { signal, ...options }: RenewalOptions,
 ): Promise<void> {
-  const lifetimeMs = options.lifetimeMs ?? agent.getCredential().lifetimeMs;
-  const renew = () => renewAgent(connection, issuer, agent.getCredential(), lifetimeMs);
+  const getLifetime = () => options.lifetimeMs ?? agent.getCredential().lifetimeMs;
+  const renew = () => renewAgent(connection, issuer, agent.getCredential(), getLifetime());
   agent.renewerCount++;
   try {
     for (;;) {
-      await waitUntilDue(agent, issuer, lifetimeMs, signal);
+      await waitUntilDue(agent, issuer, getLifetime(), signal);
       agent.setCredential(await renewWithRetries(connection, renew, signal));
     }
   } catch (error) {

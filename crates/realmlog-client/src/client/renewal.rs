@@ -7,6 +7,7 @@ use realmlog_protocol::{ErrorCode, Grant, GrantKind, PublicKey, SigningKey};
 
 use crate::{
     Client, ClientError, Credential, GrantRequest, Result, get_current_time, get_time_after,
+    verify_grant,
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -20,7 +21,7 @@ impl Client {
     /// with `grant_revoked` if the agent or person has been revoked.
     pub async fn renew_credential(&self, credential: &Credential) -> Result<Credential> {
         self.check_renewable(credential).await?;
-        self.renew_grant(credential.grant(), credential.find_lifetime()).await
+        self.renew_grant(credential, credential.find_lifetime()).await
     }
 
     /// Fails if `credential` is a revoked person's, also if it has expired. The station refuses only
@@ -39,9 +40,10 @@ impl Client {
     /// It also restores a revoked person, so call [`Self::check_renewable`] first.
     pub async fn renew_grant(
         &self,
-        grant: &Grant,
+        credential: &Credential,
         lifetime: impl Into<Option<Duration>>,
     ) -> Result<Credential> {
+        let grant = verify_grant(credential.bundle(), credential.grant_id())?;
         let (key, lifetime) = (SigningKey::generate(), lifetime.into());
         let mut request = self.create_renewal(grant, key.public_key())?;
         if let Some(lifetime) = lifetime {
@@ -51,7 +53,8 @@ impl Client {
     }
 
     /// Like [`GrantRequest::renewal`], but fails if this client would create another identity
-    /// because it is not the issuer of `grant`.
+    /// because it is not the issuer of `grant`. Pass a `grant` from a file through
+    /// [`verify_grant`] first.
     pub fn create_renewal(&self, grant: &Grant, subject_key: PublicKey) -> Result<GrantRequest> {
         let (issuer, request) = (self.credential(), GrantRequest::renewal(grant, subject_key));
         let renewed =
@@ -75,11 +78,14 @@ impl Client {
         lifetime: impl Into<Option<Duration>>,
     ) -> Result<Infallible> {
         let _renewer_handle = self.signer.lock().renewer_handle.clone();
-        let lifetime = lifetime.into().or(self.credential().find_lifetime());
+        let lifetime = lifetime.into();
+        let get_lifetime = |credential: &Credential| lifetime.or(credential.find_lifetime());
         loop {
-            issuer.wait_until_renewal_is_due(&self.credential(), lifetime).await;
+            let credential = self.credential();
+            issuer.wait_until_renewal_is_due(&credential, get_lifetime(&credential)).await;
+            let credential = self.credential();
             self.set_credential(
-                issuer.renew_with_retries(&self.credential(), lifetime, |_| {}).await?,
+                issuer.renew_with_retries(&credential, get_lifetime(&credential), |_| {}).await?,
             );
         }
     }
@@ -120,7 +126,7 @@ impl Client {
         }
         let mut backoff = None;
         loop {
-            let error = match self.renew_grant(credential.grant(), lifetime).await {
+            let error = match self.renew_grant(credential, lifetime).await {
                 Ok(renewed) => return Ok(renewed),
                 Err(error) => error,
             };

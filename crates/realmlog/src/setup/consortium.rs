@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
+use realmlog_client::files::{lock_file, read_json_file, write_public_json_file};
 use realmlog_client::get_current_time;
 use realmlog_protocol::{
     KeyStanding, Signable, Signed, SigningKey, StationIdentity, judge_key, reject,
@@ -83,15 +83,33 @@ pub struct ConsortiumFiles {
 }
 
 impl ConsortiumFiles {
-    fn load_key(&self, directory: &DirectoryFile) -> Result<SigningKey> {
+    /// Calls [`update_directory_file`] with the consortium key. The passphrase prompt precedes the lock.
+    fn update_directory<T>(
+        &self,
+        change: impl FnOnce(&mut DirectoryFile, &SigningKey) -> Result<T>,
+    ) -> Result<T> {
         let key = load_offline_key(&self.key_file)?;
-        ensure!(
-            directory.consortium_key == Some(key.public_key()),
-            "{} belongs to another consortium key",
-            self.directory_file.display()
-        );
-        Ok(key)
+        update_directory_file(&self.directory_file, |directory| {
+            ensure!(
+                directory.consortium_key == Some(key.public_key()),
+                "{} belongs to another consortium key",
+                self.directory_file.display()
+            );
+            change(directory, &key)
+        })
     }
+}
+
+/// Applies `change` to the current content of `path`. Other commands' updates wait, so none is lost.
+fn update_directory_file<T>(
+    path: &Path,
+    change: impl FnOnce(&mut DirectoryFile) -> Result<T>,
+) -> Result<T> {
+    let _lock = lock_file(path)?;
+    let mut directory = read_json_file(path)?;
+    let result = change(&mut directory)?;
+    write_public_json_file(path, &directory)?;
+    Ok(result)
 }
 
 pub async fn run(command: Command, json: bool) -> Result<()> {
@@ -144,24 +162,25 @@ async fn record_own_addresses(
         entry.addresses.identity.genesis == addresses.identity.genesis
             && entry.addresses.nodes != addresses.nodes
     };
-    let Some(entry) = file.entries.iter_mut().find(is_outdated) else { return Ok(()) };
-    entry.addresses = addresses.clone();
-    save_directory_file(path, &file)?;
+    if !file.entries.iter_mut().any(|entry| is_outdated(&entry)) {
+        return Ok(());
+    }
+    update_directory_file(path, |file| {
+        let entries = file.entries.iter_mut().filter(is_outdated);
+        entries.for_each(|entry| entry.addresses = addresses.clone());
+        Ok(())
+    })?;
     eprintln!("wrote this organization's new addresses to {}", path.display());
     Ok(())
 }
 
-fn save_directory_file(path: &Path, directory: &DirectoryFile) -> Result<()> {
-    write_json_file(path, directory)?;
-    Ok(make_file_public(path)?)
-}
-
 fn create_consortium(files: &ConsortiumFiles, json: bool) -> Result<()> {
+    let _lock = lock_file(&files.directory_file)?;
     check_path_is_unused(&files.directory_file)?;
     let key = SigningKey::generate();
     save_offline_key(&files.key_file, &key)?;
     let (entries, roots) = (Vec::new(), Vec::new());
-    save_directory_file(
+    write_public_json_file(
         &files.directory_file,
         &DirectoryFile { consortium_key: Some(key.public_key()), entries, roots },
     )?;
@@ -182,12 +201,18 @@ fn admit_organization(
     let request = read_json_file::<DirectoryEntry>(request_file)?.verify(None);
     let record = request.with_context(|| format!("invalid request {}", request_file.display()))?;
     let organization = record.id;
-    let directory: DirectoryFile = read_json_file(&files.directory_file)?;
-    let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
-    for other in memberships.filter(|membership| membership.organization != organization) {
-        ensure!(other.name != name, "name {name} belongs to organization {}", other.organization);
-    }
-    save_membership(directory, record.entry, name.clone(), files)?;
+    files.update_directory(|directory, key| {
+        let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
+        for other in memberships.filter(|membership| membership.organization != organization) {
+            ensure!(
+                other.name != name,
+                "name {name} belongs to organization {}",
+                other.organization
+            );
+        }
+        set_membership(directory, record.entry, name.clone(), key);
+        Ok(())
+    })?;
     let text = format!(
         "Admitted {organization} as {name}.\nSend it {} for `realmlog consortium join`.",
         files.directory_file.display()
@@ -196,17 +221,19 @@ fn admit_organization(
 }
 
 fn withdraw_organization(reference: &str, files: &ConsortiumFiles, json: bool) -> Result<()> {
-    let directory: DirectoryFile = read_json_file(&files.directory_file)?;
     let directory_path = files.directory_file.display();
-    let member = directory.entries.iter().find_map(|entry| {
-        let membership = entry.membership.as_ref().filter(|signed| !signed.is_withdrawal())?;
-        (membership.name == reference || membership.organization.to_string() == reference)
-            .then(|| (membership.organization, entry.clone()))
-    });
-    let (organization, entry) = member.ok_or_else(|| {
-        reject!(NotFound, "{directory_path} has no member with the name or id {reference:?}")
+    let organization = files.update_directory(|directory, key| {
+        let member = directory.entries.iter().find_map(|entry| {
+            let membership = entry.membership.as_ref().filter(|signed| !signed.is_withdrawal())?;
+            (membership.name == reference || membership.organization.to_string() == reference)
+                .then(|| (membership.organization, entry.clone()))
+        });
+        let (organization, entry) = member.ok_or_else(|| {
+            reject!(NotFound, "{directory_path} has no member with the name or id {reference:?}")
+        })?;
+        set_membership(directory, entry, String::new(), key);
+        Ok(organization)
     })?;
-    save_membership(directory, entry, String::new(), files)?;
     let text = format!(
         "Withdrew {organization}.\nSend {directory_path} to any other member for `realmlog consortium update`."
     );
@@ -217,8 +244,7 @@ async fn write_root_request(path: &Path, config: &ConfigArgument, json: bool) ->
     check_json_output_is_replaceable::<StationIdentity>(path)?;
     let identity: StationIdentity = config.connect()?.get("/operator/station/identity").await?;
     let root = identity.verify_root()?;
-    write_json_file(path, &identity)?;
-    make_file_public(path)?;
+    write_public_json_file(path, &identity)?;
     let (id, generation) = (root.get_evidence_id(), root.get_generation());
     let text = format!(
         "Root {id}, generation {generation}.\n\
@@ -238,7 +264,7 @@ fn confirm_root(
     let root = root.with_context(|| format!("invalid request {}", request_file.display()))?;
     let (organization, id, generation) =
         (root.organization, root.get_evidence_id(), root.get_generation());
-    let mut directory: DirectoryFile = read_json_file(&files.directory_file)?;
+    let name = files.update_directory(|directory, key| {
     let membership = directory.find_entry(organization)?.membership.as_ref();
     let name = membership.map(|membership| membership.name.clone()).unwrap_or_default();
     check_organization_name(&name)
@@ -257,8 +283,8 @@ fn confirm_root(
         );
         statement.version = statement.version.max(earlier.version.saturating_add(1));
     }
-    directory.roots.push(statement.sign(&files.load_key(&directory)?));
-    save_directory_file(&files.directory_file, &directory)?;
+    directory.roots.push(statement.sign(key));
+Ok(name)})?;
     let text = format!(
         "Confirmed root {id}, generation {generation}, of {name}. Check with {name} that this is its root.\n\
          Then send {} to any member for `realmlog consortium update`.",
@@ -268,21 +294,19 @@ fn confirm_root(
     Output { json }.print(&result, text)
 }
 
-/// Signs the newest membership of `entry`'s organization and writes the directory file.
-fn save_membership(
-    mut directory: DirectoryFile,
+/// Signs the newest membership of `entry`'s organization into `directory`.
+fn set_membership(
+    directory: &mut DirectoryFile,
     entry: DirectoryEntry,
     name: String,
-    files: &ConsortiumFiles,
-) -> Result<()> {
-    let key = files.load_key(&directory)?;
+    key: &SigningKey,
+) {
     let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
     let version = memberships
         .map(|membership| membership.version.saturating_add(1))
         .fold(get_current_time(), u64::max);
     let organization = entry.addresses.identity.genesis.compute_id();
-    let membership = ConsortiumMembership { organization, name, version }.sign(&key);
+    let membership = ConsortiumMembership { organization, name, version }.sign(key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
     directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });
-    save_directory_file(&files.directory_file, &directory)
 }

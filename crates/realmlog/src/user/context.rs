@@ -36,27 +36,35 @@ pub enum Command {
 }
 
 pub fn run(command: Command, session: &Session) -> Result<()> {
-    let mut contexts = Contexts::load_default()?;
-    match command {
-        Command::List => return print_contexts(&contexts, session),
+    let contexts = match command {
+        Command::List => return print_contexts(&Contexts::load_default()?, session),
         Command::Add { name } => {
             session.create_connection()?;
-            contexts.insert(name, validate_context(session.resolve_context()?)?);
+            add_context(&name, session.resolve_context()?)?
         }
-        Command::Use { name } => contexts.set_current(&name)?,
-        Command::Remove { name } => {
+        Command::Use { name } => Contexts::update_default(|contexts| contexts.set_current(&name))?,
+        Command::Remove { name } => Contexts::update_default(|contexts| {
             contexts.get(&name)?;
             contexts.remove(&name);
-        }
-    }
-    contexts.save()?;
+            Ok(())
+        })?,
+    };
     let current = contexts.get_current_name();
     let text = format!("saved; the current context is {}", current.unwrap_or("not set"));
     session.output.print(&json!({ "current": current }), text)
 }
 
+/// Validates `context`, saves it as `name` and returns the saved contexts.
+pub fn add_context(name: &str, context: Context) -> Result<Contexts> {
+    let context = validate_context(context)?;
+    Ok(Contexts::update_default(|contexts| {
+        contexts.insert(name, context);
+        Ok(())
+    })?)
+}
+
 /// Checks the credential file and makes the paths independent of the working directory.
-pub fn validate_context(context: Context) -> Result<Context> {
+fn validate_context(context: Context) -> Result<Context> {
     if context.credential_path.is_some() {
         context.load_credential()?;
     }

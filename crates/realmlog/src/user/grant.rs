@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
-use realmlog_client::files::save_bundle;
+use realmlog_client::files::{lock_file, save_bundle};
 use realmlog_client::{
     ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest, GrantView,
     collect_write_results, select_by_name,
@@ -18,7 +18,7 @@ use realmlog_protocol::{
 use serde_json::json;
 
 use super::Session;
-use super::input::{check_new_file, parse_duration};
+use super::input::{check_new_file, create_new_file, parse_duration};
 use super::realm::format_organization;
 use crate::offline_key::load_offline_key;
 use crate::output::{format_expiry, format_table, shorten_id};
@@ -179,12 +179,10 @@ async fn issue_grant(arguments: IssueArguments, session: &Session) -> Result<()>
     }
     let root_key = load_root_key(arguments.root_key.as_deref())?;
     let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
-    match arguments.public_key {
-        Some(_) => save_bundle(&arguments.output, &bundle)?,
-        None => {
-            Credential::new(key, bundle.clone())?.with_lifetime(lifetime).save(&arguments.output)?
-        }
-    }
+    create_new_file(&arguments.output, |path| match arguments.public_key {
+        Some(_) => save_bundle(path, &bundle),
+        None => Credential::new(key, bundle.clone())?.with_lifetime(lifetime).save(path),
+    })?;
     print_issued(&bundle, &arguments.output, session)
 }
 
@@ -262,15 +260,28 @@ async fn renew_file(
             issuer.renew_with_retries(&credential, lifetime, report_retry).await?
         } else {
             issuer.check_renewable(&credential).await?;
-            issuer.renew_grant(credential.grant(), lifetime).await?
+            issuer.renew_grant(&credential, lifetime).await?
         };
-        credential.save(path)?;
+        save_renewal(&credential, path)?;
         print_issued(credential.bundle(), path, session)?;
         if !repeat {
             return Ok(());
         }
         issuer.wait_until_renewal_is_due(&credential, lifetime).await;
     }
+}
+
+/// Replaces `path`, unless it has meanwhile become the credential of another person or agent.
+fn save_renewal(credential: &Credential, path: &Path) -> Result<()> {
+    let _lock = lock_file(path)?;
+    let actor = credential.grant().get_actor();
+    require!(
+        Credential::load(path).ok().is_none_or(|current| current.grant().get_actor() == actor),
+        InvalidRequest,
+        "{} now holds the credential of another person or agent",
+        path.display()
+    );
+    Ok(credential.save(path)?)
 }
 
 /// Prints the expiry of the whole chain, which can be earlier than that of the new grant.

@@ -9,6 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use jiff::{Span, SpanRelativeTo};
 use realmlog_client::Client;
+use realmlog_client::files::lock_file;
 use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::{CircleId, RealmId, reject, require};
 
@@ -70,6 +71,16 @@ pub fn open_file(path: &Path) -> Result<File> {
 pub fn check_new_file(path: &Path) -> Result<()> {
     require!(!path.exists(), InvalidRequest, "{} already exists", path.display());
     Ok(())
+}
+
+/// Calls `write` with `path` unless that exists, as it does after a concurrent command has created it.
+pub fn create_new_file(
+    path: &Path,
+    write: impl FnOnce(&Path) -> realmlog_client::Result<()>,
+) -> Result<()> {
+    let _lock = lock_file(path)?;
+    check_new_file(path)?;
+    Ok(write(path)?)
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {

@@ -9,7 +9,7 @@ use realmlog_client::files::{load_bundle, load_key, save_key};
 use realmlog_protocol::SigningKey;
 use serde_json::json;
 
-use super::input::check_new_file;
+use super::input::create_new_file;
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -36,9 +36,8 @@ pub enum Command {
 pub fn run(command: Command, output: Output) -> Result<()> {
     let key = match command {
         Command::Generate { file } => {
-            check_new_file(&file)?;
             let key = SigningKey::generate();
-            save_key(file, &key)?;
+            create_new_file(&file, |path| save_key(path, &key))?;
             key
         }
         Command::Show { file } => load_key(file)?,

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::files::{load_bundle, save_bundle};
-use realmlog_client::{Author, Client, GrantQuery, GrantRequest, GrantView};
+use realmlog_client::{Author, Client, GrantQuery, GrantRequest, GrantView, verify_grant};
 use realmlog_protocol::{ControlAction, Grant, GrantKind, PublicKey, SigningKey, reject, require};
 use serde_json::json;
 
 use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
-use super::input::check_new_file;
+use super::input::{check_new_file, create_new_file};
 use super::{Session, offboarding};
 use crate::output::{format_author, format_table};
 
@@ -131,11 +131,18 @@ pub async fn list_person_grants(client: &Client, reference: &str) -> Result<Vec<
     Ok(grants)
 }
 
-/// Returns the grant of the person `person_id` in the bundle at `path`.
-fn load_person_grant(path: &Path, person_id: &str) -> Result<Grant> {
+/// Returns the grant of the person `person_id` that the bundle at `path` proves.
+fn load_person_grant(client: &Client, path: &Path, person_id: &str) -> Result<Grant> {
     let bundle = load_bundle(path)?;
     let grant = bundle.list_grants().find(|grant| grant.kind == GrantKind::Person);
     let grant = grant.ok_or_else(|| reject!(InvalidRequest, "{path:?} holds no person's grant"))?;
+    let grant = verify_grant(&bundle, grant.compute_id())?;
+    require!(
+        grant.organization == client.credential().organization_id(),
+        InvalidRequest,
+        "{path:?} belongs to another organization, {}",
+        grant.organization
+    );
     require!(
         grant.person.to_string() == person_id,
         InvalidRequest,
@@ -163,7 +170,7 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
     check_new_file(&arguments.output)?;
     let root_key = load_root_key(arguments.root_key.as_deref())?;
     let (current, old_grant_ids) = match &arguments.previous_bundle {
-        Some(path) => (load_person_grant(path, &arguments.person)?, Vec::new()),
+        Some(path) => (load_person_grant(client, path, &arguments.person)?, Vec::new()),
         None => {
             let grants = list_person_grants(client, &arguments.person).await?;
             (grants[0].grant.clone(), Vec::from_iter(grants.iter().map(|view| view.id)))
@@ -171,7 +178,7 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
     };
     let request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
     let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
-    save_bundle(&arguments.output, &bundle)?;
+    create_new_file(&arguments.output, |path| save_bundle(path, &bundle))?;
     if !arguments.keep_old_keys && !old_grant_ids.is_empty() {
         submit_revocations(&old_grant_ids, ControlAction::Revoke, root_key.as_ref(), session)
             .await?;

@@ -2,15 +2,15 @@
 
 import base64
 import json
-import os
-import tempfile
 from pathlib import Path
 from typing import Self
 
 from nacl.signing import SigningKey
 
 from .errors import RealmlogError
+from .files import write_private_file
 from .protocol import BUNDLE, GRANT, READ_TOKEN, Domain, Fields, compute_evidence_id, compute_hash
+from .signed_lifetime import decode_lifetime
 from .types import Identity, get_time_after
 
 FILE_VERSION = 1
@@ -26,7 +26,8 @@ class Credential:
     """The key of a person or agent, and the evidence that its organization authorized it.
 
     `expires_at` is the earliest expiry from the person downward. `lifetime` is that of the signer's
-    own grant in seconds; if it is not given, it is the time from the grant's commit to its expiry.
+    own grant in seconds. By default it is the one that the issuer signed, or else the time from the
+    grant's commit to its expiry.
     """
 
     def __init__(self, key: SigningKey, bundle: bytes, lifetime: float | None = None) -> None:
@@ -36,6 +37,7 @@ class Credential:
         self.bundle = bundle
         self.grant: Fields = last_object["grant"]["grant"]["content"]
         self.grant_id = compute_hash(Domain.GRANT, GRANT.encode(self.grant))
+        self.proof: Fields = last_object["grant"]["proof"]
         self.evidence_id = compute_evidence_id(last_object)
         self.identity = Identity(
             organization=self.grant["organization"], person=self.grant["person"]
@@ -49,8 +51,8 @@ class Credential:
             default=None,
         )
         if lifetime is None and self.grant["expires_at"] is not None:
-            committed_at = last_object["grant"]["proof"]["summary"]["timestamp"]
-            lifetime = max(1, round((self.grant["expires_at"] - committed_at) / 1000))
+            duration = (self.grant["expires_at"] - self.proof["summary"]["timestamp"]) / 1000
+            lifetime = decode_lifetime(self.grant["nonce"]) or max(1, round(duration))
         self.lifetime = lifetime
 
     @classmethod
@@ -61,31 +63,24 @@ class Credential:
             if document["version"] != FILE_VERSION:
                 raise ValueError(f"version is {document['version']}, expected {FILE_VERSION}")
             key = SigningKey(bytes.fromhex(document["secret_key"]))
-            lifetime_ms = document.get("lifetime_ms")
-            return cls(
-                key, base64.b64decode(document["bundle"]), lifetime_ms and lifetime_ms / 1000
-            )
+            credential = cls(key, base64.b64decode(document["bundle"]))
+            # No signature covers `lifetime_ms`, so it can only shorten the lifetime.
+            if credential.lifetime and (lifetime_ms := document.get("lifetime_ms")):
+                credential.lifetime = min(credential.lifetime, lifetime_ms / 1000)
+            return credential
         except (OSError, ValueError, LookupError, TypeError) as error:
             message = f"cannot load credential file {path}: {type(error).__name__} {error}"
             raise RealmlogError("invalid_request", message) from error
 
     def save(self, path: str | Path) -> None:
-        """Replace `path` atomically with a credential file of mode 0600."""
+        """Replace `path` atomically with a credential file of mode 0600 that has the same owner."""
         document = {
             "version": FILE_VERSION,
             "secret_key": bytes(self.key).hex(),
             "bundle": base64.b64encode(self.bundle).decode(),
             "lifetime_ms": None if self.lifetime is None else round(self.lifetime * 1000),
         }
-        descriptor, temporary_path = tempfile.mkstemp(dir=Path(path).parent)
-        try:
-            with open(descriptor, "w") as file:
-                json.dump(document, file)
-                file.flush()
-                os.fsync(descriptor)
-            os.replace(temporary_path, path)
-        finally:
-            Path(temporary_path).unlink(missing_ok=True)
+        write_private_file(Path(path), json.dumps(document))
 
     def is_expired(self) -> bool:
         """Return whether `expires_at` has passed, by the local clock."""

@@ -2,7 +2,6 @@
 
 import base64
 import json
-import secrets
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -12,6 +11,7 @@ from .connection import Connection, Request
 from .credential import Credential, sign_object
 from .errors import RealmlogError, UnknownOutcomeError, convert_parse_errors
 from .protocol import CONTROL_EVENT, GRANT, Domain, Fields, compute_hash
+from .signed_lifetime import generate_grant_nonce
 from .signer import Signer
 from .submission import may_have_been_processed
 from .types import get_time_after
@@ -105,7 +105,7 @@ async def issue_agent_grant(
         "subject_key": bytes(key.verify_key).hex(),
         "agent": derive_agent_id(issuer.grant, terms["identity_nonce"]),
         "enrolling_key": None,
-        "nonce": secrets.token_hex(16),
+        "nonce": generate_grant_nonce(lifetime),
     }
     _, signature = sign_object(issuer.key, Domain.GRANT, GRANT.encode(grant))
     action = {"grant": {"content": grant, "signature": signature.hex()}}

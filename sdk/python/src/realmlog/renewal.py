@@ -5,8 +5,10 @@ from typing import NoReturn
 
 from .connection import Connection
 from .credential import Credential
-from .errors import RealmlogError, UnknownOutcomeError
+from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
 from .grants import derive_agent_id, issue_agent_grant, run_as_issuer
+from .proofs import Station, verify_commit_signature, verify_state_value, verify_station_identity
+from .protocol import BUNDLE, compute_evidence_id
 from .signer import Signer
 from .types import get_time_after
 
@@ -16,6 +18,36 @@ MAX_POLL_INTERVAL_SECONDS = 1
 MIN_POLL_INTERVAL_SECONDS = 0.05
 # A suspend has outdated the request, or the issuer awaits its own renewal.
 OUTDATED_CODES = {"grant_expired", "unknown_grant", "stale_basis"}
+LIVE_GRANT_STATE_TAG = b"\5"
+
+
+def verify_station(bundle: bytes, certificate_id: str) -> Station:
+    """Verify the station certificate `certificate_id` of `bundle` from the bundle's genesis."""
+    objects = BUNDLE.decode(bundle)
+    genesis = next((item["genesis"] for item in objects if "genesis" in item), None)
+    objects_by_id = {compute_evidence_id(item): item for item in objects}
+    certificate = objects_by_id.get(certificate_id, {}).get("station_certificate")
+    if not (genesis and certificate):
+        raise InvalidResponseError(f"the bundle lacks its genesis or certificate {certificate_id}")
+    rotations = [item["root_rotation"] for item in objects if "root_rotation" in item]
+    del rotations[certificate["content"]["key_epoch"]["root_generation"] :]
+    identity = {"genesis": genesis, "rotations": rotations, "certificate": certificate}
+    return verify_station_identity(identity, certificate_id)
+
+
+def verify_grant(credential: Credential) -> None:
+    """Check that the grant's organization has committed it. An agent can edit its own file."""
+    certificate = credential.proof["certificate"]
+    try:
+        station = verify_station(credential.bundle, certificate["station_certificate"])
+        if station.organization != credential.identity["organization"]:
+            raise InvalidResponseError(f"the proof is of organization {station.organization}")
+        key = LIVE_GRANT_STATE_TAG + bytes.fromhex(credential.grant_id)
+        header = verify_state_value(credential.proof, key, LIVE_GRANT_STATE_TAG)
+        verify_commit_signature(header, certificate, station)
+    except InvalidResponseError as error:
+        message = f"the bundle does not prove that grant {credential.grant_id} was issued"
+        raise RealmlogError("invalid_request", f"{message}; it was edited or is damaged") from error
 
 
 async def renew_agent(
@@ -31,6 +63,7 @@ async def renew_agent(
         new_lifetime = credential.lifetime if lifetime is None else lifetime
         return await issue_agent_grant(connection, parent, grant, lifetime=new_lifetime)
 
+    verify_grant(credential)
     return await run_as_issuer(issuer, submit)
 
 
@@ -73,11 +106,10 @@ async def renew_with_retries(
 async def run_renewal(
     connection: Connection, agent: Signer, issuer: Signer, lifetime: float | None
 ) -> NoReturn:
-    lifetime = agent.get_credential().lifetime if lifetime is None else lifetime
     agent.renewer_count += 1
     try:
         while True:
-            await wait_until_due(agent, issuer, lifetime)
+            await wait_until_due(agent, issuer, lifetime or agent.get_credential().lifetime)
             credential = agent.get_credential()
             agent.set_credential(await renew_with_retries(connection, issuer, credential, lifetime))
     finally:

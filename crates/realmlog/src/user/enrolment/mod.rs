@@ -11,9 +11,9 @@ use anyhow::{Context as _, Result};
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand};
 use encoding_rs::Encoding;
-use realmlog_client::files::{load_bundle, load_key, save_key, write_private_file};
+use realmlog_client::files::{load_bundle, load_key, lock_file, save_key, write_private_file};
 use realmlog_client::{
-    Client, Context, Contexts, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer,
+    Client, Context, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer,
     get_home_directory, get_time_after,
 };
 use realmlog_protocol::{SigningKey, require};
@@ -22,7 +22,7 @@ use serde_json::json;
 use self::roster::{Roster, RosterEntry, Status};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
-use super::context::validate_context;
+use super::context::add_context;
 use super::input::{open_file, parse_duration};
 use crate::output::{format_table, format_time, shorten_id};
 use crate::output_file::check_output_is_replaceable;
@@ -93,7 +93,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::List => list_enrolments(session).await,
         Command::Approve { emails } => approve_enrolments(&emails, session).await,
         Command::Remove { email } => {
-            let mut roster = Roster::load(&session.create_client()?)?;
+            let mut roster = Roster::load_for_update(&session.create_client()?)?;
             require!(
                 roster.entries.remove(&email.to_lowercase()).is_some(),
                 NotFound,
@@ -153,7 +153,7 @@ async fn offer_codes(
     people: &[Person],
     lifetime: Duration,
 ) -> Result<Vec<RosterEntry>> {
-    let mut roster = Roster::load(client)?;
+    let mut roster = Roster::load_for_update(client)?;
     let statuses = roster.fetch_statuses(client.connection()).await?;
     let (mut pending, mut offers) = (Vec::new(), Vec::new());
     for person in people {
@@ -236,9 +236,11 @@ async fn redeem_code(
     let default_path =
         get_home_directory()?.join(format!("credentials/{}.json", shorten_id(code.derive_id())));
     let path = output.unwrap_or(default_path);
+    let lock = lock_file(&path)?;
     if !path.exists() {
         save_key(&path, &SigningKey::generate())?;
     }
+    drop(lock);
     require!(
         load_bundle(&path).ok().is_none_or(|bundle| Some(bundle) == enrolment.bundle),
         InvalidRequest,
@@ -274,12 +276,7 @@ async fn install_credential(client: Client, path: PathBuf, session: &Session) ->
     credential.save(&path)?;
     let name = client.get_own_chain().await?.pop().and_then(|link| link.name);
     let name = name.unwrap_or_else(|| shorten_id(credential.grant_id()));
-    let mut contexts = Contexts::load_default()?;
-    contexts.insert(
-        &name,
-        validate_context(Context { credential_path: Some(path), ..session.resolve_context()? })?,
-    );
-    contexts.save()?;
+    add_context(&name, Context { credential_path: Some(path), ..session.resolve_context()? })?;
     let value = json!({ "status": "approved", "public_key": credential.grant().subject_key, "context": name });
     session.output.print(&value, format!("approved; your context is {name}"))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::files::{FileLock, lock_file, read_json_file, write_json_file};
 use realmlog_client::{
     Client, Connection, EnrolmentCode, GrantRequest, SaltedName, get_current_time,
     get_home_directory,
@@ -20,6 +20,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 256;
 
 pub struct Roster {
     path: PathBuf,
+    _lock: Option<FileLock>,
     /// By email address.
     pub entries: BTreeMap<String, RosterEntry>,
 }
@@ -66,16 +67,29 @@ impl Status {
 impl Roster {
     /// Reads the roster of the organization that `client` administers. A missing file is empty.
     pub fn load(client: &Client) -> Result<Self> {
+        Self::read_file(Self::get_path(client)?, None)
+    }
+
+    /// Like [`Self::load`]. Other updates wait until the result is dropped.
+    pub fn load_for_update(client: &Client) -> Result<Self> {
+        let path = Self::get_path(client)?;
+        let lock = lock_file(&path)?;
+        Self::read_file(path, Some(lock))
+    }
+
+    fn get_path(client: &Client) -> Result<PathBuf> {
         let credential = client.credential();
         require!(
             credential.grant().kind == GrantKind::Administrator,
             Forbidden,
             "this command needs an administrator's credential"
         );
-        let path =
-            get_home_directory()?.join(format!("enrolment/{}.json", credential.organization_id()));
+        Ok(get_home_directory()?.join(format!("enrolment/{}.json", credential.organization_id())))
+    }
+
+    fn read_file(path: PathBuf, lock: Option<FileLock>) -> Result<Self> {
         let entries = if path.exists() { read_json_file(&path)? } else { BTreeMap::new() };
-        Ok(Self { path, entries })
+        Ok(Self { path, _lock: lock, entries })
     }
 
     pub fn save(&self) -> Result<()> {

@@ -155,7 +155,7 @@ async fn expired_credential_of_a_revoked_person_is_not_renewed() {
         credential
     };
     let first = issue_expired_credential(&|key| GrantRequest::person("leaver", key)).await;
-    let current = administrator.renew_grant(first.grant(), TIMEOUT).await.unwrap();
+    let current = administrator.renew_grant(&first, TIMEOUT).await.unwrap();
     administrator.revoke_grant(current.grant_id()).await.unwrap();
     // This is what `person rotate-key --previous-bundle` does.
     let restored = issue_expired_credential(&|key| GrantRequest::renewal(first.grant(), key)).await;
