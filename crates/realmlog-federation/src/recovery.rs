@@ -202,11 +202,33 @@ impl Context {
         self.copy_governed_commits(realm).await?;
         while self.get_next_number(&realm) <= last_number {
             match self.pull_commits(realm, origin, self.get_next_number(&realm)).await {
+                Err(FederationError::RetiredKey)
+                    if self.recover_first_tenure(realm, origin).await? => {}
                 Err(FederationError::RetiredKey) => break,
                 result => result?,
             }
         }
         Ok(())
+    }
+
+    /// Applies the part of the next page that precedes its first handoff, if an accepted key has signed
+    /// that handoff. An earlier build extends a page beyond a transfer, up to any later station's key.
+    async fn recover_first_tenure(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+    ) -> Result<bool> {
+        let first_number = self.get_next_number(&realm);
+        let request = PageRequest::for_commit(realm, first_number, MAX_PAGE_BYTES);
+        let mut page = self.clone().fetch_page(origin, request).await?;
+        while page.run.split_off_last_tenure().is_some() {}
+        if !self.covers_history(origin.route, &page.run.certifier) {
+            return Ok(false);
+        }
+        page.bodies
+            .truncate(page.run.commits.iter().map(|commit| commit.get_entries().len()).sum());
+        self.submit_delivery_in_order(page).await;
+        Ok(self.get_next_number(&realm) > first_number)
     }
 
     /// Fails unless the peer shows that this station certified commit `number`. A realm stays closed

@@ -261,12 +261,20 @@ impl RealmReader<'_> {
             if number == first_number {
                 run.previous_hash = previous_hash;
             }
+            let is_transfer = (commit.entries.last()).is_some_and(|entry| {
+                matches!(entry.event.action, realmlog_protocol::Action::RealmTransfer(_))
+            });
             run.commits.push(commit);
             let is_own = own_tenures.iter().any(|tenure| tenure.contains(&number));
             if is_own {
                 certificate = None;
             } else if certificate.is_none() && number == last_number {
                 certificate = self.find_late_certificate(number)?;
+                if certificate.is_none() && is_transfer && number < self.view.head.number {
+                    // The next commit's handoff is the former station's certificate of this one.
+                    let next = self.read_commit(number + 1, number + 1, false, &mut Vec::new())?;
+                    certificate = next.commit.handoff.map(|handoff| *handoff);
+                }
             }
             let can_end = is_own || certificate.is_some();
             *(if can_end { &mut end } else { &mut uncertified_end }) =

@@ -142,6 +142,7 @@ impl Node {
         let is_listed = |realm: &RealmId| needs_marks && reopening.realms.contains(realm);
         let has_reported = |realm: &RealmId, member: &OrganizationId| {
             peers.contains(member)
+                || (needs_marks && self.transport.directory().is_peer_withdrawn(member))
                 || (is_listed(realm)
                     && (partial_peers.contains(member)
                         || self.transport.directory().get_organization(member).is_none()))

@@ -191,7 +191,8 @@ impl Node {
             };
             if is_opening && head.station == self.organization {
                 let mut members = BTreeSet::from_iter(governed.list_current_organizations(&realm));
-                members.remove(&self.organization);
+                let directory = self.transport.directory();
+                members.retain(|id| *id != self.organization && !directory.is_peer_withdrawn(id));
                 for member in &members {
                     require!(
                         reporters.contains(member),

@@ -160,7 +160,16 @@ impl Node {
             };
             self.ledgers.mirror.read_state(&head.realm, has_tenure) == Some(true)
         };
-        for head in self.list_mirrors_ahead(has_unknown_tenure) {
+        // A station that signs takes over a transferred realm only with its acceptance and all bodies.
+        let is_live_transfer = |head: &RealmHead| {
+            self.shared_state.mode.borrow().is_operational
+                && head.station == self.organization
+                && self.ledgers.mirror.read_state(&head.realm, RealmState::needs_handoff)
+                    == Some(true)
+        };
+        let mut heads = self.list_mirrors_ahead(has_unknown_tenure);
+        heads.retain(|head| !is_live_transfer(head));
+        for head in heads {
             self.recover_own_frontier(&head.realm).await?;
             self.import_realm(head).await?;
             let awaits_next_station =

@@ -47,17 +47,22 @@ impl Node {
 
     /// Returns `None` unless the station is recovering.
     pub fn list_unreported_organizations(&self) -> Option<Vec<OrganizationId>> {
-        let reported = self.read_state().recovery.as_ref()?.reported_organizations.clone();
-        let records = self.transport.directory().list_organizations();
+        let (recovery, directory) =
+            (self.read_state().recovery.clone()?, self.transport.directory());
+        let records = directory.list_organizations();
         let mut organizations = BTreeSet::from_iter(records.iter().map(|record| record.id));
         organizations.extend(self.peers.get()?.list_partner_organizations());
+        organizations.retain(|id| !directory.is_peer_withdrawn(id));
         // The restored directory can be older than the restored realms. A realm that awaits commits
         // stays closed after the recovery, until its own members have reported.
         let awaiting_realms = self.list_realms_awaiting_commits();
         for realm in self.list_closed_realms().iter().filter(|id| !awaiting_realms.contains(id)) {
             organizations.extend(self.ledgers.governed.list_current_organizations(realm));
         }
-        Some(organizations.difference(&reported).copied().collect())
+        // A withdrawn member can never report, so the operator's skip gives it up.
+        organizations
+            .retain(|id| !(recovery.is_authority_restored && directory.is_peer_withdrawn(id)));
+        Some(organizations.difference(&recovery.reported_organizations).copied().collect())
     }
 
     /// Lists, in id order, the realms of this station that the recovery has not opened.
