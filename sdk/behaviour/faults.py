@@ -4,9 +4,11 @@ import json
 import threading
 from collections import deque
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
-from http.client import HTTPConnection
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from stale_reads import StaleResponses
 
 FORBIDDEN_PROBLEM = {
     "type": "urn:realmlog:error:forbidden",
@@ -22,8 +24,10 @@ FaultQueues = dict[str, deque[str]]
 
 
 @contextmanager
-def run_fault_proxy(upstream_url: str, faults: FaultQueues) -> Iterator[str]:
-    """Yield the proxy's URL. It buffers each response, so it cannot serve a subscription."""
+def run_fault_proxy(
+    upstream_url: str, faults: FaultQueues, stale_responses: StaleResponses | None = None
+) -> Iterator[str]:
+    """Yield the proxy's URL."""
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -34,6 +38,8 @@ def run_fault_proxy(upstream_url: str, faults: FaultQueues) -> Iterator[str]:
             self.close_connection = fault in ("drop_request", "drop_response")
             if fault == "forbid":
                 self.send_body(403, json.dumps(FORBIDDEN_PROBLEM).encode())
+            elif stale_responses and (stale_body := stale_responses.find_body(self.path)):
+                self.send_body(200, stale_body)
             elif fault != "drop_request":
                 names = ("authorization", "content-type")
                 headers = {name: self.headers[name] for name in names if name in self.headers}
@@ -41,7 +47,21 @@ def run_fault_proxy(upstream_url: str, faults: FaultQueues) -> Iterator[str]:
                     upstream.request(self.command, self.path, body, headers)
                     response = upstream.getresponse()
                     if fault != "drop_response":
-                        self.send_body(response.status, response.read())
+                        self.forward_response(response)
+
+        def forward_response(self, response: HTTPResponse) -> None:
+            if response.getheader("content-type") == "text/event-stream":
+                self.close_connection = True
+                self.send_response_only(response.status)
+                self.end_headers()
+                with suppress(ConnectionError):
+                    while chunk := response.read1():
+                        self.wfile.write(chunk)
+                return
+            body = response.read()
+            if stale_responses and response.status == 200:
+                stale_responses.store_body(self.path, body)
+            self.send_body(response.status, body)
 
         def send_body(self, status: int, body: bytes) -> None:
             self.send_response_only(status)

@@ -12,6 +12,7 @@ from faults import FaultQueues, run_fault_proxy
 from links import run_balancer, run_hung_node, run_slow_link
 from proxies import run_proxy
 from runner import ADAPTER_COMMANDS, DIRECTORY, Adapter, CaseRun, Fields, list_endpoints
+from stale_reads import StaleResponses
 
 
 def list_parameters() -> Iterator[Any]:
@@ -32,6 +33,9 @@ def test_case(
         faults: FaultQueues = {}
         if proxy == "faults":
             endpoints = [stack.enter_context(run_fault_proxy(endpoints[0], faults))]
+        elif proxy == "stale-reads":
+            proxy_context = run_fault_proxy(endpoints[0], faults, StaleResponses())
+            endpoints = [stack.enter_context(proxy_context)]
         elif proxy == "hung-node":
             endpoints = [stack.enter_context(run_hung_node()), *endpoints]
         elif proxy == "balanced-hung-node":

@@ -102,6 +102,7 @@ impl AllRealmsSubscription {
             b"event" => {
                 let event: Box<InRealm<EventView>> = parse_data(message)?;
                 self.positions.entry(event.realm).or_default().after = Some(event.item.cursor);
+                self.client.observe_streamed_commit(event.realm, event.item.cursor.commit_number);
                 AllRealmsItem::Event(event)
             }
             b"progress" => {
@@ -109,6 +110,7 @@ impl AllRealmsSubscription {
                 let Progress { cursor: after, min_commit, .. } = progress.item;
                 let position = StreamPosition { after, min_commit: Some(min_commit) };
                 self.positions.insert(progress.realm, position);
+                self.client.observe_streamed_commit(progress.realm, min_commit);
                 AllRealmsItem::Progress(progress)
             }
             b"heartbeat" => AllRealmsItem::Heartbeat(None),

@@ -90,12 +90,14 @@ impl Subscription {
             b"event" => {
                 let event: Box<EventView> = parse_data(message)?;
                 self.query.after = Some(event.cursor);
+                self.client.observe_streamed_commit(self.realm, event.cursor.commit_number);
                 Ok(Some(SubscriptionItem::Event(event)))
             }
             b"progress" => {
                 let progress: Progress = parse_data(message)?;
                 self.query.after = progress.cursor;
                 self.query.min_commit = self.query.min_commit.max(Some(progress.min_commit));
+                self.client.observe_streamed_commit(self.realm, progress.min_commit);
                 self.progress = Some(progress);
                 Ok(Some(SubscriptionItem::Progress(progress)))
             }

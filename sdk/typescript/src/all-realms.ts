@@ -1,6 +1,7 @@
 /** One stream of the events of all of a reader's realms, which resumes with no gap or repeat. */
 
 import type { Connection } from "./connection.js";
+import type { RealmSession } from "./session.js";
 import type { Signer } from "./signer.js";
 import { followMessages, trackStaleness } from "./subscription.js";
 import {
@@ -22,6 +23,7 @@ export interface AllRealmsOptions {
 export async function* followAllRealms(
   connection: Connection,
   signer: Signer,
+  getSession: (realmId: string) => RealmSession,
   { cursors = {}, signal, onStale }: AllRealmsOptions,
 ): AsyncGenerator<RealmEvent & { realm: string }> {
   const realms: Record<string, { after?: string; min_commit?: number }> = {};
@@ -42,10 +44,12 @@ export async function* followAllRealms(
     if (message?.event === "event") {
       const view = parseJson<EventView & { realm: string }>(message.data);
       realms[view.realm] = { ...realms[view.realm], after: view.cursor };
+      getSession(view.realm).observeCursor(view.cursor);
       yield { ...parseEvent(view), realm: view.realm };
     } else if (message?.event === "progress") {
       const { realm, cursor, min_commit, stale_reason } = JSON.parse(message.data);
       realms[realm] = { after: cursor, min_commit };
+      getSession(realm).raiseMinCommit(min_commit);
       setReason(realm, stale_reason);
     }
   }

@@ -22,12 +22,13 @@ import {
   RULES_VERSION,
   ZERO_HASH,
 } from "./protocol.js";
+import { completeViews, fetchRealmList } from "./realm-lists.js";
 import { acceptInvitation, type RealmView, resolveRealm } from "./realms.js";
 import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
 import { Signer } from "./signer.js";
 import { signDraft, submitEvents } from "./submission.js";
-import type { Author, Realm, RealmEvent } from "./types.js";
+import type { Author, Realm, RealmEvent, RealmList } from "./types.js";
 import { Writer } from "./writer.js";
 
 const DEFAULT_LIFETIME_MS = 3_600_000;
@@ -85,8 +86,15 @@ export class Client {
   }
 
   /** Returns the person's realms that the scope includes, pending invitations too, by name. */
-  listRealms(): Promise<Realm[]> {
-    return this.#signer.fetchJson(this.connection, { path: "/v1/realms" });
+  async listRealms(): Promise<Realm[]> {
+    return (await this.getRealmList()).realms;
+  }
+
+  /** Like `listRealms`, and says whether the node may have omitted any. */
+  async getRealmList(): Promise<RealmList> {
+    const { realms, is_incomplete } = await fetchRealmList(this.connection, this.#signer);
+    const getSession = (realmId: string) => this.#getWriter(realmId).session;
+    return { realms: await completeViews(realms, this.#writers.keys(), getSession), is_incomplete };
   }
 
   /** Returns the cursors with which `subscribeToAllRealms` starts now. */
@@ -99,7 +107,8 @@ export class Client {
   subscribeToAllRealms(
     options: AllRealmsOptions = {},
   ): AsyncGenerator<RealmEvent & { realm: string }> {
-    return followAllRealms(this.connection, this.#signer, options);
+    const getSession = (realmId: string) => this.#getWriter(realmId).session;
+    return followAllRealms(this.connection, this.#signer, getSession, options);
   }
 
   /** Accepts an invitation by id, id prefix or unique pending name. Returns the root circle. */

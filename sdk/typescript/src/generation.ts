@@ -16,6 +16,16 @@ export function isLost(generation: Generation | undefined, token: number): boole
   return token >= generation.first_commit && token < generation.first_commit + generation.offset;
 }
 
+/** Returns whether `token` is of the lost history, or of an earlier generation. */
+export function isReplaced(
+  generation: Generation | undefined,
+  token: number,
+  headNumber: number,
+): boolean {
+  if (!generation) return false;
+  return isLost(generation, token) || token - generation.offset - headNumber >= MAX_COMMIT_DISTANCE;
+}
+
 /** Returns the version that events and proofs hold for `token`. */
 export function decodeVersion(
   generation: Generation | undefined,
@@ -24,8 +34,7 @@ export function decodeVersion(
 ): number {
   const commit = Math.floor(token / MAX_ENTRIES_PER_COMMIT);
   if (!generation || commit < generation.first_commit) return token;
-  const distance = commit - generation.offset - headNumber;
-  if (isLost(generation, commit) || distance >= MAX_COMMIT_DISTANCE) {
+  if (isReplaced(generation, commit, headNumber)) {
     const message = `version ${token} is of a lost history; read the record again`;
     throw new RealmlogError("invalid_cursor", message);
   }

@@ -27,6 +27,7 @@ export type {
   Head,
   Realm,
   RealmEvent,
+  RealmList,
   RealmRecord,
   RecordPage,
   StaleReason,

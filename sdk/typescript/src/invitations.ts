@@ -46,6 +46,7 @@ export async function inviteMember(
   member: Identity,
   { role: listedRole = "writer", ancestorRole = "reader" }: InvitationOptions,
 ): Promise<string[]> {
+  await session.getStationHead();
   const views = await session.listCircles();
   const unknownId = listedIds.find((id) => !views.some((view) => view.id === id));
   if (unknownId) {

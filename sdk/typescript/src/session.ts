@@ -2,7 +2,7 @@
 
 import type { Connection, Query, Request } from "./connection.js";
 import { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
-import { decodeVersion, encodeCommit, isLost } from "./generation.js";
+import { decodeVersion, encodeCommit, isLost, isReplaced } from "./generation.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
 import {
   type Basis,
@@ -38,6 +38,8 @@ export interface CircleView {
 /** Tracks the newest commit seen, so that no node answers from an older one. */
 export class RealmSession {
   minCommit?: number;
+  /** The `minCommit` at which a node has refused to show the realm to the signer. */
+  refusedCommit?: number;
   station = ZERO_HASH;
   readonly seenVersions = new SeenVersions();
   #commitTime = 0;
@@ -45,6 +47,8 @@ export class RealmSession {
   /** A station certificate that was issued before the generation was read. */
   #certificateId = ZERO_HASH;
   #basis = ZERO_BASIS;
+  /** A subscription raises `minCommit`, but gives no basis. */
+  #basisToken = 0;
   #observedAt = -Infinity;
 
   constructor(
@@ -68,14 +72,37 @@ export class RealmSession {
 
   async fetchJson<T>(path: string, query: ReadQuery = {}): Promise<T & { head: Head }> {
     const response = await this.#read<T & { head: Head }>(path, query);
-    this.#observeHead(response.head);
+    this.observeHead(response.head);
     return response;
   }
 
   async getHead(minCommit?: number): Promise<Head> {
     const head = await this.#read<Head>("/head", { min_commit: minCommit });
-    this.#observeHead(head);
+    this.observeHead(head);
     return head;
+  }
+
+  /** Waits until the node has every commit that the realm's station has made. */
+  async getStationHead(): Promise<Head> {
+    const localHead = await this.getHead();
+    if (localHead.station === this.signer.getCredential().identity.organization) return localHead;
+    const head = await this.#read<Head>("/station-head", {}).catch((error) => {
+      if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
+      throw new RealmlogError(
+        "upgrade_required",
+        "the node cannot ask other stations for their heads; upgrade your organization's nodes",
+      );
+    });
+    this.observeHead(head);
+    return head;
+  }
+
+  raiseMinCommit(token: number): void {
+    this.minCommit = Math.max(token, this.minCommit ?? 0);
+  }
+
+  observeCursor(cursor: string): void {
+    this.raiseMinCommit(Number.parseInt(cursor, 10));
   }
 
   async listCircles(minCommit?: number): Promise<CircleView[]> {
@@ -86,7 +113,7 @@ export class RealmSession {
   /** Returns a basis that covers the versions that `drafts` expect, and so their history. */
   async getBasis(drafts: Draft[] = []): Promise<Basis> {
     const version = Math.max(0, ...drafts.map((draft) => getExpectedVersion(draft) ?? 0));
-    const isBehind = Math.floor(version / MAX_ENTRIES_PER_COMMIT) > (this.minCommit ?? 0);
+    const isBehind = Math.floor(version / MAX_ENTRIES_PER_COMMIT) > this.#basisToken;
     if (isBehind || performance.now() - this.#observedAt > MAX_BASIS_AGE_MS) await this.getHead();
     return this.#basis;
   }
@@ -169,7 +196,7 @@ export class RealmSession {
   async #refreshGeneration(): Promise<void> {
     const request = { ...this.createRequest("/head", {}), query: {} };
     const head = await this.signer.fetchJson<Head>(this.connection, request).catch(() => undefined);
-    if (head) this.#observeHead(head);
+    if (head) this.observeHead(head);
   }
 
   /** A receipt names no generation. Only a recovery starts one, always under a new key. */
@@ -180,9 +207,12 @@ export class RealmSession {
     this.#certificateId = certificateId;
   }
 
-  #observeHead(head: Head): void {
+  observeHead(head: Head): void {
     if (head.generation?.offset !== this.#generation?.offset) {
-      this.minCommit = undefined;
+      this.#basisToken = 0;
+      if (isReplaced(head.generation, this.minCommit ?? 0, head.commit_number)) {
+        this.minCommit = undefined;
+      }
       this.seenVersions.observeGeneration(head.generation);
     }
     this.#generation = head.generation;
@@ -195,8 +225,9 @@ export class RealmSession {
   ): void {
     this.#commitTime = Math.max(this.#commitTime, Number(timestamp));
     const token = encodeCommit(this.#generation, commit_number);
-    if (token < (this.minCommit ?? 0)) return;
-    this.minCommit = token;
+    this.raiseMinCommit(token);
+    if (token < this.#basisToken) return;
+    this.#basisToken = token;
     this.station = station;
     this.#basis = { commit_number, state_digest };
     this.#observedAt = performance.now();

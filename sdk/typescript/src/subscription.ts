@@ -103,10 +103,12 @@ export async function* followEvents(
     } else if (message.event === "event") {
       const event = parseEvent(parseJson(message.data));
       position.after = event.cursor;
+      session.observeCursor(event.cursor);
       yield event;
     } else if (message.event === "progress") {
       const { cursor, min_commit, stale_reason } = JSON.parse(message.data);
       position = { after: cursor, min_commit };
+      session.raiseMinCommit(min_commit);
       setStaleReason(stale_reason ?? null);
     }
   }

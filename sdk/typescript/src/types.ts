@@ -55,6 +55,12 @@ export interface Realm {
   stop_reason: { code: string; message: string } | null;
 }
 
+export interface RealmList {
+  realms: Realm[];
+  /** The node is still fetching or confirming realms that it omits. */
+  is_incomplete: boolean;
+}
+
 /** The result of a dry run against commit `commit_number`. */
 export interface Explanation {
   allowed: boolean;

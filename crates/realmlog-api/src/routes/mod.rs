@@ -11,6 +11,7 @@ mod labels;
 mod node;
 mod realms;
 mod records;
+mod station_heads;
 mod submissions;
 
 use std::sync::Arc;
@@ -56,6 +57,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(node::list_routes())
         .merge(realms::list_routes())
         .merge(records::list_routes())
+        .merge(station_heads::list_routes())
         .merge(submissions::list_routes())
         .split_for_parts();
     router

@@ -1,9 +1,13 @@
 //! Realms, heads, circles and members.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::Json;
+use futures::future::join_all;
 use realmlog_client::{
     BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmAcceptance,
-    RealmQuery, RealmView, is_id_prefix,
+    RealmList, RealmQuery, RealmView, is_id_prefix,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{CircleId, GrantKind, Identity, Membership, RealmId, Role, require};
@@ -16,6 +20,9 @@ use crate::extract::{JsonBody, Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
 use crate::{ApiState, access};
+
+/// How long a list waits for the realms that do not pass the gate for reads.
+const GATE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -34,21 +41,49 @@ async fn list_realms(
     LiveReader(reader): LiveReader,
     Query(query): Query<RealmQuery>,
 ) -> Result<Json<Vec<RealmView>>> {
+    Ok(Json(build_realm_list(&state, &reader, &query).await?.realms))
+}
+
+/// Call it after a read barrier. Without a `reference`, the list omits a realm that does not pass
+/// the gate for reads, so that it does not hide the remaining realms.
+pub(super) async fn build_realm_list(
+    state: &Arc<ApiState>,
+    reader: &Reader,
+    query: &RealmQuery,
+) -> Result<RealmList> {
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
-    let mut views = Vec::new();
+    let (mut views, mut is_incomplete) = (Vec::new(), state.station.may_lack_realms());
     let person = reader.bundle.get_identity();
     let realms = match &query.reference {
         Some(name) if !may_be_id_prefix(name) => state.list_realms_by_name(&person, name).await,
         _ => state.ledgers.list_realms_of_person(&person),
     };
-    for realm in realms {
-        tokio::task::coop::consume_budget().await;
-        match build_listed_view(&state, realm, &query, &reader.bundle) {
+    // Returns false if the realm does not pass the gate.
+    let mut add_view = |realm| -> Result<bool> {
+        if query.reference.is_none() && RealmSource::open(state, realm).is_err() {
+            return Ok(false);
+        }
+        match build_listed_view(state, realm, query, &reader.bundle) {
             Ok(view) => views.extend(view.map(|view| state.encode_response(&realm, view).0)),
             Err(error) if error.0.code.is_retryable() => return Err(error),
             Err(_) => {}
         }
+        Ok(true)
+    };
+    let mut gated_realms = Vec::new();
+    for realm in realms {
+        tokio::task::coop::consume_budget().await;
+        if !add_view(realm)? {
+            gated_realms.push(realm);
+        }
+    }
+    // The gate may just have asked a station for a realm's generation.
+    let waits = gated_realms.iter().map(|realm| state.station.wait_until_readable(Some(realm)));
+    let _ = tokio::time::timeout(GATE_TIMEOUT, join_all(waits)).await;
+    for realm in gated_realms {
+        tokio::task::coop::consume_budget().await;
+        is_incomplete |= !add_view(realm)?;
     }
     // The absence of a realm reveals its state too.
     let served_realms = match query.reference.is_some() && !views.is_empty() {
@@ -57,7 +92,7 @@ async fn list_realms(
     };
     state.station.record_served(&served_realms).await?;
     // A realm's name may have arrived after the first barrier began.
-    reader.authorize(&state).await?;
+    reader.authorize(state).await?;
     // An inviter can compute a realm whose id starts with a name such as `20270108`.
     let is_named = |view: &RealmView| !view.is_pending && view.name == query.reference;
     let is_whole_id = |reference: &String| reference.parse::<RealmId>().is_ok();
@@ -65,7 +100,7 @@ async fn list_realms(
         views.retain(|view| !view.is_pending);
     }
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
-    Ok(Json(views))
+    Ok(RealmList { realms: views, is_incomplete, ..RealmList::default() })
 }
 
 fn may_be_id_prefix(reference: &str) -> bool {
@@ -73,9 +108,6 @@ fn may_be_id_prefix(reference: &str) -> bool {
 }
 
 /// Returns the realm's view if `query` selects it.
-///
-/// A realm that does not pass the gate for reads fails a request that names it. Any other list omits
-/// it, so that it does not hide the remaining realms.
 fn build_listed_view(
     api: &ApiState,
     realm: RealmId,
@@ -88,10 +120,7 @@ fn build_listed_view(
     {
         return Ok(None);
     }
-    let view = match RealmSource::open(api, realm) {
-        Err(_) if reference.is_none() => return Ok(None),
-        source => build_realm_view(&source?, bundle)?,
-    };
+    let view = build_realm_view(&RealmSource::open(api, realm)?, bundle)?;
     let is_selected =
         pending.map_or(has_id || !view.is_pending, |pending| view.is_pending == pending);
     Ok(is_selected.then_some(view))

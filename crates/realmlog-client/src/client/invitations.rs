@@ -20,6 +20,7 @@ impl Client {
         role: Role,
         ancestor_role: Role,
     ) -> Result<Vec<(CircleId, Role)>> {
+        self.get_station_head(realm).await?;
         let views = self.list_circles(realm).await?.circles;
         if let Some(id) = circles.iter().find(|id| !views.iter().any(|view| view.id == **id)) {
             return Err(ClientError::NotFound(format!(

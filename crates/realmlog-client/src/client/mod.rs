@@ -1,6 +1,7 @@
 //! One signer's view of its organization: the credential, the read token and each realm's basis.
 
 mod actions;
+mod current_views;
 mod display_names;
 mod enrolment;
 mod grants;
@@ -47,6 +48,10 @@ pub struct Client {
 #[derive(Default)]
 struct ClientState {
     realms: HashMap<RealmId, RealmPosition>,
+    /// The token of the newest commit that a subscription has delivered, which gives no basis.
+    streamed_commits: HashMap<RealmId, u64>,
+    /// The `min_commit` at which a node has refused to show a realm to this client.
+    refused_commits: HashMap<RealmId, Option<u64>>,
     secrets: HashMap<CircleId, CircleSecret>,
 }
 

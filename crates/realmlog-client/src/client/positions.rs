@@ -7,6 +7,7 @@ use realmlog_protocol::{
     KeyEpoch, OrganizationId, RealmId, Timestamp,
 };
 
+use super::ClientState;
 use crate::transport::Request;
 use crate::{Client, ClientError, Draft, Head, Result};
 
@@ -33,6 +34,13 @@ impl RealmPosition {
     }
 }
 
+impl ClientState {
+    pub(super) fn get_min_commit(&self, realm: &RealmId) -> Option<u64> {
+        let streamed_commit = self.streamed_commits.get(realm).copied();
+        self.realms.get(realm).map(RealmPosition::get_min_commit).max(streamed_commit)
+    }
+}
+
 impl Client {
     pub(super) fn get_position(&self, realm: RealmId) -> Option<RealmPosition> {
         self.state.lock().realms.get(&realm).copied()
@@ -43,7 +51,14 @@ impl Client {
     }
 
     pub(crate) fn get_min_commit(&self, realm: RealmId) -> Option<u64> {
-        self.get_position(realm).map(|position| position.get_min_commit())
+        self.state.lock().get_min_commit(&realm)
+    }
+
+    /// Makes later reads reflect the commit `token`, which a subscription has reached.
+    pub(crate) fn observe_streamed_commit(&self, realm: RealmId, token: u64) {
+        let mut state = self.state.lock();
+        let streamed_commit = state.streamed_commits.entry(realm).or_default();
+        *streamed_commit = token.max(*streamed_commit);
     }
 
     /// Returns the higher of `min_commit` and this client's own. A lost one stays, for the node to
@@ -146,6 +161,13 @@ impl Client {
     ) -> RealmPosition {
         let mut state = self.state.lock();
         let known = state.realms.get(&realm).copied();
+        if let (Some(generation), Some(&token)) = (generation, state.streamed_commits.get(&realm)) {
+            let check_distance = |number| generation.check_distance(number, basis.commit_number);
+            let is_new = known.is_none_or(|known| known.generation != generation);
+            if is_new && generation.decode_commit(token).and_then(check_distance).is_err() {
+                state.streamed_commits.remove(&realm);
+            }
+        }
         let generation = generation.or(known.map(|known| known.generation)).unwrap_or_default();
         if let Some(known) = known
             && known.generation == generation

@@ -22,15 +22,16 @@ impl Client {
         self.fetch_head(realm, Some(commit_number)).await
     }
 
-    /// Returns the realms of this client's person that its scope includes.
+    /// Returns the realms of this client's person that its scope includes. A node omits those that
+    /// it cannot serve yet, which [`Self::get_realm_list`] reports.
     pub async fn list_realms(&self) -> Result<Vec<RealmView>> {
-        self.get_json("/v1/realms", &()).await
+        self.complete_views(self.get_json("/v1/realms", &()).await?).await
     }
 
     /// Like [`Self::list_realms`], but only those that `reference` resolves to: by id prefix, or by
     /// name unless they are pending.
     pub async fn find_realms(&self, reference: &str) -> Result<Vec<RealmView>> {
-        self.query_realms(reference, None).await
+        self.refresh_views(self.query_realms(reference, None).await?).await
     }
 
     /// Accepts the invitation to a realm, so that its name resolves for this person and their

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Body, CircleId, ErrorCode, ExpectedVersion, Generation, RealmId, Record, RecordBody,
-    RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
+    Action, Body, CircleId, Cursor, ErrorCode, ExpectedVersion, Generation, RealmId, Record,
+    RecordBody, RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
 };
 
 use crate::{
@@ -136,6 +136,10 @@ impl Client {
         hold: Duration,
     ) -> Result<Option<u64>> {
         // The station lets a holder write, so it cannot separate workers that share a credential.
+        // The read must therefore cover `version`, which another client may have supplied.
+        if Some(Cursor::from_record_version(version).commit_number) > self.get_min_commit(realm) {
+            self.get_station_head(realm).await?;
+        }
         let current = match self.get_record(realm, circle, key).await {
             // Without `read`, a worker cannot have learned the version of another's claim.
             Err(error) if error.code() == ErrorCode::OutOfScope => None,

@@ -74,6 +74,30 @@ pub struct RealmQuery {
     pub pending: Option<bool>,
 }
 
+/// How current a [`RealmList`] must be.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RealmListQuery {
+    /// First ask every station for its heads, and wait for those commits. Only for a person.
+    #[serde(default)]
+    pub ask_stations: bool,
+}
+
+/// The realms of the caller's person, in order of name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct RealmList {
+    pub realms: Vec<RealmView>,
+    /// Realms may be missing: the node cannot serve all of its realms yet, or a station is listed below.
+    pub is_incomplete: bool,
+    /// With `ask_stations`: the stations that did not report all of their heads.
+    #[schema(value_type = Vec<String>)]
+    pub unreachable_stations: Vec<OrganizationId>,
+    /// With `ask_stations`: the stations whose reported commits the node has not applied yet.
+    #[schema(value_type = Vec<String>)]
+    pub lagging_stations: Vec<OrganizationId>,
+}
+
 /// A person's consent to a realm's name. It is signed because a read token only allows reads.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use realmlog_core::RealmState;
-use realmlog_ledger::{AppliedBatch, RealmHead};
+use realmlog_ledger::{AppliedBatch, AppliedRun, RealmHead};
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, reject};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -48,14 +48,10 @@ impl Confirmations {
 pub(super) fn register_mirror_listener(node: &Arc<Node>) {
     let weak_node = Arc::downgrade(node);
     node.ledgers.mirror.add_listener(Arc::new(move |batch: &Arc<AppliedBatch>| {
-        for run in batch.runs.iter().filter(|run| run.membership_changed) {
-            let has_handoff =
-                run.commits.iter().any(|applied| applied.commit.get_handoff().is_some());
-            if let Some(node) = weak_node.upgrade().filter(|_| run.first_number == 0 || has_handoff)
-            {
-                let confirmations = &node.generations.confirmations;
-                confirmations.add_work(|work| _ = work.new_realms.insert(run.head.realm));
-            }
+        let Some(node) = weak_node.upgrade() else { return };
+        for run in batch.runs.iter().filter(|run| node.may_begin_tenure(run)) {
+            let confirmations = &node.generations.confirmations;
+            confirmations.add_work(|work| _ = work.new_realms.insert(run.head.realm));
         }
     }));
 }
@@ -177,6 +173,19 @@ impl Node {
     /// Call it when the gate has opened.
     pub fn resume_confirmations(&self) {
         self.generations.confirmations.work_added.notify_one();
+    }
+
+    /// A run that was copied from a sibling is not decoded, so its handoff is not visible. It counts
+    /// if the tenure is unconfirmed and would need a question.
+    fn may_begin_tenure(&self, run: &AppliedRun) -> bool {
+        let RealmHead { realm, station, .. } = run.head;
+        let known_tenures = &self.generations.confirmations.known_tenures;
+        run.first_number == 0
+            || run.commits.iter().any(|applied| applied.commit.get_handoff().is_some())
+            || (run.commits.is_empty()
+                && station != self.organization
+                && { known_tenures.read().get(&realm) != Some(&station) }
+                && self.may_have_recovered(&station))
     }
 
     fn may_have_recovered(&self, station: &OrganizationId) -> bool {

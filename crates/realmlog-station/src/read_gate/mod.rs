@@ -7,6 +7,7 @@
 
 mod floor_file;
 mod floors;
+mod head_requests;
 mod lost_floors;
 mod station_heads;
 
@@ -24,6 +25,7 @@ use tokio::task::JoinSet;
 
 use self::floor_file::{FloorFile, FloorRecord, Header};
 use self::floors::{Floors, SyncProgress};
+use self::head_requests::HeadRequests;
 use self::lost_floors::StationReports;
 use crate::Station;
 use crate::node::Node;
@@ -60,6 +62,7 @@ pub(crate) struct ReadGate {
     sync_progress: watch::Sender<SyncProgress>,
     /// The organizations whose calls for this station's heads are in progress.
     callers: Mutex<HashSet<OrganizationId>>,
+    head_requests: HeadRequests,
 }
 
 /// What the tasks of a [`ReadGate`] start from.
@@ -230,14 +233,18 @@ impl Node {
             return Ok(());
         }
         require!(
-            (state.floors.get_header().is_complete || state.reports.are_resolved())
-                && state.floors.list_floors().all(|floor| self.has_reached_floor(floor)),
+            self.has_reached_all_floors(&state),
             ReplicaBehind,
             "this node has restarted and is still fetching or confirming realms"
         );
         drop(state);
         self.read_gate.state.write().list_deadline = None;
         Ok(())
+    }
+
+    fn has_reached_all_floors(&self, state: &GateState) -> bool {
+        (state.floors.get_header().is_complete || state.reports.are_resolved())
+            && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
     }
 }
 
@@ -267,6 +274,13 @@ impl Station {
             None => self.node.check_list_readable(),
         })
         .await
+    }
+
+    /// Returns whether this node may have served a realm, or a state of one, that it now lacks.
+    pub fn may_lack_realms(&self) -> bool {
+        let node = &self.node;
+        let is_recovering = node.read_state().recovery.is_some();
+        is_recovering || !node.has_reached_all_floors(&node.read_gate.state.read())
     }
 
     /// Returns once this node can never again serve a state of `realms` before the current one.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
 use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
@@ -13,14 +14,18 @@ use crate::node::Node;
 /// An empty request to any node of a station. The response is an `Option<StationHeads>`.
 const HEADS_CHANNEL: Channel = Channel::new(26, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers the handshake of a new bulk connection on a slow link.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// The most realms of one station that a node keeps heads for.
 pub(super) const MAX_HEAD_COUNT: usize = 1 << 17;
+/// How long one node of a station may be silent before the next one is also asked.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MAX_PROBED_REALMS: usize = 1_024;
 const MAX_CONCURRENT_PROBES: usize = 32;
 
 /// What a station holds for the caller after a read barrier that began after the call.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct StationHeads {
+pub struct StationHeads {
     /// Each realm, and the number of its commits that the caller may receive.
     pub commit_counts: Vec<(RealmId, u64)>,
     /// Whether the station governs no other realm for the caller.
@@ -63,6 +68,24 @@ impl Node {
         let commit_counts = realms.into_iter().filter_map(count_commits).collect();
         self.require_intact_ledger().ok()?;
         Some(StationHeads { commit_counts, is_complete })
+    }
+
+    /// Returns the first answer of any node of `station`, so that a hung node costs no timeout.
+    pub(super) async fn race_station_heads(&self, station: OrganizationId) -> Option<StationHeads> {
+        let call_node = async |(node, index)| {
+            tokio::time::sleep(HEDGE_DELAY * index).await;
+            let session = self.transport.connect(Link::Bulk(node), CONNECT_TIMEOUT).await.ok()?;
+            let call = session.call_with_idle_timeout(HEADS_CHANNEL, &[], CALL_TIMEOUT);
+            decode::<Option<StationHeads>>(&call.await.ok()?).ok()?
+        };
+        let nodes = self.list_nodes_to_call(&station).into_iter().zip(0u32..);
+        let mut calls = FuturesUnordered::from_iter(nodes.map(call_node));
+        while let Some(heads) = calls.next().await {
+            if heads.is_some() {
+                return heads;
+            }
+        }
+        None
     }
 
     /// Asks the nodes of `station` in turn. A build that lacks the call is asked about `realms` only.

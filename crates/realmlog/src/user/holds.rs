@@ -30,12 +30,35 @@ pub struct HoldReport {
 #[derive(Serialize)]
 pub struct RemainingHold {
     pub circle: CircleId,
+    /// `None` if the key is unknown, or if the circle could not be searched.
     pub key: Option<String>,
     pub error: Rejection,
 }
 
+impl HoldReport {
+    /// Adds a permanent failure in `result` to the remaining holds, and returns any other.
+    fn add_failure(
+        &mut self,
+        circle: CircleId,
+        key: Option<String>,
+        result: Result<()>,
+    ) -> Result<()> {
+        match result {
+            Err(error) if !is_inconclusive(&error) => {
+                self.remaining_holds.push(RemainingHold {
+                    circle,
+                    key,
+                    error: error.to_rejection(),
+                });
+                Ok(())
+            }
+            result => result,
+        }
+    }
+}
+
 /// Returns whether `error` leaves open if a hold can be, or has been, released.
-pub fn is_inconclusive(error: &ClientError) -> bool {
+fn is_inconclusive(error: &ClientError) -> bool {
     error.is_retryable() || error.is_outcome_unknown()
 }
 
@@ -46,33 +69,59 @@ impl<'a> HoldReleaser<'a> {
 
     /// Adds each hold of the person in `realm` to `report`. Fails if it may have missed one.
     pub async fn release_holds(&self, realm: RealmId, report: &mut HoldReport) -> Result<()> {
-        for circle in
-            self.person.list_circles(realm).await?.circles.iter().filter(|view| view.readable)
-        {
-            let mut query = RecordListQuery::default();
-            loop {
-                let page =
-                    self.person.collect_records(realm, circle.id, &query, MAX_PAGE_ITEMS).await?;
-                for view in page.records.iter().filter(|view| self.is_own_hold(realm, view)) {
-                    match self.release_hold(realm, circle.id, view).await {
-                        Ok(()) => report.released_hold_count += 1,
-                        // Another write has replaced the hold.
-                        Err(error) if error.code() == ErrorCode::VersionConflict => {}
-                        Err(error) if is_inconclusive(&error) => return Err(error),
-                        Err(error) => report.remaining_holds.push(RemainingHold {
-                            circle: circle.id,
-                            key: view.key.clone(),
-                            error: error.to_rejection(),
-                        }),
-                    }
-                }
-                query.after = page.next;
-                if query.after.is_none() {
-                    break;
-                }
-            }
+        let circles = match self.person.list_circles(realm).await {
+            // An admin has removed the person since the realm was listed.
+            Err(error) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
+            result => result?.circles,
+        };
+        for circle in circles.iter().filter(|view| view.readable).map(|view| view.id) {
+            let result = self.release_circle_holds(realm, circle, report).await;
+            report.add_failure(circle, None, result)?;
         }
         Ok(())
+    }
+
+    async fn release_circle_holds(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        report: &mut HoldReport,
+    ) -> Result<()> {
+        let mut query = RecordListQuery::default();
+        loop {
+            let page = self.person.collect_records(realm, circle, &query, MAX_PAGE_ITEMS).await?;
+            for view in page.records.into_iter().filter(|view| self.is_own_hold(realm, view)) {
+                let key = view.key.clone();
+                let result = self.release_current_hold(realm, circle, view).await;
+                report.released_hold_count += usize::from(matches!(result, Ok(true)));
+                report.add_failure(circle, key, result.map(drop))?;
+            }
+            query.after = page.next;
+            if query.after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns false if another write has ended the hold. One that the person or an agent had sent
+    /// before the revocation can instead have extended it.
+    async fn release_current_hold(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        view: RecordView,
+    ) -> Result<bool> {
+        match (self.release_hold(realm, circle, &view).await, &view.key) {
+            (Err(error), Some(key)) if error.code() == ErrorCode::VersionConflict => {
+                self.person.get_station_head(realm).await?;
+                let current = self.person.get_record(realm, circle, key).await?;
+                match current.filter(|view| self.is_own_hold(realm, view)) {
+                    Some(view) => self.release_hold(realm, circle, &view).await.map(|()| true),
+                    None => Ok(false),
+                }
+            }
+            (result, _) => result.map(|()| true),
+        }
     }
 
     fn is_own_hold(&self, realm: RealmId, view: &RecordView) -> bool {

@@ -11,18 +11,19 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, stream};
 use realmlog_client::files::{read_json_file, write_json_file};
-use realmlog_client::{Client, Credential, GrantRequest, GrantView, get_home_directory};
+use realmlog_client::{Client, Credential, GrantRequest, GrantView, RealmList, get_home_directory};
 use realmlog_protocol::{
-    Action, ControlAction, ErrorCode, Identity, Permission, PersonId, RealmId, Rejection, Role,
-    Scope, Selection, SigningKey,
+    Action, ControlAction, ErrorCode, Identity, OrganizationId, Permission, PersonId, RealmId,
+    Rejection, Role, Scope, Selection, SigningKey,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
 use super::grant::{load_root_key, revoke_grants, submit_grant};
-use super::holds::{HoldReleaser, HoldReport, is_inconclusive};
+use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
+use super::realm::format_organization;
 use crate::output::create_progress_bar;
 
 const TEMPORARY_KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
@@ -103,12 +104,18 @@ pub async fn offboard_person(
         Ok(request) => {
             let plan = RealmPlan { new_owner, keep_memberships: arguments.keep_memberships };
             let outcomes = offboard_realms(request, key, plan, root_key.as_ref(), session).await;
-            let outcomes = outcomes.with_context(|| {
+            let (outcomes, list) = outcomes.with_context(|| {
                 format!("the keys are revoked; {}", format_repetition_hint(grant.person))
             })?;
-            is_complete = !plan.keep_memberships && outcomes.iter().all(|outcome| outcome.error.is_none());
+            is_complete = !plan.keep_memberships && !list.is_incomplete && outcomes.iter().all(|outcome| outcome.error.is_none());
             report.lines.extend(outcomes.iter().flat_map(|outcome| format_outcome(outcome, plan)));
             report.value["realms"] = json!(outcomes);
+            let stations = [list.unreachable_stations, list.lagging_stations].concat();
+            if list.is_incomplete {
+                report.lines.push(format_incomplete_list(client, &stations).await);
+            }
+            report.value["may_have_other_realms"] = json!(list.is_incomplete);
+            report.value["unconfirmed_stations"] = json!(stations);
         }
     }
     if is_complete {
@@ -123,8 +130,12 @@ pub async fn offboard_person(
 /// Returns the person's live grants, or else those of an unfinished offboarding.
 async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
     let result = list_person_grants(client, reference).await;
+    // After any other failure the person may have a live grant that the file lacks.
+    let has_no_live_grant = result.as_ref().is_err_and(|error| {
+        error.downcast_ref::<Rejection>().is_some_and(|reason| reason.code == ErrorCode::NotFound)
+    });
     match reference.parse().ok().map(get_pending_path).transpose()? {
-        Some(path) if result.is_err() && path.exists() => {
+        Some(path) if has_no_live_grant && path.exists() => {
             let grants: Vec<GrantView> = read_json_file(&path)?;
             if grants.is_empty() { result } else { Ok(grants) }
         }
@@ -137,39 +148,42 @@ fn get_pending_path(person: PersonId) -> Result<PathBuf> {
 }
 
 /// Grants `key` as `request`, carries out `plan` in every open realm with it and revokes it.
+/// Also returns the list of realms that it used.
 async fn offboard_realms(
     request: GrantRequest,
     key: SigningKey,
     plan: RealmPlan,
     root_key: Option<&SigningKey>,
     session: &Session,
-) -> Result<Vec<RealmOutcome>> {
+) -> Result<(Vec<RealmOutcome>, RealmList)> {
     let scope = Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY };
     let mut request = request.with_scope(scope).with_lifetime(TEMPORARY_KEY_LIFETIME);
     request.terms.delegation_depth = None;
     let (grant_id, bundle) = submit_grant(request, root_key, session).await?;
     let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
-    let mut realms = person.list_realms().await?;
-    realms.retain(|view| !view.settings.closed);
+    let list = match person.get_current_realm_list().await {
+        Err(error) if error.code() == ErrorCode::UpgradeRequired => {
+            RealmList { is_incomplete: true, ..person.get_realm_list().await? }
+        }
+        result => result?,
+    };
+    let open_views = list.realms.iter().filter(|view| !view.settings.closed);
+    let realms = Vec::from_iter(open_views.map(|view| view.id));
     let progress = create_progress_bar(realms.len());
     let releaser = &HoldReleaser::new(person);
-    let outcomes = stream::iter(realms).map(|view| async move {
+    let outcomes = stream::iter(realms).map(|realm| async move {
         let mut holds = HoldReport::default();
-        let mut result = releaser.release_holds(view.id, &mut holds).await;
+        let mut result = releaser.release_holds(realm, &mut holds).await;
         // After leaving, a repetition of the command could no longer release the holds.
-        if !plan.keep_memberships && !result.as_ref().is_err_and(is_inconclusive) {
-            result = leave_realm(person, view.id, plan.new_owner).await;
+        if !plan.keep_memberships && result.is_ok() {
+            result = leave_realm(person, realm, plan.new_owner).await;
         }
-        RealmOutcome {
-            realm: view.id,
-            error: result.err().map(|error| error.to_rejection()),
-            holds,
-        }
+        RealmOutcome { realm, error: result.err().map(|error| error.to_rejection()), holds }
     });
     let outcomes =
         outcomes.buffered(MAX_CONCURRENT_REALMS).inspect(|_| progress.inc(1)).collect().await;
     person.revoke_grant(grant_id).await?;
-    Ok(outcomes)
+    Ok((outcomes, list))
 }
 
 async fn leave_realm(
@@ -201,8 +215,12 @@ fn format_outcome(
     plan: RealmPlan,
 ) -> Vec<String> {
     let mut lines = Vec::from_iter(holds.remaining_holds.iter().map(|hold| {
-        let (key, circle, code) = (hold.key.as_deref().unwrap_or_default(), hold.circle, hold.error.code);
-        format!("still holds record {key:?} of circle {circle} ({code}); an admin there can pass --override-hold")
+        let subject = match &hold.key {
+            Some(key) => format!("still holds record {key:?}"),
+            None => "may still hold records".to_owned(),
+        };
+        let (circle, code) = (hold.circle, hold.error.code);
+        format!("{subject} of circle {circle} ({code}); an admin there can pass --override-hold")
     }));
     if holds.released_hold_count > 0 {
         lines.push(format!("released {} holds in realm {realm}", holds.released_hold_count));
@@ -219,6 +237,16 @@ fn format_outcome(
         Some(error) => format!("remains in realm {realm}: {error}"),
     });
     lines
+}
+
+async fn format_incomplete_list(client: &Client, stations: &[OrganizationId]) -> String {
+    if stations.is_empty() {
+        return "may remain in other realms: the node cannot list all of them yet".to_owned();
+    }
+    // Without the directory, the message has ids instead of names.
+    let directory = client.list_organizations().await.unwrap_or_default();
+    let names = Vec::from_iter(stations.iter().map(|id| format_organization(&directory, *id)));
+    format!("may remain in other realms: the node lacks the current heads of {}", names.join(", "))
 }
 
 fn format_repetition_hint(person: PersonId) -> String {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::files::read_json_file;
-use realmlog_client::{Client, OrganizationView, RealmView};
+use realmlog_client::{Client, OrganizationView, RealmList, RealmView};
 use realmlog_protocol::{Action, OrganizationId, Predecessor, require};
 use serde_json::json;
 
@@ -113,6 +113,11 @@ async fn create_realm(
         None => client.create_realm(name, station).await?,
         Some(reference) => {
             let realm = client.resolve_realm(reference).await?;
+            // A successor is also the remedy for a station that is gone or misbehaves.
+            if let Err(error) = client.get_station_head(realm).await {
+                let reason = escape_text(&error.to_string()).to_string();
+                eprintln!("continuing from this node's head, which may be behind: {reason}");
+            }
             let head = client.get_realm(realm).await?.head;
             let predecessor = Predecessor {
                 realm,
@@ -134,7 +139,8 @@ async fn accept_realm(reference: &str, client: &Client, session: &Session) -> Re
 }
 
 async fn list_realms(client: &Client, session: &Session) -> Result<()> {
-    let (realms, directory) = tokio::try_join!(client.list_realms(), client.list_organizations())?;
+    let (RealmList { realms, is_incomplete, .. }, directory) =
+        tokio::try_join!(client.get_realm_list(), client.list_organizations())?;
     let rows = realms.iter().map(
         |RealmView { id, name, is_pending, role, head, settings, stop_reason, stall_reason }| {
             let state = match stop_reason {
@@ -162,7 +168,10 @@ async fn list_realms(client: &Client, session: &Session) -> Result<()> {
             table += &format!("\n{}: {}", shorten_id(id), escape_text(reason));
         }
     }
-    session.output.print(&json!({ "realms": realms }), table)
+    if is_incomplete {
+        table += "\nthe list may be incomplete: the node is still fetching or confirming realms";
+    }
+    session.output.print(&json!({ "realms": realms, "is_incomplete": is_incomplete }), table)
 }
 
 async fn show_realm(reference: &str, client: &Client, session: &Session) -> Result<()> {

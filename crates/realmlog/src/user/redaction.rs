@@ -35,6 +35,7 @@ pub async fn erase_record_values(
     circle: CircleId,
     key: &str,
 ) -> Result<usize> {
+    client.get_station_head(realm).await?;
     let mut writes = Vec::new();
     for action in [Permission::RecordPut, Permission::RecordDelete] {
         let first =

@@ -7,6 +7,7 @@ from functools import partial
 
 from .connection import Connection, Request
 from .protocol import Fields
+from .session import RealmSession
 from .signer import Signer
 from .subscription import StalenessTracker, follow_messages
 from .types import Event, StaleReason, parse_event
@@ -17,6 +18,7 @@ RealmStaleHandler = Callable[[str | None, StaleReason | None], object]
 async def follow_all_realms(
     connection: Connection,
     signer: Signer,
+    get_session: Callable[[str], RealmSession],
     cursors: Mapping[str, str],
     on_stale: RealmStaleHandler | None,
 ) -> AsyncGenerator[tuple[str, Event], None]:
@@ -38,6 +40,7 @@ async def follow_all_realms(
             if name == b"event":
                 view = json.loads(data)
                 positions.setdefault(view["realm"], {})["after"] = view["cursor"]
+                get_session(view["realm"]).observe_cursor(view["cursor"])
                 yield view["realm"], parse_event(view)
             elif name == b"progress":
                 progress = json.loads(data)
@@ -46,4 +49,5 @@ async def follow_all_realms(
                     "after": progress["cursor"],
                     "min_commit": progress["min_commit"],
                 }
+                get_session(realm).raise_min_commit(progress["min_commit"])
                 set_reason(realm, progress["stale_reason"])

@@ -25,12 +25,13 @@ from .protocol import (
     Fields,
     hash_name,
 )
+from .realm_lists import complete_views, fetch_realm_list
 from .realms import accept_invitation, resolve_realm
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
 from .signer import Signer
 from .submission import Draft, sign_draft, submit_events
-from .types import Author, Event, Identity, Realm, Role
+from .types import Author, Event, Identity, Realm, RealmList, Role
 from .writer import Writer
 
 DEFAULT_LIFETIME_SECONDS = 3600
@@ -79,7 +80,13 @@ class Client:
 
     async def list_realms(self) -> list[Realm]:
         """Return the person's realms that the scope includes, pending invitations too, by name."""
-        return list(await self._signer.fetch_json(self.connection, Request("/v1/realms")))
+        return (await self.get_realm_list())["realms"]
+
+    async def get_realm_list(self) -> RealmList:
+        """Like `list_realms`, and say whether the node may have omitted any."""
+        result = await fetch_realm_list(self.connection, self._signer)
+        result["realms"] = await complete_views(result["realms"], self._realms, self._get_session)
+        return result
 
     async def get_current_cursors(self) -> dict[str, str]:
         """Return the cursors with which `subscribe_to_all_realms` starts now."""
@@ -95,7 +102,9 @@ class Client:
         later, at its first event. `on_stale` gets a realm's id, or `None` for the whole stream, and
         the reason.
         """
-        return follow_all_realms(self.connection, self._signer, cursors or {}, on_stale)
+        return follow_all_realms(
+            self.connection, self._signer, self._get_session, cursors or {}, on_stale
+        )
 
     async def accept_realm(self, reference: str) -> Circle:
         """Accept an invitation by id, id prefix or unique pending name. Return the root circle."""
@@ -244,6 +253,9 @@ class Client:
         return self.get_circle(
             realm["id"], select_circle(realm["id"], references, listing["circles"])
         )
+
+    def _get_session(self, realm_id: str) -> RealmSession:
+        return self._get_realm(realm_id)[0]
 
     def _get_realm(self, realm_id: str) -> tuple[RealmSession, Writer]:
         if realm_id not in self._realms:

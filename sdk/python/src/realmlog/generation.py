@@ -27,12 +27,17 @@ class Generation(NamedTuple):
     def is_lost(self, token: int) -> bool:
         return self.first_commit <= token < self.first_commit + self.offset
 
+    def is_replaced(self, token: int, head_number: int) -> bool:
+        """Return whether `token` is of the lost history, or of an earlier generation."""
+        distance = token - self.offset - head_number
+        return self.is_lost(token) or (self.offset > 0 and distance >= MAX_COMMIT_DISTANCE)
+
     def decode_version(self, token: int, head_number: int) -> int:
         """Return the version that events and proofs hold for `token`."""
         commit = token // MAX_ENTRIES_PER_COMMIT
         if not self.offset or commit < self.first_commit:
             return token
-        if self.is_lost(commit) or commit - self.offset - head_number >= MAX_COMMIT_DISTANCE:
+        if self.is_replaced(commit, head_number):
             message = f"version {token} is of a lost history; read the record again"
             raise RealmlogError("invalid_cursor", message)
         return token - self.offset * MAX_ENTRIES_PER_COMMIT

@@ -37,6 +37,7 @@ async def invite_member(
     listed_role: Role,
     ancestor_role: Role,
 ) -> list[str]:
+    await session.get_station_head()
     views = {view["id"]: view for view in (await session.fetch_json("/circles"))["circles"]}
     required_ids = set(listed_ids)
     if unknown_ids := required_ids - views.keys():

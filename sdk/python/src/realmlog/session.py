@@ -19,6 +19,9 @@ from .types import Committed, Head, get_time_after
 MAX_BASIS_AGE_SECONDS = 60
 ZERO_BASIS: Fields = {"commit_number": 0, "state_digest": ZERO_HASH}
 LOST_POSITION_CODES = ("invalid_cursor", "unknown_basis", "wrong_basis_digest")
+MISSING_ROUTE_MESSAGE = (
+    "the node cannot ask other stations for their heads; upgrade your organization's nodes"
+)
 
 
 def get_expected_version(draft: Draft) -> int | None:
@@ -34,6 +37,10 @@ class RealmSession:
         self.signer = signer
         self.realm_id = realm_id
         self.min_commit: int | None = None
+        # The `min_commit` at which a node has refused to show the realm to the signer.
+        self.refused_commit: int | None = None
+        # A subscription raises `min_commit`, but gives no basis.
+        self._basis_token: int | None = None
         self.station = ZERO_HASH
         self._generation = Generation()
         # A station certificate that was issued before the generation was read.
@@ -64,17 +71,29 @@ class RealmSession:
         except RealmlogError as error:
             await self.observe_failure(error)
             raise
-        self._observe_head(response.get("head", response))
+        self.observe_head(response.get("head", response))
         return response
 
     async def get_head(self, min_commit: int | None = None) -> Head:
         head: Head = await self.fetch_json("/head", min_commit=min_commit)
         return head
 
+    async def get_station_head(self) -> Head:
+        """Wait until the node has every commit that the realm's station has made."""
+        head = await self.get_head()
+        if head["station"] != self.signer.get_credential().identity["organization"]:
+            try:
+                head = await self.fetch_json("/station-head")
+            except RealmlogError as error:
+                if error.code != "not_found":
+                    raise
+                raise RealmlogError("upgrade_required", MISSING_ROUTE_MESSAGE) from error
+        return head
+
     async def get_basis(self, drafts: Iterable[Draft] = ()) -> Fields:
         """Return a basis that covers the versions that `drafts` expect, and so their history."""
         version = max((get_expected_version(draft) or 0 for draft in drafts), default=0)
-        is_behind = version // MAX_ENTRIES_PER_COMMIT > (self.min_commit or 0)
+        is_behind = version // MAX_ENTRIES_PER_COMMIT > (self._basis_token or 0)
         if is_behind or time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
             await self.get_head()
         return self._basis
@@ -96,12 +115,14 @@ class RealmSession:
         """Ignore a failure: an old token then gets an error, which leads here again."""
         request = replace(self.create_request("/head"), query={})
         with suppress(RealmlogError):
-            self._observe_head(await self.signer.fetch_json(self.connection, request))
+            self.observe_head(await self.signer.fetch_json(self.connection, request))
 
-    def _observe_head(self, head: Head) -> None:
+    def observe_head(self, head: Head) -> None:
         generation = Generation.from_head(head)
         if generation != self._generation:
-            self._generation, self.min_commit = generation, None
+            self._generation, self._basis_token = generation, None
+            if generation.is_replaced(self.min_commit or 0, head["commit_number"]):
+                self.min_commit = None
             self.seen_versions.observe_generation(generation)
         self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
         self._commit_time = max(self._commit_time, head["timestamp"])
@@ -118,10 +139,17 @@ class RealmSession:
         """Holds are measured from this: the local clock, or the newest commit time if later."""
         return max(get_time_after(0), self._commit_time)
 
+    def raise_min_commit(self, token: int) -> None:
+        self.min_commit = max(token, self.min_commit or 0)
+
+    def observe_cursor(self, cursor: str) -> None:
+        self.raise_min_commit(int(cursor.partition(".")[0]))
+
     def observe_commit(self, number: int, state_digest: str, station: str) -> None:
         token = self._generation.encode_commit(number)
-        if token >= (self.min_commit or 0):
-            self.min_commit, self.station = token, station
+        self.raise_min_commit(token)
+        if token >= (self._basis_token or 0):
+            self._basis_token, self.station = token, station
             self._basis = {"commit_number": number, "state_digest": state_digest}
             self._observed_at = time.monotonic()
 

@@ -115,10 +115,12 @@ async def follow_events(
             if name == b"event":
                 event = parse_event(json.loads(data))
                 after = event.cursor
+                session.observe_cursor(event.cursor)
                 yield event
             elif name == b"progress":
                 progress = json.loads(data)
                 after, min_commit = progress["cursor"], progress["min_commit"]
+                session.raise_min_commit(progress["min_commit"])
                 staleness.set_reason(progress.get("stale_reason"))
             elif name is None:
                 staleness.set_reason("reconnecting")

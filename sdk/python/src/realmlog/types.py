@@ -71,6 +71,13 @@ class Realm(TypedDict):
     stop_reason: Rejection | None
 
 
+class RealmList(TypedDict):
+    """`is_incomplete` says that the node is still fetching or confirming realms that it omits."""
+
+    realms: list[Realm]
+    is_incomplete: bool
+
+
 class GrantView(TypedDict):
     """A link of a delegation chain."""
 

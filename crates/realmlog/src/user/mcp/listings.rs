@@ -1,7 +1,7 @@
 //! The tools' pages of circles, records and events. Each ends where its budget does.
 
 use anyhow::Result;
-use realmlog_client::{EventQuery, EventView, RecordListQuery, RecordView};
+use realmlog_client::{EventQuery, EventView, RealmList, RecordListQuery, RecordView};
 use realmlog_protocol::{RealmId, reject};
 use serde_json::{Value, json};
 
@@ -23,7 +23,7 @@ pub fn select_value(record: &RecordView) -> Body<'_> {
 impl AgentTools {
     /// Leaves out pending realms, whose names do not resolve. A token is `REALM_ID:CIRCLE_INDEX`.
     pub(super) async fn list_circles(&self, after: Option<&str>, limit: usize) -> Result<Value> {
-        let mut realms = self.client.list_realms().await?;
+        let RealmList { mut realms, is_incomplete, .. } = self.client.get_realm_list().await?;
         realms.retain(|realm| !realm.is_pending);
         let parse_token = |token: &str| {
             let (id, index) = token.split_once(':')?;
@@ -49,7 +49,12 @@ impl AgentTools {
             }
         }
         let expires_at = self.client.credential().find_expiry();
-        Ok(json!({ "circles": list.items, "next": next, "credential_expires_at": expires_at }))
+        let mut result =
+            json!({ "circles": list.items, "next": next, "credential_expires_at": expires_at });
+        if is_incomplete {
+            result["is_incomplete"] = json!(true);
+        }
+        Ok(result)
     }
 
     pub(super) async fn list_records(

@@ -14,7 +14,7 @@ use super::{HOUR, Project};
 use crate::support::{Cli, TIMEOUT, create_shared_realm};
 
 /// Returns a command runner with an `admin` context, granted by the root key.
-async fn create_administrator_cli(project: &Project) -> Cli {
+pub(super) async fn create_administrator_cli(project: &Project) -> Cli {
     let cli = project.create_cli();
     save_key(cli.directory().join("root.json"), project.federation.organization(0).root_key())
         .unwrap();

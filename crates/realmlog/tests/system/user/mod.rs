@@ -13,6 +13,7 @@ mod erasure;
 mod example;
 mod http;
 mod labels;
+mod lagging_views;
 mod mcp;
 mod mirror_policy;
 mod names;

@@ -1,0 +1,119 @@
+//! Reads that first wait for the commits that other stations report.
+
+use std::time::Duration;
+
+use axum::Json;
+use futures::future::join_all;
+use realmlog_client::{Head, ReadQuery, RealmList, RealmListQuery, RealmQuery};
+use realmlog_core::RealmState;
+use realmlog_protocol::{GrantKind, OrganizationId, RealmId, reject, require};
+use utoipa_axum::routes;
+
+use super::Routes;
+use super::realms::build_realm_list;
+use crate::error::Result;
+use crate::extract::{Path, Query, State};
+use crate::reader::{LiveReader, Reader, RealmSource};
+use crate::views::build_head;
+use crate::{ApiState, access};
+
+/// How long a list waits for all commits that one station has reported.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(get_station_head)).routes(routes!(get_realm_list))
+}
+
+/// Returns a head that covers every commit that the realm's station had made before the request.
+#[utoipa::path(get, path = "/v1/realms/{realm}/station-head", params(("realm" = String, Path), ReadQuery),
+    responses((status = OK, body = Head)))]
+async fn get_station_head(
+    state: State,
+    reader: Reader,
+    Path(realm): Path<RealmId>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<Head>> {
+    let read_head = |state: &RealmState| {
+        access::check_realm(state, &reader.bundle)?;
+        Ok((build_head(state)?, state.get_settings().is_some_and(|settings| settings.closed)))
+    };
+    let read = |source: &RealmSource<'_>| source.read_state(read_head);
+    let (head, is_closed) = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    let station = head.station;
+    if is_closed || station == state.organization {
+        return Ok(state.encode_response(&realm, head));
+    }
+    state.node.check_realm(&realm)?;
+    let heads = state.station.fetch_station_heads(station).await?;
+    let (_, commit_count) =
+        heads.commit_counts.iter().find(|(id, _)| *id == realm).ok_or_else(|| {
+            reject!(StationUnavailable, "station {station} reports no head of realm {realm}")
+        })?;
+    state.hub.wait_for_commit(realm, commit_count.checked_sub(1)).await?;
+    let (head, _) = reader.read_realm(&state, realm, None, read).await?;
+    require!(head.station == station, ReplicaBehind, "realm {realm} has left station {station}");
+    Ok(state.encode_response(&realm, head))
+}
+
+/// Lists the realms of the caller's person like `/v1/realms`, and says whether any may be missing.
+#[utoipa::path(get, path = "/v1/realm-list", params(RealmListQuery),
+    responses((status = OK, body = RealmList)))]
+async fn get_realm_list(
+    state: State,
+    LiveReader(reader): LiveReader,
+    Query(query): Query<RealmListQuery>,
+) -> Result<Json<RealmList>> {
+    let (mut unreachable_stations, mut lagging_stations) = (Vec::new(), Vec::new());
+    if query.ask_stations {
+        require!(
+            reader.bundle.grant.kind == GrantKind::Person,
+            Forbidden,
+            "only a person can pass ask_stations"
+        );
+        // A station can have added the person to a realm that this node does not know yet.
+        let stations = state.station.list_other_organizations();
+        let results = join_all(stations.iter().map(|station| state.reach_heads(*station))).await;
+        for (station, result) in stations.into_iter().zip(results) {
+            match result {
+                CatchUpResult::Reached => {}
+                CatchUpResult::Lagging => lagging_stations.push(station),
+                CatchUpResult::Unreachable => unreachable_stations.push(station),
+            }
+        }
+        // The barrier covers realms that were transferred to this station meanwhile.
+        reader.authorize(&state).await?;
+    }
+    let list = build_realm_list(&state, &reader, &RealmQuery::default()).await?;
+    let is_incomplete =
+        list.is_incomplete || !unreachable_stations.is_empty() || !lagging_stations.is_empty();
+    Ok(Json(RealmList { is_incomplete, unreachable_stations, lagging_stations, ..list }))
+}
+
+enum CatchUpResult {
+    Reached,
+    Lagging,
+    Unreachable,
+}
+
+impl ApiState {
+    /// Waits for the current commits of all realms of `station` that this node still follows.
+    async fn reach_heads(&self, station: OrganizationId) -> CatchUpResult {
+        let Ok(heads) = self.station.fetch_station_heads(station).await else {
+            return CatchUpResult::Unreachable;
+        };
+        let wait = async {
+            for (realm, commit_count) in &heads.commit_counts {
+                tokio::task::coop::consume_budget().await;
+                if self.node.check_realm(realm).is_ok() {
+                    self.hub.wait_for_commit(*realm, commit_count.checked_sub(1)).await.ok()?;
+                }
+            }
+            Some(())
+        };
+        match tokio::time::timeout(CATCH_UP_TIMEOUT, wait).await {
+            Ok(Some(())) if heads.is_complete => CatchUpResult::Reached,
+            Ok(Some(())) => CatchUpResult::Unreachable,
+            _ => CatchUpResult::Lagging,
+        }
+    }
+}

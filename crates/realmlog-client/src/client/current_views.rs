@@ -1,0 +1,115 @@
+//! Realm lists that respect this client's positions, and reads of the stations' current heads.
+
+use foldhash::HashSet;
+use realmlog_protocol::{ErrorCode, RealmId, reject};
+
+use crate::{Client, ClientError, Head, ReadQuery, RealmList, RealmListQuery, RealmView, Result};
+
+impl Client {
+    /// Waits until the node has every commit that the station of `realm` has made. Later reads of
+    /// this client reflect them. Call it before a write that depends on what a read does not show.
+    pub async fn get_station_head(&self, realm: RealmId) -> Result<Head> {
+        let head = self.get_head(realm).await?;
+        if head.station == self.credential().organization_id() {
+            return Ok(head);
+        }
+        let query = ReadQuery { min_commit: self.get_min_commit(realm) };
+        let result = self.get_json(&format!("/v1/realms/{realm}/station-head"), &query).await;
+        result.inspect(|head| _ = self.observe_head(realm, head)).map_err(explain_missing_route)
+    }
+
+    /// Like [`Self::list_realms`], and says whether the node may have omitted any.
+    pub async fn get_realm_list(&self) -> Result<RealmList> {
+        match self.fetch_realm_list(RealmListQuery::default()).await {
+            Err(error) if error.code() == ErrorCode::UpgradeRequired => {
+                Ok(RealmList { realms: self.list_realms().await?, ..RealmList::default() })
+            }
+            result => result,
+        }
+    }
+
+    /// Like [`Self::get_realm_list`], after the node has asked every station for its heads. Waits
+    /// for at most `retry_timeout` while the node catches up. Only a person can call it.
+    pub async fn get_current_realm_list(&self) -> Result<RealmList> {
+        let mut backoff = self.connection.transport().start_backoff();
+        let mut is_first_attempt = true;
+        loop {
+            let list = self.fetch_realm_list(RealmListQuery { ask_stations: true }).await?;
+            // An unreachable station gets two attempts, so that it delays no caller for long.
+            let should_retry =
+                !list.lagging_stations.is_empty() || (list.is_incomplete && is_first_attempt);
+            if !should_retry || !backoff.wait().await {
+                return Ok(list);
+            }
+            is_first_attempt = false;
+        }
+    }
+
+    async fn fetch_realm_list(&self, query: RealmListQuery) -> Result<RealmList> {
+        let result = self.get_json("/v1/realm-list", &query).await;
+        let list: RealmList = result.map_err(explain_missing_route)?;
+        Ok(RealmList { realms: self.complete_views(list.realms).await?, ..list })
+    }
+
+    /// Like [`Self::refresh_views`], and adds the realms that this client knows and `views` lacks.
+    pub(super) async fn complete_views(&self, views: Vec<RealmView>) -> Result<Vec<RealmView>> {
+        let listed_realms = HashSet::from_iter(views.iter().map(|view| view.id));
+        let mut views = self.refresh_views(views).await?;
+        for realm in self.list_known_realms() {
+            if !listed_realms.contains(&realm) {
+                views.extend(self.read_view(realm).await?);
+            }
+        }
+        views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
+        Ok(views)
+    }
+
+    /// Reads each of `views` again that precedes this client's position. A list has no `min_commit`.
+    pub(super) async fn refresh_views(&self, views: Vec<RealmView>) -> Result<Vec<RealmView>> {
+        let mut current_views = Vec::with_capacity(views.len());
+        for view in views {
+            self.observe_head(view.id, &view.head);
+            let is_behind = Some(view.head.get_min_commit()) < self.get_min_commit(view.id);
+            // The node applies no later commit of a stopped realm.
+            if is_behind && view.stop_reason.is_none() {
+                current_views.extend(self.read_view(view.id).await?);
+            } else {
+                current_views.push(view);
+            }
+        }
+        Ok(current_views)
+    }
+
+    /// Returns `None` if this client may not see `realm` as of its position.
+    async fn read_view(&self, realm: RealmId) -> Result<Option<RealmView>> {
+        use ErrorCode::{NotRealmMember, OutOfScope, UnknownRealm};
+        let min_commit = self.get_min_commit(realm);
+        match self.get_realm(realm).await {
+            Err(error) if matches!(error.code(), NotRealmMember | OutOfScope | UnknownRealm) => {
+                self.state.lock().refused_commits.insert(realm, min_commit);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Lists the realms that have a position, except those that were refused at that position.
+    fn list_known_realms(&self) -> Vec<RealmId> {
+        let state = self.state.lock();
+        let realms = HashSet::from_iter(state.realms.keys().chain(state.streamed_commits.keys()));
+        let is_refused =
+            |realm| state.refused_commits.get(realm) == Some(&state.get_min_commit(realm));
+        realms.into_iter().filter(|realm| !is_refused(*realm)).copied().collect()
+    }
+}
+
+/// The routes of this module give `not_found` only on a node that lacks them.
+fn explain_missing_route(error: ClientError) -> ClientError {
+    match error.code() {
+        ErrorCode::NotFound => ClientError::Refused(reject!(
+            UpgradeRequired,
+            "the node cannot ask other stations for their heads; upgrade your organization's nodes"
+        )),
+        _ => error,
+    }
+}

@@ -1,0 +1,77 @@
+//! Asks other stations for their heads on behalf of reads that must reflect every earlier commit.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_protocol::{OrganizationId, Rejection, reject};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::station_heads::StationHeads;
+use crate::Station;
+
+/// Leaves time to wait for the reported commits within a client's request timeout.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node refuses a call while it answers another one of the same organization.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The last response of one station, and the start time of its call. The lock is held during a call.
+type LastResponse = tokio::sync::Mutex<Option<(Instant, Arc<StationHeads>)>>;
+
+/// Lets concurrent reads share calls, so that this node has at most one open per station.
+#[derive(Default)]
+pub(super) struct HeadRequests(Mutex<HashMap<OrganizationId, Weak<LastResponse>>>);
+
+impl HeadRequests {
+    fn get_last_response(&self, station: OrganizationId) -> Arc<LastResponse> {
+        let mut responses = self.0.lock();
+        let entry = responses.entry(station).or_default();
+        entry.upgrade().unwrap_or_else(|| {
+            let response = Arc::default();
+            *entry = Arc::downgrade(&response);
+            response
+        })
+    }
+}
+
+impl Station {
+    /// Lists the consortium's other organizations, also those that have no name in the directory.
+    pub fn list_other_organizations(&self) -> Vec<OrganizationId> {
+        let records = self.node.transport.directory().list_organizations();
+        records.iter().map(|record| record.id).filter(|id| *id != self.node.organization).collect()
+    }
+
+    /// Returns the heads of `station` as of a time after this call began, or fails with
+    /// `station_unavailable`. They are unsigned, and valid only for that station's own realms.
+    pub async fn fetch_station_heads(
+        &self,
+        station: OrganizationId,
+    ) -> Result<Arc<StationHeads>, Rejection> {
+        let requested_at = Instant::now();
+        let last_response = self.node.read_gate.head_requests.get_last_response(station);
+        let fetch = async {
+            loop {
+                let mut response = last_response.clone().lock_owned().await;
+                if let Some((called_at, heads)) = &*response
+                    && *called_at >= requested_at
+                {
+                    return heads.clone();
+                }
+                // The call outlives this read, so that a slow handshake completes for the next one.
+                let node = self.node.clone();
+                let call = tokio::spawn(async move {
+                    let called_at = Instant::now();
+                    match node.race_station_heads(station).await {
+                        Some(heads) => *response = Some((called_at, Arc::new(heads))),
+                        None => sleep(RETRY_DELAY).await,
+                    }
+                });
+                let _ = call.await;
+            }
+        };
+        timeout(REQUEST_TIMEOUT, fetch).await.map_err(|_| {
+            reject!(StationUnavailable, "station {station} has not reported its current heads")
+        })
+    }
+}
