@@ -1,6 +1,7 @@
 //! Recovery from a backup that is older than the archive.
 
 use realmlog_client::EventOrder;
+use realmlog_protocol::Action;
 use realmlog_testkit::partition_nodes;
 use serde_json::json;
 
@@ -374,4 +375,44 @@ async fn skipping_a_damaged_volume_keeps_its_intact_blocks_and_bodies() {
         }
     }
     assert_eq!(texts, [Err(BodyStatus::Gone), Ok("intact".to_owned())]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn former_member_supplies_a_body_after_its_commit_was_recovered_and_archived() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config.replace("\"1s\"", "\"1h\"")).await;
+    let Partners { organizations, persons, realm, .. } = &partners;
+    let (owner, realm, root) = (&persons[0], *realm, realm.get_root_circle());
+    partners.run_station_command(0, "backup backup.bin").await;
+    let circle = owner.create_circle(realm, root, "private").await.unwrap();
+    owner
+        .add_member(realm, circle, persons[2].credential().identity(), Role::Reader)
+        .await
+        .unwrap();
+    let post = owner.post_message(realm, circle, "a private post").await.unwrap();
+    persons[2].wait_for_commit(realm, post.commit_number).await.unwrap();
+    assert_eq!(read_text(&persons[2], realm, post.event_id).await.unwrap(), "a private post");
+    let removal = Action::OrganizationRemove { organization: organizations[2].id() };
+    owner.send(realm, root, removal, "").await.unwrap();
+    let last_post = post_text(owner, realm, "after the removal").await;
+    persons[1].wait_for_commit(realm, last_post.commit_number).await.unwrap();
+    let path = organizations[0].node(0).directory().join("node.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"1h\"", "\"1s\"")).unwrap();
+    restore_backup(&partners).await;
+    organizations[2].node(0).stop().await.unwrap();
+    partners
+        .run_station_command(0, "recover key.json --wait 5 --skip-unreachable --reopen-all")
+        .await;
+    wait_for_text(directory.path(), "after the removal", true).await;
+    assert!(find_files_with_text(directory.path(), "a private post").is_empty());
+
+    organizations[2].start().await.unwrap();
+
+    wait_for_text(directory.path(), "a private post", true).await;
+    let has_body = || async {
+        let text = read_text(&create_new_client(&partners, owner), realm, post.event_id).await;
+        ensure!(text.as_deref() == Ok("a private post"), "{text:?}");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_body).await.unwrap();
 }
