@@ -22,7 +22,8 @@ one slow read of the import lost 15 of 200 messages. A lagging member also read 
   new message, so it works against older stations. A third answer on the wire would have stalled older recoveries, which ask non-entitled peers on purpose.
 - A transfer asks the former station for every missing body again.
 - The reader refreshes the prefix when a late body is not found.
-- The import refuses a page with an absent body that is neither redacted nor gone.
+- The import asks the former station, after an authority probe, for each unredacted body that a page lacks. Its first version only refused bodies in transit. Another tester then showed
+  (`operator/lifted_retention_loses_transferred_bodies`) that messages which the mirror had expired under an earlier setting were still lost.
 
 **Cost:** one more round trip before a body counts as gone. A transfer of a realm with expired bodies asks for each of them, and needs the former station for that.
 
@@ -30,7 +31,7 @@ one slow read of the import lost 15 of 200 messages. A lagging member also read 
 
 `bodies::body_that_is_withheld_after_a_removal_is_not_gone`, `bodies::body_is_not_gone_while_its_redaction_is_in_transit`,
 `bodies::completion_for_a_transfer_fetches_a_body_that_was_marked_as_gone` (federation) and `dropping::late_body_that_is_dropped_during_a_read_comes_from_the_source` (ledger).
-All four failed before. The import's own check has no test of its own: after the other fixes no known fault reaches it.
+`transfer::node_settings::transfer_fetches_the_messages_that_the_mirror_had_expired` covers the import. All five failed before.
 
 ## What remains
 

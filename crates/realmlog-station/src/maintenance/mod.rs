@@ -11,6 +11,7 @@ mod recovery;
 mod recovery_order;
 mod recovery_progress;
 mod redaction_recovery;
+mod transfer_bodies;
 mod transfer_records;
 mod transfers;
 mod versions;

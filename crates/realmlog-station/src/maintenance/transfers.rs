@@ -6,10 +6,9 @@ use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{
-    AppliedBatch, BodyStatus, HistoryPage, HistoryRequest, Ledger, OversizedRun, RealmHead,
-    RemoteCommit, allow_remote_wait,
+    AppliedBatch, HistoryPage, HistoryRequest, OversizedRun, RealmHead, allow_remote_wait,
 };
-use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject, require};
+use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
 
 use super::import_room::ImportPacer;
 use super::transfer_records::SignedLeaf;
@@ -104,35 +103,6 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
     Ok(())
 }
 
-/// Fails unless each body that `page` lacks is redacted or gone. No replica fetches a body after the import.
-fn check_absent_bodies(mirror: &Ledger, page: &HistoryPage) -> Result<(), Rejection> {
-    let (realm, mut bodies) = (page.run.realm, &page.bodies[..]);
-    for (number, commit) in (page.run.first_number..).zip(&page.run.commits) {
-        let commit_bodies;
-        (commit_bodies, bodies) = bodies.split_at(commit.entries.len());
-        let is_absent = |index: &usize| {
-            commit.entries[*index].event.body.is_some() && commit_bodies[*index].is_none()
-        };
-        let absent_indexes = Vec::from_iter((0..commit.entries.len()).filter(is_absent));
-        let mut is_complete = absent_indexes.is_empty();
-        if !is_complete {
-            let check_commit = |stored: RemoteCommit| {
-                is_complete = absent_indexes.iter().all(|index| {
-                    matches!(stored.entries[*index].1, BodyStatus::Redacted | BodyStatus::Gone)
-                });
-                false
-            };
-            mirror.visit_commits(&realm, number, check_commit).map_err(convert_ledger_error)?;
-        }
-        require!(
-            is_complete,
-            ReplicaBehind,
-            "the mirror lacks a body of commit {number} of realm {realm} that is neither redacted nor gone"
-        );
-    }
-    Ok(())
-}
-
 impl Node {
     /// Lists the mirror's heads that are ahead of what this station has governed. `is_relevant`
     /// selects among the realms that are not in the governed ledger.
@@ -221,22 +191,20 @@ impl Node {
                 true => OversizedRun::Split,
                 false => OversizedRun::Complete,
             };
-            let read_page = move || {
-                let page = mirror.read_bounded_page(&realm, &request, oversized_run);
-                let page = page.map_err(convert_ledger_error)?;
-                if let Some(page) = page.as_ref().filter(|_| requires_bodies) {
-                    check_absent_bodies(&mirror, page)?;
-                }
-                Ok::<_, Rejection>(page)
-            };
-            let page = tokio::task::spawn_blocking(|| allow_remote_wait((), read_page)).await;
-            let page = page.map_err(|error| reject!(Internal, "{error}"))??;
-            let Some(HistoryPage { run, certificate, bodies, last_header, .. }) = page else {
+            let read_page = move || mirror.read_bounded_page(&realm, &request, oversized_run);
+            let page = tokio::task::spawn_blocking(move || allow_remote_wait((), read_page)).await;
+            let page = page
+                .map_err(|error| reject!(Internal, "{error}"))?
+                .map_err(convert_ledger_error)?;
+            let Some(HistoryPage { run, certificate, mut bodies, last_header, .. }) = page else {
                 return Err(reject!(
                     ReplicaBehind,
                     "the mirror has no certified run of realm {realm} from commit {first_number}"
                 ));
             };
+            if requires_bodies {
+                self.fetch_absent_bodies(&run, &mut bodies).await?;
+            }
             let is_last = last_header.number == last_number;
             // An import of one page is no more than content.
             if !(std::mem::take(&mut is_first) && is_last) {
@@ -278,6 +246,12 @@ impl Node {
         let tenure = tenure.ok_or_else(|| {
             reject!(UnknownRealm, "this organization has no member in realm {realm}")
         })?;
+        if let Some(Err(Rejection { code, message, .. })) =
+            self.peers.get().map(|peers| peers.check_realm(&realm))
+        {
+            let message = format!("{message}, so this station would not apply its transfer");
+            return Err(Rejection::new(code, message));
+        }
         let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
         self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
         self.maintenance.request_work();

@@ -1,0 +1,59 @@
+//! Transfers to a station whose own settings have kept its mirror incomplete.
+
+use realmlog_client::BodyStatus;
+
+use super::*;
+
+/// Restarts the node of organization 1 with `table` added, and returns its earlier `node.toml`.
+async fn add_table(partners: &Partners, table: &str) -> String {
+    let config =
+        fs::read_to_string(partners.organizations[1].node(0).directory().join("node.toml"));
+    let config = config.unwrap();
+    replace_config(partners, &format!("{config}\n{table}")).await;
+    config
+}
+
+async fn replace_config(partners: &Partners, config: &str) {
+    let node = partners.organizations[1].node(0);
+    node.stop().await.unwrap();
+    fs::write(node.directory().join("node.toml"), config).unwrap();
+    partners.organizations[1].start().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfer_fetches_the_messages_that_the_mirror_had_expired() {
+    let partners = Partners::start(1).await;
+    let (owner, member, realm) = (&partners.persons[0], &partners.persons[1], partners.realm);
+    owner.credential().save(partners.cli.directory().join("owner.json")).unwrap();
+    let table = "[storage]\nmessage_retention = \"1s\"\ncheckpoint_interval_seconds = 1\n";
+    let original_config = add_table(&partners, table).await;
+    let post = owner.post_message(realm, realm.get_root_circle(), "an old post").await.unwrap();
+    member.wait_for_commit(realm, post.commit_number).await.unwrap();
+    let read_status =
+        async || member.get_event(realm, post.event_id).await.unwrap().event.body_status;
+    let has_expired = || async {
+        ensure!(read_status().await == BodyStatus::Gone, "the post has not expired");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_expired).await.unwrap();
+    replace_config(&partners, &original_config).await;
+
+    transfer_realm(&partners, 1).await;
+    member.post_message(realm, realm.get_root_circle(), "after the transfer").await.unwrap();
+
+    assert_eq!(read_status().await, BodyStatus::Available);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn station_accepts_no_realm_that_its_mirror_refuses() {
+    let partners = Partners::start(1).await;
+    let realm = partners.realm;
+    partners.wait_for_equal_heads().await;
+    add_table(&partners, &format!("[federation.mirror_policy]\ndenied_realms = [\"{realm}\"]\n"))
+        .await;
+
+    let arguments = format!("accept-transfer {realm} --output acceptance.json");
+
+    let command = partners.format_station_command(1, &arguments);
+    partners.cli.assert_failure(&command, "would not apply its transfer").await;
+}
