@@ -253,6 +253,13 @@ impl Session {
         objects.finish_edit(&name, edit).await
     }
 
+    /// Returns the commit time before which messages were past retention when the last volume was written.
+    pub fn compute_expiry_time(&self) -> Result<Timestamp> {
+        let time = self.read_last_volume()?.map_or(0, |last| last.write_time);
+        let retention = self.archive.options.message_retention;
+        Ok(retention.map_or(0, |age| u128::from(time).saturating_sub(age.as_millis()) as Timestamp))
+    }
+
     /// Deletes the message bodies of the oldest volumes that are past retention at `time`.
     pub async fn expire_messages(&self, time: Timestamp) -> Result<Option<CatalogUpdate>> {
         let Some(retention) = self.archive.options.message_retention else { return Ok(None) };

@@ -64,15 +64,12 @@ impl Session {
         }
         let blocks = objects[Part::Commits as usize].as_ref().and_then(decode_last_summaries);
         let volume = Volume { id, is_key_unknown: true, ..Volume::default() };
-        let time = self.read_last_volume()?.map_or(0, |last| last.write_time);
-        let retention = self.archive.options.message_retention;
-        let expiry_time =
-            retention.map_or(0, |age| u128::from(time).saturating_sub(age.as_millis()));
+        let expiry_time = self.compute_expiry_time()?;
         for (block, _) in blocks.into_iter().flatten() {
             let (copies, _) = block.salvage_commits(&volume, &block.select_bytes(&objects))?;
             let commits = self.read_log_commits(block.realm, block.numbers.clone()).await?;
             for (copy, commit) in copies.iter().zip(&commits) {
-                let is_expired = u128::from(commit.summary.timestamp) < expiry_time;
+                let is_expired = commit.summary.timestamp < expiry_time;
                 for ((_, body), entry) in copy.entries.iter().zip(&commit.entries) {
                     let event = &entry.0.event;
                     if body.get_present().is_some()

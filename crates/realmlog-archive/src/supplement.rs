@@ -9,13 +9,14 @@ use realmlog_ledger::{BodyStatus, MissingBody, RemoteCommit};
 use realmlog_protocol::{Body, Cursor, RealmId};
 
 use crate::archive::Archive;
-use crate::block::is_body_missing;
+use crate::block::{is_body_missing, select_body_part};
 use crate::catalog::CatalogUpdate;
 use crate::error::Result;
+use crate::volume::Part;
 use crate::writing::{Round, VolumeBuilder};
 
 impl Archive {
-    /// Lists the bodies that are neither archived nor redacted, from the archived commit `first_number`
+    /// Lists the bodies that are neither archived, redacted nor expired, from the archived commit `first_number`
     /// to the end of its block. Also returns the number of the commit after that block.
     pub async fn list_missing_bodies(
         self: &Arc<Self>,
@@ -24,12 +25,15 @@ impl Archive {
     ) -> Result<(Vec<MissingBody>, u64)> {
         self.run_job(async move |session| {
             let (mut missing, mut next_number) = (Vec::new(), first_number);
+            let expiry_time = session.compute_expiry_time()?;
             for commit in session.read_commits(realm, first_number).await? {
                 next_number = commit.number + 1;
                 for (entry_index, entry) in (0..).zip(&commit.entries) {
                     let event = &entry.0.event;
                     if let Some(digest) = event.body.filter(|_| is_body_missing(entry))
                         && commit.number >= first_number
+                        && (commit.summary.timestamp >= expiry_time
+                            || select_body_part(event) != Part::Messages)
                         && !session.governed.is_redacted(&realm, event)?
                     {
                         let position = Cursor { commit_number: commit.number, entry_index };

@@ -32,6 +32,8 @@ pub struct Round {
     pub(crate) moved_realms: BTreeMap<RealmId, u64>,
     /// The realms that may still have commits for this round, the next one last. `None` at first.
     remaining_realms: Option<Vec<RealmId>>,
+    /// The latest commit time of the current pass over the realms, if it leaves later commits for another.
+    pass_end_time: Option<Timestamp>,
     /// The next round tries them again.
     failed_tasks: Vec<(ErasureTask, ArchiveError)>,
 }
@@ -40,7 +42,7 @@ impl Round {
     /// Starts a round at station time `time`.
     pub fn new(time: Timestamp, signer: VolumeSigner) -> Self {
         let (moved_realms, remaining_realms, failed_tasks) = Default::default();
-        Self { time, signer, moved_realms, remaining_realms, failed_tasks }
+        Self { time, signer, moved_realms, remaining_realms, pass_end_time: None, failed_tasks }
     }
 
     /// Sets, for each realm that a transfer has taken from the ledger, its last commit at that time.
@@ -75,21 +77,20 @@ impl Archive {
 impl Session {
     async fn prepare_update(&self, round: &mut Round) -> Result<Option<CatalogUpdate>> {
         self.remove_failed_attempts(&round.moved_realms).await?;
-        let mut builder = VolumeBuilder::new(self, round);
-        let remaining_realms = round.remaining_realms.get_or_insert_with(|| {
-            self.governed.list_heads().into_iter().map(|head| head.realm).collect()
-        });
-        while let Some(&realm) = remaining_realms.last() {
-            builder.append_realm(realm)?;
-            if builder.is_full() {
+        loop {
+            let builder = self.fill_volume(round)?;
+            if !builder.commits.is_empty() {
+                return builder.write_volume().await.map(Some);
+            }
+            if round.pass_end_time.is_none() {
+                if self.needs_empty_volume(&builder.volume).await? {
+                    return builder.write_volume().await.map(Some);
+                }
+                self.archive.archived_time.store(builder.volume.cutoff_time, Ordering::Relaxed);
                 break;
             }
-            remaining_realms.pop();
+            round.remaining_realms = None;
         }
-        if !builder.commits.is_empty() || self.needs_empty_volume(&builder.volume).await? {
-            return builder.write_volume().await.map(Some);
-        }
-        self.archive.archived_time.store(builder.volume.cutoff_time, Ordering::Relaxed);
         for task in self.list_erasure_tasks() {
             if round.failed_tasks.iter().all(|(failed, _)| *failed != task) {
                 match self.run_erasure_task(task).await {
@@ -101,6 +102,49 @@ impl Session {
             }
         }
         self.expire_messages(round.time).await
+    }
+
+    /// Appends the commits of the current pass to a new volume, until it is full.
+    fn fill_volume(&self, round: &mut Round) -> Result<VolumeBuilder<'_>> {
+        if round.remaining_realms.is_none() {
+            round.pass_end_time = self.select_pass_end_time(round)?;
+        }
+        let mut builder = VolumeBuilder::new(self, round);
+        let remaining_realms = round.remaining_realms.get_or_insert_with(|| {
+            self.governed.list_heads().into_iter().map(|head| head.realm).collect()
+        });
+        while let Some(&realm) = remaining_realms.last() {
+            builder.append_realm(realm)?;
+            if builder.is_full() {
+                break;
+            }
+            remaining_realms.pop();
+        }
+        Ok(builder)
+    }
+
+    fn get_cutoff_time(&self, round: &Round) -> Timestamp {
+        round.time.saturating_sub(self.archive.options.min_local_history.as_millis() as u64)
+    }
+
+    /// A volume's messages expire together, so a backlog is archived in passes that each cover a tenth
+    /// of the retention period. Returns `None` if the next pass can be the round's last.
+    fn select_pass_end_time(&self, round: &Round) -> Result<Option<Timestamp>> {
+        let options = &self.archive.options;
+        let Some(retention) = options.message_retention else { return Ok(None) };
+        let mut oldest_time = Timestamp::MAX;
+        for head in self.governed.list_heads() {
+            let first_number = self.governed.count_remote_commits(&head.realm);
+            self.governed.visit_commits(&head.realm, first_number, |commit| {
+                oldest_time = oldest_time.min(commit.summary.timestamp);
+                false
+            })?;
+        }
+        let expiry_time = u128::from(round.time).saturating_sub(retention.as_millis());
+        let start_time =
+            u128::from(oldest_time.max(round.pass_end_time.unwrap_or(0))).max(expiry_time);
+        let end_time = start_time + (retention / 10).max(2 * options.interval).as_millis().max(1);
+        Ok(Timestamp::try_from(end_time).ok().filter(|time| *time < self.get_cutoff_time(round)))
     }
 
     /// A volume without commits records new revocations or a new key. It also proves, by entering the
@@ -120,6 +164,8 @@ pub(crate) struct VolumeBuilder<'a> {
     session: &'a Session,
     signer: VolumeSigner,
     volume: Volume,
+    /// The time of the latest commit that has been appended.
+    last_commit_time: Timestamp,
     index_seed: Hash,
     keeps_basis_window: bool,
     objects: [Vec<u8>; 3],
@@ -134,8 +180,8 @@ pub(crate) struct VolumeBuilder<'a> {
 
 impl<'a> VolumeBuilder<'a> {
     pub fn new(session: &'a Session, round: &Round) -> Self {
-        let (catalog, options) = (&session.catalog, &session.archive.options);
-        let cutoff_time = round.time.saturating_sub(options.min_local_history.as_millis() as u64);
+        let catalog = &session.catalog;
+        let cutoff_time = round.pass_end_time.unwrap_or_else(|| session.get_cutoff_time(round));
         let (signer, number) = (round.signer.clone(), catalog.volume_count);
         let id = VolumeId {
             key_epoch: signer.identity.certificate.key_epoch,
@@ -152,6 +198,7 @@ impl<'a> VolumeBuilder<'a> {
             keeps_basis_window: session.governed.can_keep_basis_window(),
             session,
             signer,
+            last_commit_time: 0,
             open_block: None,
             evidence_ids: BTreeSet::new(),
             volume,
@@ -221,6 +268,7 @@ impl<'a> VolumeBuilder<'a> {
     }
 
     fn append_commit(&mut self, realm: RealmId, commit: &RemoteCommit) {
+        self.last_commit_time = self.last_commit_time.max(commit.summary.timestamp);
         let is_complete = |block: &mut BlockEncoder| {
             block.count_bytes() >= BLOCK_BYTES || block.get_next_number() != commit.number
         };
@@ -277,6 +325,8 @@ impl<'a> VolumeBuilder<'a> {
             copied_realms,
             ..
         } = self;
+        // Retention counts from this time.
+        volume.cutoff_time = self.last_commit_time;
         // Once a redaction is in the catalog, only this flag repeats its erasure.
         volume.has_deferred_erasure = match session.erase_messages(&self.redactions).await {
             Err(ArchiveError::Damaged { .. }) => true,

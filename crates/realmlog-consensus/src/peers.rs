@@ -115,6 +115,23 @@ impl PeerTable {
         own_id: RaftId,
         own_time_ms: u64,
     ) -> u64 {
+        let clocks = self.list_clocks(own_id, own_time_ms);
+        let quorum_times = list_quorum_times(&clocks, membership, u64::ge);
+        quorum_times.max().unwrap_or(0)
+    }
+
+    /// Returns the lowest time that a quorum's clocks have not passed. Unlike the agreed time, it is
+    /// not too low if one clock of a bare quorum is slow.
+    pub fn compute_time_limit(
+        &self,
+        membership: &Membership,
+        own_id: RaftId,
+        own_time_ms: u64,
+    ) -> Option<u64> {
+        list_quorum_times(&self.list_clocks(own_id, own_time_ms), membership, u64::le).min()
+    }
+
+    fn list_clocks(&self, own_id: RaftId, own_time_ms: u64) -> Vec<(RaftId, u64)> {
         let mut clocks = vec![(own_id, own_time_ms)];
         clocks.extend(self.0.lock().iter().filter_map(|peer| {
             Some((
@@ -122,11 +139,19 @@ impl PeerTable {
                 peer.clock_ms.saturating_add(peer.get_contact_age()?.as_millis() as u64),
             ))
         }));
-        let is_reached = |time_ms: &u64| {
-            membership.has_quorum(|voter| {
-                clocks.iter().any(|(id, clock_ms)| *id == voter && clock_ms >= time_ms)
-            })
-        };
-        clocks.iter().map(|(_, clock_ms)| *clock_ms).filter(is_reached).max().unwrap_or(0)
+        clocks
     }
+}
+
+/// Lists each time in `clocks` for which `compare(clock, time)` holds on a quorum.
+fn list_quorum_times(
+    clocks: &[(RaftId, u64)],
+    membership: &Membership,
+    compare: fn(&u64, &u64) -> bool,
+) -> impl Iterator<Item = u64> {
+    clocks.iter().map(|(_, clock_ms)| *clock_ms).filter(move |time_ms| {
+        membership.has_quorum(|voter| {
+            clocks.iter().any(|(id, clock_ms)| *id == voter && compare(clock_ms, time_ms))
+        })
+    })
 }

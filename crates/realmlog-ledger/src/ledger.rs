@@ -1,7 +1,7 @@
 //! The ledger handle: opening, options, listeners and error reporting.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
@@ -14,6 +14,7 @@ use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::failure::{FailureHandler, LedgerFailure, ReplacementProbe};
 use crate::maintenance::MaintenanceThread;
+use crate::retention::RetentionClock;
 
 /// Which of a node's two ledgers this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +86,7 @@ pub(crate) struct Shared {
     pub disk: Disk,
     pub options: LedgerOptions,
     pub content: RecursiveRwLock<Content>,
+    pub retention_clock: OnceLock<RetentionClock>,
     pub failure_handler: RwLock<Option<FailureHandler>>,
     pub replacement_probe: RwLock<Option<ReplacementProbe>>,
 }
@@ -131,6 +133,7 @@ impl Ledger {
             disk,
             options,
             content: RecursiveRwLock::new(content),
+            retention_clock: OnceLock::new(),
             failure_handler: RwLock::new(None),
             replacement_probe: RwLock::new(None),
         });

@@ -41,6 +41,7 @@ mod recovery;
 mod redacted_edits;
 mod redactions;
 mod remote;
+mod retention;
 mod revocation_archive;
 mod revocation_log;
 mod scrub;
@@ -75,6 +76,7 @@ pub use remote::{
     CommitRanges, DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
     allow_remote_wait, detect_pending_fetch,
 };
+pub use retention::RetentionClock;
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
 pub use search::{

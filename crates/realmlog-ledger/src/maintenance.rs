@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use realmlog_store::StoreError;
 
@@ -109,9 +109,7 @@ impl Shared {
             let is_erasure_due = erasure.restart_if_due(false);
             if is_erasure_due {
                 self.run_task("erasure", Content::erase_queued_bodies);
-                if let Some(retention) = self.options.message_retention {
-                    self.run_task("retention", |content| content.expire_bodies(retention));
-                }
+                self.run_task("retention", |content| self.expire_bodies(content));
             }
             if self.kind == LedgerKind::Mirror
                 && checkpoint.restart_if_due(
@@ -157,12 +155,6 @@ impl Shared {
 }
 
 impl Content {
-    fn expire_bodies(&self, retention: Duration) -> Result<(), StoreError> {
-        let to_milliseconds = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.store.expire_message_bodies(to_milliseconds(now), to_milliseconds(retention))
-    }
-
     /// Drops the checkpointed states that have not been used since the previous call.
     fn unload_idle_realms(&self) {
         let saved_sequence = self.changes.lock().saved_sequence;

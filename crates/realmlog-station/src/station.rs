@@ -323,6 +323,12 @@ fn register_handlers(node: &Arc<Node>) {
     register_leader_handler(node);
     register_intake(node);
     register_notice_handler(node);
+    for ledger in [&node.ledgers.governed, &node.ledgers.mirror] {
+        let weak_node = Arc::downgrade(node);
+        ledger.set_retention_clock(Box::new(move || {
+            weak_node.upgrade()?.consensus.compute_time_bounds()
+        }));
+    }
     let weak_node = Arc::downgrade(node);
     node.ledgers.governed.set_failure_handler(Box::new(move |failure| match weak_node.upgrade() {
         Some(node) if failure.is_corruption => node.consensus.report_corruption(&failure.reason),

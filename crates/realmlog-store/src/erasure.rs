@@ -1,6 +1,6 @@
 //! Removing bodies from the files: erasure of single bodies, and expiry by age.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::MetadataExt;
 
 use crate::disk::DiskFile;
@@ -81,24 +81,28 @@ impl Store {
         Ok(true)
     }
 
-    /// Notes that the checkpointed message bodies exist at time `now`, and removes those noted at
-    /// least `retention_ms` earlier. Ages have a resolution of a tenth of `retention_ms`, at most
-    /// one hour, and are rounded so that no body is removed early.
-    pub fn expire_message_bodies(&self, now: u64, retention_ms: u64) -> Result<()> {
+    /// Notes that the checkpointed message bodies exist at the present time, which lies in `now`, and
+    /// removes those noted at least `retention_ms` earlier. Ages have a resolution of a tenth of
+    /// `retention_ms`, at most one hour, and are rounded so that no body is removed early.
+    pub fn expire_message_bodies(&self, now: RangeInclusive<u64>, retention_ms: u64) -> Result<()> {
+        let (min_time, max_time) = now.into_inner();
         let log = BodyLog::Messages as usize;
         let mut manifest = self.manifest.lock();
         let (previous_start, end) = (manifest.logs[log].start, manifest.logs[log].end);
         let mut marks = manifest.age_marks.clone();
+        // A clock that was ahead has written such a mark, which would hold up every later one.
+        let has_future_mark = marks.iter().any(|mark| mark.time > max_time);
+        marks.iter_mut().for_each(|mark| mark.time = mark.time.min(max_time));
         let has_new_bodies = marks.last().map_or(previous_start, |mark| mark.end) < end;
         if has_new_bodies {
             let resolution_ms = (retention_ms / 10).clamp(1, MAX_AGE_RESOLUTION_MS);
-            marks.pop_if(|mark| mark.time / resolution_ms == now / resolution_ms);
-            marks.push(AgeMark { time: now, end });
+            marks.pop_if(|mark| mark.time / resolution_ms == max_time / resolution_ms);
+            marks.push(AgeMark { time: max_time, end });
         }
-        let is_expired = |mark: &&AgeMark| mark.time.saturating_add(retention_ms) <= now;
+        let is_expired = |mark: &&AgeMark| mark.time.saturating_add(retention_ms) <= min_time;
         let expired_count = marks.iter().take_while(is_expired).count();
         let start = marks.drain(..expired_count).next_back().map_or(previous_start, |m| m.end);
-        if !has_new_bodies && expired_count == 0 {
+        if !has_new_bodies && !has_future_mark && expired_count == 0 {
             return Ok(());
         }
 

@@ -12,3 +12,4 @@ mod recovery;
 mod rollbacks;
 mod snapshots;
 mod station;
+mod time_bounds;

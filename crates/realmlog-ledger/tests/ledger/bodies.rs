@@ -246,6 +246,13 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
         options.maintenance_interval = SHORT_INTERVAL;
         options.message_retention = Some(Duration::from_secs(3600));
     });
+    let set_system_clock = |ledger: &realmlog_ledger::Ledger| {
+        ledger.set_retention_clock(Box::new(|| {
+            let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+            Some(time_ms..=time_ms)
+        }))
+    };
+    set_system_clock(&mirror);
     fixture.synchronize(&mirror, true);
     mirror.write_checkpoint("");
     std::thread::sleep(10 * SHORT_INTERVAL);
@@ -254,6 +261,10 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
 
     mirror.options.message_retention = Some(SHORT_INTERVAL);
     mirror.reopen().unwrap();
+    // The node's own clock removes nothing.
+    std::thread::sleep(10 * SHORT_INTERVAL);
+    fixture.assert_all_entries(&mirror);
+    set_system_clock(&mirror);
     wait_until("the bodies are removed", || !mirror.has_text_on_disk(&large_text[..64]));
 
     assert!(mirror.measure_disk_usage().unwrap() < 600_000);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use realmlog_consensus::Priority;
 use realmlog_ledger::{MissingBody, RepairScope};
-use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, Rejection, reject};
+use realmlog_protocol::{Action, Body, Cursor, OrganizationId, RealmId, Rejection, reject};
 
 use crate::errors::convert_ledger_error;
 use crate::machine::Command;
@@ -56,6 +56,7 @@ impl Node {
             let mut missing = &page.bodies[..];
             while !missing.is_empty() {
                 let (bodies, answered_count) = self.fetch_bodies(peer, realm, missing).await?;
+                let bodies = self.select_unexpired_bodies(realm, bodies)?;
                 if !bodies.is_empty() {
                     // A volume that is being written would lack these bodies.
                     let _guard = self.maintenance.archive_lock.lock().await;
@@ -74,6 +75,27 @@ impl Node {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Leaves out the messages past retention, which a member without that setting still has.
+    fn select_unexpired_bodies(
+        &self,
+        realm: RealmId,
+        bodies: Vec<(Cursor, Body)>,
+    ) -> Result<Vec<(Cursor, Body)>, Rejection> {
+        let ledger = &self.ledgers.governed;
+        let Some(retention) = ledger.get_message_retention() else { return Ok(bodies) };
+        let time_ms = self.consensus.compute_time_bounds().map_or(0, |bounds| *bounds.start());
+        let mut unexpired_bodies = Vec::new();
+        for (position, body) in bodies {
+            let entry = ledger.read_entry(&realm, position).map_err(convert_ledger_error)?;
+            let is_expired = entry.is_some_and(|stored| {
+                matches!(stored.entry.event.action, Action::MessagePost | Action::MessageEdit(_))
+                    && u128::from(time_ms.saturating_sub(stored.timestamp)) >= retention.as_millis()
+            });
+            unexpired_bodies.extend((!is_expired).then_some((position, body)));
+        }
+        Ok(unexpired_bodies)
     }
 
     /// Asks `peer` for the first of `missing`. Returns the genuine bodies, and the number of answers.
