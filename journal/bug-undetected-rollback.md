@@ -7,11 +7,11 @@
 | `core/rollback_undetected_after_restart` | A node that was started twice after a rollback kept its vote, and 5 confirmed posts were lost | The counter values that a start skips were kept in memory only | They are stored in `log/state`. A replica withholds its counter from a sibling until it has checked the one that the sibling remembers, and ignores a sibling that it knows to be stale |
 | `core/in_place_restore_undetected` | A second receipt for one position | The position marker was read only if other attributes had changed | A marker that is doubled, newly created or ahead of the log always means a copy |
 | `core/rollback_to_single_voter_forks`, `core/initial_image_splits_station` | Node 0 led alone while its siblings ran | A sole voter needs no contact, and does not know of later siblings | It waits 3 s at each start for them to dial it, and siblings redial within 0.5 s. If it learns of them only after it has led, it halts |
-| `known/snapshot_of_one_node_loses_commit` | Two receipts for one position; the node with the commit then discarded it silently | Only siblings remembered the counter, and a follower never checked what it overwrote | `identity/raft.witness` follows the counter and the commit index. A follower that is sent entries in conflict with a committed one halts with its files unchanged |
+| `known/snapshot_of_one_node_loses_commit` | Two receipts for one position; the node with the commit then discarded it silently | Only siblings remembered the counter, and a follower never checked what it overwrote | `identity/raft.witness` follows the counter and the commit index. A follower that is sent entries in conflict with a committed one, or a snapshot without the head of one of its realms, halts with its files unchanged |
 
-**Cost.** A station of one voter starts 3 s later. Each batch and each advance of the commit index makes one unsynced write to `identity/`, and each start one more fsync. `log/state` grows by 512 bytes per 31 starts. No message changed. A station of one node whose data volume alone is rolled back now needs a forced recovery, also without `--restored`.
+**Cost.** A station of one voter starts 3 s later. Each batch and each advance of the commit index makes one unsynced write to `identity/`, and each start one more fsync. `log/state` grows by 512 bytes per 31 starts. A snapshot is opened twice. No message changed. A station of one node whose data volume alone is rolled back now needs a forced recovery, also without `--restored`.
 
-**Tests.** `rollbacks.rs` and `file_identity.rs` of `realmlog-consensus`, and the five cases. Two fixtures imitated a block-level rollback by creating the marker anew, which no block device does and which now counts as a copy. They rename it instead, so that they still test the counters.
+**Tests.** `rollbacks.rs` and `file_identity.rs` of `realmlog-consensus`, `lost_commits.rs` of the system tests, and the five cases. Two fixtures imitated a block-level rollback by creating the marker anew, which no block device does and which now counts as a copy. They rename it instead, so that they still test the counters.
 
 ## What has no fix
 
@@ -23,6 +23,6 @@ What can be done is done afterwards: A halts when it returns, names the cause an
 
 ## What still goes unreported
 
-- A returns so late that it gets a snapshot instead of entries, or with a fault of its own that makes it rejoin. A snapshot names only its last entry. Comparing realm heads at installation would expose this.
+- A returns with a fault of its own that makes it rejoin, or the commit that replaced its own has been released to the archive.
 - B led when A committed, and after the rollback leads again in the same term. The two histories then have equal log ids.
 - A former sole voter forks, is restarted, and only then meets siblings whose last change of membership has a later term and index than its own last entry. It rejoins as stale.

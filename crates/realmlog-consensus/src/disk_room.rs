@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use realmlog_store::disk::{Disk, RoomReservation, WriteClass};
 
 use crate::peers::RELEASE_TIMEOUT;
-use crate::records::Entry;
+use crate::records::{Entry, RaftId, get_node_index};
 use crate::recovery::Doubt;
 use crate::replica::Replica;
 use crate::wal::SEGMENT_BYTES;
@@ -67,10 +67,17 @@ pub(crate) async fn wait_for_snapshot_room(
     None
 }
 
-/// Discards the state that a snapshot would replace and joins again, if the other voters are a quorum.
+/// Discards the state that a snapshot would replace and joins again, if the other voters are a quorum,
+/// or if all of them run, so that the leader can start a new lineage without losing a commit.
 pub(crate) fn discard_outdated_state(replica: &Replica) {
-    if replica.node.machine.get_applied().last.is_some() && replica.is_dispensable() {
-        let description = "the disk budget cannot hold both the old state and the snapshot";
-        replica.node.report_doubt(Doubt::Stale, description);
+    let (membership, reports) = (replica.get_membership(), replica.node.collect_reports());
+    let is_intact = |id| id == replica.raft_id || replica.peers.is_reachable(id);
+    let is_present = |id: &RaftId| is_intact(*id) || reports.contains_key(&get_node_index(*id));
+    let can_reseed =
+        membership.has_quorum(is_intact) && membership.voter_sets.iter().flatten().all(is_present);
+    if replica.node.machine.get_applied().last.is_some() && (replica.is_dispensable() || can_reseed)
+    {
+        let description = "the disk cannot hold both the old state and the snapshot";
+        replica.node.report_doubt(Doubt::NoRoom, description);
     }
 }

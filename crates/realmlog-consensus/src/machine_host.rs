@@ -152,7 +152,7 @@ impl MachineHost {
         let (checkpoint, is_consistent) = match loaded {
             Ok(checkpoint) => (checkpoint.unwrap_or_default(), true),
             Err(StateMachineError::Io(error)) => return Err(error),
-            Err(error @ StateMachineError::Corrupt(_)) => {
+            Err(error) => {
                 tracing::warn!(%error, "cannot load the state machine");
                 (AppliedState::default(), false)
             }

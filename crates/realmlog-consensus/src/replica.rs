@@ -308,6 +308,9 @@ impl Replica {
             StateMachineError::Corrupt(description) => {
                 self.node.report_doubt(Doubt::CorruptState, description)
             }
+            StateMachineError::LostCommit(_) => {
+                self.node.report_doubt(Doubt::LostCommit, &error.to_string())
+            }
             StateMachineError::Io(_) => self.node.report_failure(error.to_string()),
         }
         io::Error::other(error)

@@ -99,4 +99,7 @@ pub enum StateMachineError {
     /// lack of space or quota is tried again later.
     #[error("the state machine's storage failed: {0}")]
     Io(#[from] io::Error),
+    /// A snapshot lacks a commit of the state that it would replace. The replica halts and keeps its files.
+    #[error("the leader's snapshot lacks {0}")]
+    LostCommit(String),
 }

@@ -52,6 +52,9 @@ pub(crate) async fn supervise_node(node: Arc<Node>, inspection: Inspection) {
             Err(StateMachineError::Corrupt(description)) => {
                 node.report_doubt(Doubt::CorruptState, &description)
             }
+            Err(StateMachineError::LostCommit(description)) => {
+                node.report_doubt(Doubt::LostCommit, &description)
+            }
             Err(StateMachineError::Io(error))
                 if realmlog_store::is_out_of_space(&error)
                     && !node.requests.lock().is_shutdown_requested =>

@@ -20,11 +20,19 @@ pub(crate) enum Doubt {
     Removed,
     /// The log and the station's have different committed entries. Only `is_restored` lets the node run.
     LostCommit,
+    /// The log is intact, but the disk cannot hold a snapshot beside the state.
+    NoRoom,
 }
 
 impl Doubt {
-    const ALL: [Self; 5] =
-        [Self::Stale, Self::CorruptLog, Self::CorruptState, Self::Removed, Self::LostCommit];
+    const ALL: [Self; 6] = [
+        Self::Stale,
+        Self::CorruptLog,
+        Self::CorruptState,
+        Self::Removed,
+        Self::LostCommit,
+        Self::NoRoom,
+    ];
 
     fn get_marker_path(self, config: &ConsensusConfig) -> PathBuf {
         get_log_directory(&config.directory).join(match self {
@@ -33,12 +41,13 @@ impl Doubt {
             Self::CorruptState => "doubt-corrupt-state",
             Self::Removed => "doubt-removed",
             Self::LostCommit => "doubt-lost-commit",
+            Self::NoRoom => "doubt-no-room",
         })
     }
 
     pub fn get_reason(self) -> RecoveryReason {
         match self {
-            Self::Stale | Self::LostCommit => RecoveryReason::Stale,
+            Self::Stale | Self::LostCommit | Self::NoRoom => RecoveryReason::Stale,
             Self::CorruptLog | Self::CorruptState => RecoveryReason::Corrupt,
             Self::Removed => RecoveryReason::Removed,
         }

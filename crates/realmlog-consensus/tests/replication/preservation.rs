@@ -7,6 +7,7 @@ use std::time::Duration;
 use realmlog_consensus::{NodeIndex, Role};
 
 use crate::machine::DAMAGE_MARKER_NAME;
+use crate::snapshots::outdate_follower;
 use crate::station::Station;
 
 /// Starts a station whose one commit is in the checkpoints and in no log.
@@ -68,6 +69,32 @@ async fn recovering_node_keeps_its_state_until_a_leader_has_an_intact_one() {
         fs::remove_file(path).unwrap();
         station.start_node(index).await;
     }
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn follower_without_room_for_a_snapshot_rejoins_beside_an_empty_node() {
+    let station = start_compacted_station(3).await;
+    let full = outdate_follower(&station, 2).await;
+    let leader = station.wait_for_leader().await;
+    let empty = 3 - full - leader;
+    station.kill_node(empty).await;
+    station.wipe_disk(empty);
+    station.start_node(empty).await;
+
+    station
+        .start_node_with(full, |config| {
+            let budget = config.disk.get_budget();
+            budget.update_usage(Some(100 << 20), || Ok((0, u64::MAX))).unwrap();
+            budget.set_usage(100 << 20, 100 << 20);
+        })
+        .await;
+
+    station
+        .wait_until("the retirement", || station.get_status(full).recovery_reason.is_some())
+        .await;
+    station.get_node(full).disk.get_budget().set_usage(0, 100 << 20);
+    assert!(station.commit_payload("next").await >= 3);
     station.wait_until_converged().await;
 }
 

@@ -17,6 +17,7 @@ mod fault_check;
 mod format;
 mod former_station;
 mod key_rotation;
+mod lost_commits;
 mod lost_history;
 mod node_faults;
 mod operator_routes;
