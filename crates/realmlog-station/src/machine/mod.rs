@@ -13,6 +13,7 @@ mod realm_marks;
 mod records;
 mod revoked_persons;
 mod signed_checkpoint;
+mod snapshot_check;
 mod state;
 
 use std::io;
@@ -131,8 +132,8 @@ impl Machine {
         };
         match machine.load_state() {
             Ok(()) => {}
-            Err(StateMachineError::Corrupt(description)) => machine.corruption = Some(description),
             Err(StateMachineError::Io(error)) => return Err(error),
+            Err(error) => machine.corruption = Some(error.to_string()),
         }
         Ok(machine)
     }
@@ -383,6 +384,7 @@ impl StateMachine for Machine {
     }
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError> {
+        self.check_snapshot(directory)?;
         self.ledger.install_checkpoint(directory).map_err(convert_storage_error)?;
         self.corruption = None;
         self.load_state()

@@ -4,9 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::ensure;
+use realmlog_client::Client;
 use realmlog_testkit::retry_until_ok;
 
 use crate::disk::{find_files_with_text, start_with_storage_config};
+use crate::partners::connect_to_node;
 use crate::support::*;
 
 fn list_files(directory: &Path) -> Vec<std::path::PathBuf> {
@@ -44,8 +46,12 @@ async fn snapshot_does_not_replace_a_ledger_with_a_commit_that_it_lacks() {
     let organization = federation.organization(0);
     let owner = organization.enroll_person("alice").await.unwrap();
     let realm = owner.create_realm("notes", organization.id()).await.unwrap();
-    let post = async |text| owner.post_message(realm, realm.get_root_circle(), text).await.unwrap();
     let [holder, restored, absent] = [0, 1, 2].map(|index| organization.node(index));
+    // A client that has seen the lost commit would name it as its basis.
+    let post = async |text| {
+        let client = Client::new(connect_to_node(restored), owner.credential());
+        client.post_message(realm, realm.get_root_circle(), text).await.unwrap()
+    };
     absent.stop().await.unwrap();
     restored.stop().await.unwrap();
     let roll_back = take_snapshot(restored.directory());
