@@ -10,7 +10,7 @@ EXPECTED = "the transfer is refused, or the realm takes commits afterwards"
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    _, beta = Organization("alpha"), Organization("beta")
     node = beta.nodes[0]
     if not IS_CONTROL:
         beta.stop_servers()

@@ -33,7 +33,9 @@ def run_trial(delay_seconds):
     (grant_id,) = run_cli_json("grant", "revoke", "other", "-c", "alpha-admin")["revoked"]
     # One wait lasts 3 s, which is less than beta takes to start, so it is repeated until beta has stored the revocation.
     command = [BINARY, "grant", "revoke", grant_id, *([] if IS_CONTROL else ["--wait"]), "-c", "alpha-admin"]
-    client = start_process(["sh", "-c", 'for _ in $(seq 10); do "$@" && exit; done; exit 1', "sh", *command], "client.log")
+    client = start_process(
+        ["sh", "-c", 'for _ in $(seq 10); do "$@" && exit; done; exit 1', "sh", *command], "client.log"
+    )
     time.sleep(0.3)
     beta.start_servers()
     assert client.wait() == 0, Path("client.log").read_text()
