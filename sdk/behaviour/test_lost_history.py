@@ -38,6 +38,20 @@ STEPS_AFTER_RECOVERY = [
     {"call": "open_circle", "path": "$name"},
 ]
 
+WORKER: Fields = {"as": "alice@alpha#worker", "circle": "$root"}
+CLAIM_STEPS = [
+    {**PUT, **WORKER, "key": "task"},
+    {**GET, **WORKER, "key": "task", "save": "task"},
+    {**WORKER, "call": "claim_record", "record": "$task", "seconds": 600, "save": "task"},
+]
+EXTEND: Fields = {**WORKER, "call": "extend_hold", "record": "$task", "seconds": 600}
+LOST_EXTENSION_STEPS = [{**EXTEND, "expect": {"value": "text"}}]
+STEPS_AFTER_LOST_EXTENSION = [
+    {**GET, **WORKER, "key": "task", "error": LOST},
+    {**GET, **WORKER, "key": "task", "expect": {"version": "$task.version"}},
+    {**EXTEND, "expect": {"value": "text"}},
+]
+
 
 def wait_until(predicate: Callable[[], bool]) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -60,9 +74,11 @@ def test_tokens_of_a_lost_history(adapters: dict[str, Adapter], tmp_path: Path) 
     def run_on_node(*arguments: str) -> bool:
         return "result" in run_cli(["station", *arguments, "--config", str(node_directory)])
 
+    run_steps(CLAIM_STEPS)
     run_steps(STEPS_BEFORE_BACKUP)
     assert run_on_node("backup", backup)
     run_steps(LOST_STEPS)
+    run_steps(LOST_EXTENSION_STEPS)
     kill_nodes("alpha")
     shutil.rmtree(node_directory / "data")
     wait_until(lambda: run_on_node("restore", backup))
@@ -77,3 +93,4 @@ def test_tokens_of_a_lost_history(adapters: dict[str, Adapter], tmp_path: Path) 
         assert "result" in restart.result()
 
     run_steps(STEPS_AFTER_RECOVERY)
+    run_steps(STEPS_AFTER_LOST_EXTENSION)

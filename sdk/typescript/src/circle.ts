@@ -242,7 +242,7 @@ export class Circle {
     holdMs?: number,
   ): Promise<RealmRecord | null> {
     const holdUntil =
-      holdMs === undefined ? null : this.#session.getRealmTime() + Math.round(holdMs);
+      holdMs === undefined ? null : (await this.#session.getRealmTime()) + Math.round(holdMs);
     try {
       const { version } = await this.putRecord(key, value, { expected, holdUntil });
       return createRecord(key, Buffer.from(value), version, holdUntil);
@@ -256,7 +256,7 @@ export class Circle {
   /** Holds `record` for `holdMs`. Returns null if it is outdated or anyone holds it. */
   async claimRecord(record: RealmRecord, options: { holdMs: number }): Promise<RealmRecord | null> {
     // The station lets a holder write, so it cannot separate workers that share a credential.
-    if ((record.hold_until ?? 0) > this.#session.getRealmTime()) return null;
+    if ((record.hold_until ?? 0) > (await this.#session.getRealmTime())) return null;
     return this.#replaceRecord(
       record.key,
       record.version,

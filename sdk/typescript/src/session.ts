@@ -1,5 +1,6 @@
 /** One signer's position in one realm: monotonic reads, the basis and verified commits. */
 
+import { OrganizationClock } from "./clock.js";
 import type { Connection, Query, Request } from "./connection.js";
 import { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { decodeVersion, encodeCommit, isLost, isReplaced } from "./generation.js";
@@ -42,6 +43,9 @@ export class RealmSession {
   refusedCommit?: number;
   station = ZERO_HASH;
   readonly seenVersions = new SeenVersions();
+  readonly #clock = new OrganizationClock(() =>
+    this.signer.fetchJson(this.connection, { path: "/v1/time" }),
+  );
   #commitTime = 0;
   #generation?: Generation;
   /** A station certificate that was issued before the generation was read. */
@@ -110,19 +114,40 @@ export class RealmSession {
     return (await this.fetchJson<{ circles: CircleView[] }>("/circles", query)).circles;
   }
 
-  /** Returns a basis that covers the versions that `drafts` expect, and so their history. */
-  async getBasis(drafts: Draft[] = []): Promise<Basis> {
-    const version = Math.max(0, ...drafts.map((draft) => getExpectedVersion(draft) ?? 0));
-    const isBehind = Math.floor(version / MAX_ENTRIES_PER_COMMIT) > this.#basisToken;
-    if (isBehind || performance.now() - this.#observedAt > MAX_BASIS_AGE_MS) await this.getHead();
+  /**
+   * Makes the basis cover the versions that `drafts` expect, which ties them to their history.
+   * Returns for each draft the error of that wait.
+   */
+  async waitForVersions(drafts: Draft[]): Promise<unknown[]> {
+    const tokens = drafts.map((draft) =>
+      Math.floor((getExpectedVersion(draft) ?? 0) / MAX_ENTRIES_PER_COMMIT),
+    );
+    const isMissing = (token: number) => token > this.#basisToken;
+    if (tokens.some(isMissing)) await this.getHead();
+    const failures = new Map<number, unknown>();
+    // The station's own head is current, but a member may not have received a commit.
+    if (this.station !== this.signer.getCredential().identity.organization) {
+      const waitForToken = (token: number) =>
+        this.getHead(token).catch((error) => failures.set(token, error));
+      await Promise.all([...new Set(tokens.filter(isMissing))].map(waitForToken));
+    }
+    return tokens.map((token) => failures.get(token));
+  }
+
+  async getBasis(): Promise<Basis> {
+    if (performance.now() - this.#observedAt > MAX_BASIS_AGE_MS) await this.getHead();
     return this.#basis;
   }
 
   /** Replaces the token that `draft` expects with the version to sign. */
-  decodeDraft(draft: Draft): Draft {
+  decodeDraft(draft: Draft, basis: Basis): Draft {
     const token = getExpectedVersion(draft);
     if (token === undefined || !("expected" in draft.action)) return draft;
-    const expected = decodeVersion(this.#generation, token, this.#basis.commit_number);
+    const expected = decodeVersion(this.#generation, token, basis.commit_number);
+    if (Math.floor(expected / MAX_ENTRIES_PER_COMMIT) > basis.commit_number) {
+      const message = `version ${token} is of a commit that the realm does not have`;
+      throw new RealmlogError("version_conflict", message);
+    }
     return { ...draft, action: { ...draft.action, expected } };
   }
 
@@ -146,8 +171,9 @@ export class RealmSession {
     verifyCommitSignature(header, certificate, station);
     const signer = station.organization;
     const isKnown = signer === knownStation || signer === this.station;
-    const minCommit = encodeCommit(this.#generation, header.number);
-    if (isKnown || signer === (await this.getHead(minCommit)).station) return signer;
+    if (isKnown || signer === (await this.#waitForCommitNumber(header.number)).station) {
+      return signer;
+    }
     throw new InvalidResponseError(`${signer} is not the station of realm ${this.realmId}`);
   }
 
@@ -178,9 +204,19 @@ export class RealmSession {
     return { event_id: eventId, commit_number, cursor, version, receipt: outcome };
   }
 
-  /** Holds are measured from this: the local clock, or the newest commit time if later. */
-  getRealmTime(): number {
-    return Math.max(Date.now(), this.#commitTime);
+  /** Holds are measured from this: the organization's time, or the newest commit's. */
+  async getRealmTime(): Promise<number> {
+    return Math.max(await this.#clock.getTime(), this.#commitTime);
+  }
+
+  /** Waits for a commit whose `number` is plain, and whose generation may be unknown. */
+  #waitForCommitNumber(number: number): Promise<Head> {
+    const getHead = () => this.getHead(encodeCommit(this.#generation, number));
+    return getHead().catch((error) => {
+      // The failure has made this session read the generation.
+      if (error instanceof RealmlogError && error.code === "invalid_cursor") return getHead();
+      throw error;
+    });
   }
 
   async #read<T>(path: string, query: ReadQuery): Promise<T> {

@@ -100,12 +100,14 @@ export class Writer {
 
   /** Settles the writes of `batch`, except those to sign again, which it returns. */
   async #signAndSubmit(batch: Write[], canReplace: boolean): Promise<Write[]> {
-    const basis = await this.session.getBasis(batch.map((write) => write.draft));
+    const failures = await this.session.waitForVersions(batch.map((write) => write.draft));
+    const basis = await this.session.getBasis();
     const { connection, signer, realmId, station } = this.session;
     const credential = signer.getCredential();
-    const signed = batch.flatMap((write) => {
+    const signed = batch.flatMap((write, index) => {
       try {
-        const draft = this.session.decodeDraft(write.draft);
+        if (failures[index]) throw failures[index];
+        const draft = this.session.decodeDraft(write.draft, basis);
         return { write, submission: signDraft(credential, realmId, basis, draft) };
       } catch (error) {
         const message = `cannot encode the action: ${error}`;

@@ -1,7 +1,7 @@
 //! The node, the directory and station certificates.
 
 use axum::Json;
-use realmlog_client::{NodeInfo, OrganizationView};
+use realmlog_client::{NodeInfo, OrganizationTime, OrganizationView};
 use realmlog_core::RealmState;
 use realmlog_protocol::{EvidenceId, EvidenceObject, RealmId, StationIdentity, reject};
 use serde::Deserialize;
@@ -11,12 +11,13 @@ use utoipa_axum::routes;
 use super::Routes;
 use crate::error::Result;
 use crate::extract::{Path, State};
-use crate::reader::{LiveReader, RealmSource};
+use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::{ApiState, access};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
         .routes(routes!(get_node))
+        .routes(routes!(get_time))
         .routes(routes!(get_status))
         .routes(routes!(list_organizations))
         .routes(routes!(get_station_certificate))
@@ -34,6 +35,12 @@ async fn get_node(state: State) -> Json<NodeInfo> {
         is_leader: state.station.is_leader(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     })
+}
+
+/// Returns a time that a majority of the organization's clocks has reached.
+#[utoipa::path(get, path = "/v1/time", responses((status = OK, body = OrganizationTime)))]
+async fn get_time(state: State, reader: Reader) -> Result<Json<OrganizationTime>> {
+    Ok(Json(OrganizationTime { time: reader.authorize(&state).await?.get_time() }))
 }
 
 /// Returns station health, counters and peer lag. It names only the caller's realms.

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use realmlog_protocol::{
     Action, Basis, CommitHeader, Cursor, ErrorCode, EvidenceId, ExpectedVersion, Generation,
-    KeyEpoch, OrganizationId, RealmId, Timestamp,
+    KeyEpoch, OrganizationId, RealmId, Timestamp, reject,
 };
 
 use super::ClientState;
@@ -131,14 +131,24 @@ impl Client {
             }
             _ => None,
         };
-        if drafts.iter().filter_map(find_commit).any(|token| token > position.get_min_commit()) {
+        let newest_token = drafts.iter().filter_map(find_commit).max().unwrap_or(0);
+        if newest_token > position.get_min_commit() {
             position = self.observe_head(realm, &self.get_head(realm).await?);
+        }
+        // The station's own head is current, but a member may not have received the commit.
+        let is_member = || position.station != self.credential().organization_id();
+        if newest_token > position.get_min_commit() && is_member() {
+            position = self.observe_head(realm, &self.wait_for_commit(realm, newest_token).await?);
         }
         let RealmPosition { generation, basis, .. } = position;
         for draft in drafts {
             generation.decode_action(&mut draft.action).map_err(ClientError::Refused)?;
-            let check = |number| generation.check_distance(number, basis.commit_number);
-            find_commit(draft).map_or(Ok(()), check).map_err(ClientError::Refused)?;
+            let Some(number) = find_commit(draft) else { continue };
+            generation.check_distance(number, basis.commit_number).map_err(ClientError::Refused)?;
+            if number > basis.commit_number {
+                let message = "the expected version is of a commit that the realm does not have";
+                return Err(ClientError::Refused(reject!(VersionConflict, "{message}")));
+            }
         }
         Ok(position)
     }

@@ -9,8 +9,9 @@ use realmlog_protocol::{
 };
 
 use crate::{
-    Client, ClientError, Committed, Draft, EventQuery, MAX_PAGE_ITEMS, RecordListQuery, RecordPage,
-    RecordQuery, RecordResponse, RecordView, Result, Subscription, get_current_time,
+    Client, ClientError, Committed, Draft, EventQuery, MAX_PAGE_ITEMS, OrganizationTime,
+    RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView, Result, Subscription,
+    get_current_time,
 };
 
 /// The conditions of a record write. An [`ExpectedVersion`] converts to one.
@@ -78,6 +79,9 @@ impl Client {
         let RecordWrite { expected, hold, override_hold } = write.into();
         let content = encode(&RecordBody { key: key.to_owned(), value: value.into() });
         let key = self.hash_record_key(realm, circle, key).await?;
+        if hold.is_some() {
+            self.synchronize_clock().await?;
+        }
         let action = Action::RecordPut {
             key,
             expected,
@@ -115,10 +119,27 @@ impl Client {
             .await
     }
 
-    /// Returns the time that holds are measured from: the local clock, or the time of the newest
-    /// commit seen if that is later.
+    /// Returns the time that holds are measured from: the local clock as of the latest
+    /// [`Self::synchronize_clock`], or the time of the newest commit seen if that is later.
     pub fn get_realm_time(&self, realm: RealmId) -> Timestamp {
-        get_current_time().max(self.get_position(realm).map_or(0, |position| position.timestamp))
+        let commit_time = self.get_position(realm).map_or(0, |position| position.timestamp);
+        self.connection.clock().get_time().max(commit_time)
+    }
+
+    /// Measures the local clock against the organization's, unless that was done recently. Claims
+    /// and writes with a hold call it.
+    pub async fn synchronize_clock(&self) -> Result<()> {
+        let (clock, sent_at) = (self.connection.clock(), get_current_time());
+        if clock.needs_measurement() {
+            let time = match Box::pin(self.get_json("/v1/time", &())).await {
+                Ok(OrganizationTime { time }) => time,
+                // A node of an earlier release lacks the route.
+                Err(error) if error.code() == ErrorCode::NotFound => sent_at,
+                Err(error) => return Err(error),
+            };
+            clock.store_measurement(sent_at, time);
+        }
+        Ok(())
     }
 
     /// Holds the record for `hold` and sets its `value`, if it still has `version` and nobody holds
@@ -147,6 +168,7 @@ impl Client {
         };
         let current_hold =
             current.filter(|view| view.version == version).and_then(|view| view.hold);
+        self.synchronize_clock().await?;
         if current_hold.is_some_and(|hold| hold.until > self.get_realm_time(realm)) {
             return Ok(None);
         }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::RealmPosition;
 use super::signer::is_grant_error;
 use crate::connection::Order;
-use crate::{Client, ClientError, Result};
+use crate::{Client, ClientError, Head, Result};
 
 /// The head is read again before a write if the known one is older than this.
 const MAX_BASIS_AGE: Duration = Duration::from_secs(60);
@@ -228,12 +228,7 @@ impl Client {
         let CommitHeader { realm, number, .. } = *header;
         if signer == known_station
             || self.get_position(realm).is_some_and(|position| position.station == signer)
-            || Box::pin(
-                self.wait_for_commit(realm, self.get_generation(realm).encode_commit(number)),
-            )
-            .await?
-            .station
-                == signer
+            || Box::pin(self.wait_for_commit_number(realm, number)).await?.station == signer
         {
             return Ok(signer);
         }
@@ -241,6 +236,16 @@ impl Client {
             "commit {number} is certified by {signer}, which is not the station of realm {realm}"
         );
         Err(ClientError::InvalidResponse(message))
+    }
+
+    /// Waits for a commit whose `number` is plain, and whose generation this client may not know.
+    async fn wait_for_commit_number(&self, realm: RealmId, number: u64) -> Result<Head> {
+        let wait = || self.wait_for_commit(realm, self.get_generation(realm).encode_commit(number));
+        match wait().await {
+            // The failure has made this client read the generation.
+            Err(error) if error.code() == ErrorCode::InvalidCursor => wait().await,
+            result => result,
+        }
     }
 }
 

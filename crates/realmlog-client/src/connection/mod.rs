@@ -3,6 +3,7 @@
 mod attempts;
 mod backlog;
 mod batcher;
+mod clock;
 mod control;
 mod flow;
 mod submit;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 pub use self::attempts::{Attempts, needs_retry};
 use self::backlog::Backlog;
 use self::batcher::Batcher;
+use self::clock::OrganizationClock;
 pub(crate) use self::control::Issuer;
 use self::flow::SendWindow;
 pub(crate) use self::submit::Order;
@@ -65,6 +67,7 @@ pub struct Connection(Arc<ConnectionState>);
 struct ConnectionState {
     transport: Transport,
     batcher: Batcher,
+    clock: OrganizationClock,
     /// `None` is for requests whose station is not known.
     flows: Mutex<HashMap<Option<OrganizationId>, Arc<StationFlow>>>,
     verifier: Verifier,
@@ -85,6 +88,7 @@ impl Connection {
         Ok(Self(Arc::new(ConnectionState {
             transport: Transport::new(&options)?,
             batcher: Batcher::default(),
+            clock: OrganizationClock::default(),
             flows: Mutex::default(),
             verifier: Verifier::default(),
             success_count: AtomicU64::new(0),
@@ -98,6 +102,10 @@ impl Connection {
 
     pub(crate) fn get_flow(&self, station: Option<OrganizationId>) -> Arc<StationFlow> {
         self.0.flows.lock().entry(station).or_default().clone()
+    }
+
+    pub(crate) fn clock(&self) -> &OrganizationClock {
+        &self.0.clock
     }
 
     pub(crate) fn transport(&self) -> &Transport {

@@ -23,6 +23,14 @@ pub struct NodeInfo {
     pub version: String,
 }
 
+/// The time by which clients set and judge holds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OrganizationTime {
+    /// Milliseconds since the Unix epoch.
+    #[schema(value_type = u64)]
+    pub time: Timestamp,
+}
+
 /// An entry of the consortium's directory.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct OrganizationView {

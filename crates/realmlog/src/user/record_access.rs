@@ -137,6 +137,7 @@ impl RecordAccess<'_> {
     ) -> Result<(Committed, Content)> {
         let view = self.client.get_record(self.realm, self.circle, key).await?;
         let (view, value) = require_value(key, view)?;
+        self.client.synchronize_clock().await?;
         self.check_claim(key, &view, &options)?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };

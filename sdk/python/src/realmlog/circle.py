@@ -234,7 +234,9 @@ class Circle:
     async def _replace_record(
         self, key: str, version: int, value: Content, hold: float | None
     ) -> Record | None:
-        hold_until = None if hold is None else self._session.get_realm_time() + round(hold * 1000)
+        hold_until = None
+        if hold is not None:
+            hold_until = await self._session.get_realm_time() + round(hold * 1000)
         try:
             committed = await self.put_record(key, value, expected=version, hold_until=hold_until)
         except RealmlogError as error:
@@ -246,7 +248,7 @@ class Circle:
     async def claim_record(self, record: Record, *, hold: float) -> Record | None:
         """Hold `record` for `hold` seconds. Return `None` if it is outdated or anyone holds it."""
         # The station lets a holder write, so it cannot separate workers that share a credential.
-        if (record.hold_until or 0) > self._session.get_realm_time():
+        if (record.hold_until or 0) > await self._session.get_realm_time():
             return None
         return await self._replace_record(record.key, record.version, record.get_bytes(), hold)
 

@@ -1,11 +1,12 @@
 """One signer's position in one realm: monotonic reads, the basis and verified commits."""
 
+import asyncio
 import time
-from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
+from .clock import OrganizationClock
 from .connection import Connection, Request
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
 from .generation import Generation
@@ -14,7 +15,7 @@ from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
 from .seen_versions import SeenVersions
 from .signer import Signer
 from .submission import Draft, Failure, Submission
-from .types import Committed, Head, get_time_after
+from .types import Committed, Head
 
 MAX_BASIS_AGE_SECONDS = 60
 ZERO_BASIS: Fields = {"commit_number": 0, "state_digest": ZERO_HASH}
@@ -46,6 +47,7 @@ class RealmSession:
         # A station certificate that was issued before the generation was read.
         self._certificate_id = ZERO_HASH
         self.seen_versions = SeenVersions()
+        self._clock = OrganizationClock(lambda: signer.fetch_json(connection, Request("/v1/time")))
         self._commit_time = 0
         self._basis = ZERO_BASIS
         self._observed_at = float("-inf")
@@ -90,11 +92,30 @@ class RealmSession:
                 raise RealmlogError("upgrade_required", MISSING_ROUTE_MESSAGE) from error
         return head
 
-    async def get_basis(self, drafts: Iterable[Draft] = ()) -> Fields:
-        """Return a basis that covers the versions that `drafts` expect, and so their history."""
-        version = max((get_expected_version(draft) or 0 for draft in drafts), default=0)
-        is_behind = version // MAX_ENTRIES_PER_COMMIT > (self._basis_token or 0)
-        if is_behind or time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
+    async def wait_for_versions(self, drafts: list[Draft]) -> list[RealmlogError | None]:
+        """Make the basis cover the versions that `drafts` expect, which ties them to their history.
+
+        Return for each draft the error of that wait.
+        """
+        tokens = [(get_expected_version(draft) or 0) // MAX_ENTRIES_PER_COMMIT for draft in drafts]
+        if max(tokens) > (self._basis_token or 0):
+            await self.get_head()
+        missing_tokens = {token for token in tokens if token > (self._basis_token or 0)}
+        failures: dict[int, RealmlogError] = {}
+
+        async def wait_for_token(token: int) -> None:
+            try:
+                await self.get_head(token)
+            except RealmlogError as error:
+                failures[token] = error
+
+        # The station's own head is current, but a member may not have received a commit.
+        if missing_tokens and self.station != self.signer.get_credential().identity["organization"]:
+            await asyncio.gather(*map(wait_for_token, missing_tokens))
+        return [failures.get(token) for token in tokens]
+
+    async def get_basis(self) -> Fields:
+        if time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
             await self.get_head()
         return self._basis
 
@@ -104,6 +125,9 @@ class RealmSession:
         if token is None:
             return draft
         version = self._generation.decode_version(token, self._basis["commit_number"])
+        if version // MAX_ENTRIES_PER_COMMIT > self._basis["commit_number"]:
+            message = f"version {token} is of a commit that the realm does not have"
+            raise RealmlogError("version_conflict", message)
         return replace(draft, action={**draft.action, "expected": version})
 
     async def observe_failure(self, error: RealmlogError) -> None:
@@ -135,9 +159,9 @@ class RealmSession:
                 await self._refresh_generation()
             self._certificate_id = certificate_id
 
-    def get_realm_time(self) -> int:
-        """Holds are measured from this: the local clock, or the newest commit time if later."""
-        return max(get_time_after(0), self._commit_time)
+    async def get_realm_time(self) -> int:
+        """Holds are measured from this: the organization's time, or the newest commit's."""
+        return max(await self._clock.get_time(), self._commit_time)
 
     def raise_min_commit(self, token: int) -> None:
         self.min_commit = max(token, self.min_commit or 0)
@@ -164,10 +188,20 @@ class RealmSession:
             self._verified_commit = header, certificate
         signer = station.organization
         if signer not in (known_station, self.station):
-            head = await self.get_head(self._generation.encode_commit(header["number"]))
+            head = await self._wait_for_commit_number(header["number"])
             if signer != head["station"]:
                 raise InvalidResponseError(f"{signer} is not the station of realm {self.realm_id}")
         return signer
+
+    async def _wait_for_commit_number(self, number: int) -> Head:
+        """Wait for a commit whose `number` is plain, and whose generation may be unknown."""
+        try:
+            return await self.get_head(self._generation.encode_commit(number))
+        except RealmlogError as error:
+            if error.code != "invalid_cursor":
+                raise
+        # The failure has made this session read the generation.
+        return await self.get_head(self._generation.encode_commit(number))
 
     async def accept_outcome(
         self, submission: Submission, outcome: Fields | Failure, known_station: str

@@ -101,12 +101,15 @@ class Writer:
     async def _sign_and_submit(self, batch: list[Write], can_replace: bool) -> list[Write]:
         """Complete the writes of `batch`, except those to sign again, which it returns."""
         session = self._session
-        basis = await session.get_basis(write.draft for write in batch)
+        failures = await session.wait_for_versions([write.draft for write in batch])
+        basis = await session.get_basis()
         credential, station = session.signer.get_credential(), session.station
         signed = []
-        for write in batch:
+        for write, failure in zip(batch, failures, strict=True):
             try:
-                if not write.future.cancelled():
+                if failure is not None:
+                    write.set_result(failure)
+                elif not write.future.cancelled():
                     draft = session.decode_draft(write.draft)
                     signed.append((write, sign_draft(credential, session.realm_id, basis, draft)))
             except RealmlogError as error:

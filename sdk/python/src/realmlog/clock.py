@@ -1,0 +1,44 @@
+"""The offset of the local clock from the organization's, by which holds are set and judged."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from .errors import RealmlogError
+from .types import get_time_after
+
+MAX_MEASUREMENT_AGE_MS = 10_000
+# A local clock that is this close to the organization's counts as right.
+TOLERANCE_MS = 1000
+
+
+class OrganizationClock:
+    """`fetch_time` reads `/v1/time`."""
+
+    def __init__(self, fetch_time: Callable[[], Awaitable[Any]]) -> None:
+        self._fetch_time = fetch_time
+        self._offset_ms = 0
+        self._measured_at = 0
+        self._measurement: asyncio.Task[None] | None = None
+
+    async def get_time(self) -> int:
+        """Return the corrected local time. A step of the local clock causes a new measurement."""
+        if not 0 <= get_time_after(0) - self._measured_at <= MAX_MEASUREMENT_AGE_MS:
+            # Concurrent callers share one request.
+            if self._measurement is None or self._measurement.done():
+                self._measurement = asyncio.create_task(self._measure_offset())
+            await asyncio.shield(self._measurement)
+        return get_time_after(0) + self._offset_ms
+
+    async def _measure_offset(self) -> None:
+        sent_at = get_time_after(0)
+        try:
+            time = (await self._fetch_time())["time"]
+        except RealmlogError as error:
+            # A node of an earlier release lacks the route.
+            if error.code != "not_found":
+                raise
+            time = sent_at
+        self._measured_at = get_time_after(0)
+        is_right = sent_at - TOLERANCE_MS <= time <= self._measured_at + TOLERANCE_MS
+        self._offset_ms = 0 if is_right else time - self._measured_at
