@@ -65,6 +65,9 @@ pub struct Contexts {
 
 /// Returns `$REALMLOG_HOME`, else `$XDG_CONFIG_HOME/realmlog`, else `~/.config/realmlog`.
 pub fn get_home_directory() -> Result<PathBuf> {
+    if env::var_os("REALMLOG_HOME").is_some_and(|value| value.is_empty()) {
+        return Err(ClientError::InvalidInput("REALMLOG_HOME is empty".into()));
+    }
     let get_path = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
     let config_directory =
         get_path("XDG_CONFIG_HOME").or(env::home_dir().map(|home| home.join(".config")));

@@ -24,11 +24,26 @@ function readContexts(path: string): { current?: string; contexts?: Record<strin
   }
 }
 
+/**
+ * Returns `argument`, or else the environment `variable`. An empty value, as from an unset shell
+ * variable, must not select the default context's person.
+ */
+function getSetting<T = string>(variable: string, argument?: T): T | string | undefined {
+  const value = argument ?? env[variable];
+  if (value === "") {
+    throw new RealmlogError("invalid_request", `${variable}, or the argument for it, is empty`);
+  }
+  return value;
+}
+
 function loadContext(requestedName?: string): Context {
   const configDirectory = env.XDG_CONFIG_HOME || join(homedir(), ".config");
-  const path = join(env.REALMLOG_HOME || join(configDirectory, "realmlog"), "contexts.toml");
+  const path = join(
+    getSetting("REALMLOG_HOME") || join(configDirectory, "realmlog"),
+    "contexts.toml",
+  );
   const { current, contexts = {} } = readContexts(path);
-  const name = requestedName || env.REALMLOG_CONTEXT || current;
+  const name = getSetting("REALMLOG_CONTEXT", requestedName) || current;
   if (name && !Object.hasOwn(contexts, name)) {
     throw new RealmlogError("invalid_request", `${path} has no context "${name}"`);
   }
@@ -42,12 +57,12 @@ function loadContext(requestedName?: string): Context {
  */
 export function connect(context?: string, credential?: Credential | string): Client {
   const settings = loadContext(context);
-  const endpoints = env.REALMLOG_ENDPOINTS ? env.REALMLOG_ENDPOINTS.split(",") : settings.endpoints;
-  const source = credential || env.REALMLOG_CREDENTIAL || settings.credential_path;
+  const endpoints = getSetting("REALMLOG_ENDPOINTS")?.split(",") ?? settings.endpoints;
+  const source = getSetting("REALMLOG_CREDENTIAL", credential) || settings.credential_path;
   if (!endpoints || !source) {
     const remedy = "run `realmlog context add`, or set REALMLOG_ENDPOINTS and REALMLOG_CREDENTIAL";
     throw new RealmlogError("invalid_request", `no endpoints or no credential; ${remedy}`);
   }
-  const caCertificate = env.REALMLOG_CA_CERTIFICATE || settings.ca_certificate_path;
+  const caCertificate = getSetting("REALMLOG_CA_CERTIFICATE") || settings.ca_certificate_path;
   return new Client(new Connection(endpoints, { caCertificate }), source);
 }

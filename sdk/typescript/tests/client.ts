@@ -54,6 +54,17 @@ test("invalid configuration and ambiguous names are errors", async (context) => 
   const expected = { code: "invalid_request" };
   assert.throws(() => new Connection(["http://node.invalid"]), expected);
   assert.throws(() => connect("nobody"), expected);
+  const emptyValueError = { ...expected, message: /is empty/ };
+  assert.throws(() => connect(""), emptyValueError);
+  assert.throws(() => connect(undefined, ""), emptyValueError);
+  for (const name of ["CONTEXT", "CREDENTIAL", "ENDPOINTS", "CA_CERTIFICATE"]) {
+    process.env[`REALMLOG_${name}`] = "";
+    try {
+      assert.throws(() => connect(), emptyValueError);
+    } finally {
+      delete process.env[`REALMLOG_${name}`];
+    }
+  }
   assert.throws(() => connect(undefined, `${process.env.REALMLOG_HOME}/missing.json`), expected);
   await assert.rejects(alice.openCircle("duplicate"), { code: "not_found" });
   const first = await alice.createRealm("duplicate");

@@ -133,13 +133,16 @@ pub async fn resolve_author(
     }
 }
 
-/// Parses a time with an offset, a time or date in UTC, or a duration before now.
+/// Parses a time with an offset or a zone, a time or date in UTC, or a duration before now.
 pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
-    if let Ok(age) = parse_duration(text) {
+    // `21:30:00` also parses as a duration, but it is a time of day without its date.
+    if let Some(age) = parse_duration(text).ok().filter(|_| !text.contains(':')) {
         return Ok(get_current_time().saturating_sub(age.as_millis() as u64));
     }
-    let time =
-        text.parse::<jiff::Timestamp>().or_else(|_| TimeZone::UTC.to_timestamp(text.parse()?));
+    let time = match text.contains('[') {
+        true => text.parse::<jiff::ZonedDateTime>().map(|time| time.timestamp()),
+        false => text.parse().or_else(|_| TimeZone::UTC.to_timestamp(text.parse()?)),
+    };
     time.map(|time| time.as_millisecond().max(0) as u64)
         .map_err(|_| "expected a time such as 2027-01-31T09:00:00Z, a date, or an age such as 2h")
 }
@@ -298,4 +301,21 @@ fn format_columns(event: &EventView) -> [String; 5] {
         event.action.get_permission().to_string(),
         detail,
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_keep_their_zone_or_are_refused() {
+        let expected = parse_time("2027-01-08T18:00:00Z");
+        assert_eq!(parse_time("2027-01-09T03:00:00[+09:00]"), expected);
+        assert_eq!(parse_time("2027-01-09T03:00:00+09:00"), expected);
+        assert_eq!(parse_time("2027-01-08T18:00:00"), expected);
+        assert!(expected.is_ok() && parse_time("1h30m").is_ok());
+        for text in ["21:30:00", "21:30", "2027-01-09T03:00:00[No/Zone]"] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }

@@ -11,14 +11,25 @@ from .errors import RealmlogError
 from .protocol import Fields
 
 
+def get_setting(variable: str, argument: str | None = None) -> str | None:
+    """Return `argument`, or else the environment `variable`.
+
+    An empty value, as from an unset shell variable, must not select the default context's person.
+    """
+    value = os.getenv(variable) if argument is None else argument
+    if value == "":
+        raise RealmlogError("invalid_request", f"{variable}, or the argument for it, is empty")
+    return value
+
+
 def load_context(name: str | None) -> Fields:
     config_directory = Path(os.getenv("XDG_CONFIG_HOME") or Path.home() / ".config")
-    path = Path(os.getenv("REALMLOG_HOME") or config_directory / "realmlog") / "contexts.toml"
+    path = Path(get_setting("REALMLOG_HOME") or config_directory / "realmlog") / "contexts.toml"
     try:
         document = tomllib.loads(path.read_text("utf-8-sig")) if path.exists() else {}
     except (OSError, ValueError) as error:
         raise RealmlogError("invalid_request", f"cannot load {path}: {error}") from error
-    name = name or os.getenv("REALMLOG_CONTEXT") or document.get("current")
+    name = get_setting("REALMLOG_CONTEXT", name) or document.get("current")
     contexts: dict[str, Fields] = document.get("contexts", {})
     if name is not None and name not in contexts:
         raise RealmlogError("invalid_request", f"{path} has no context {name!r}")
@@ -34,11 +45,14 @@ def connect(
     and `credential` overrides both.
     """
     settings = load_context(context)
-    endpoint_list = os.getenv("REALMLOG_ENDPOINTS")
+    endpoint_list = get_setting("REALMLOG_ENDPOINTS")
     endpoints = endpoint_list.split(",") if endpoint_list else settings.get("endpoints")
-    credential = credential or os.getenv("REALMLOG_CREDENTIAL") or settings.get("credential_path")
+    if credential is None or isinstance(credential, str):
+        credential = get_setting("REALMLOG_CREDENTIAL", credential) or settings.get(
+            "credential_path"
+        )
     if not endpoints or not credential:
         message = "run `realmlog context add`, or set REALMLOG_ENDPOINTS and REALMLOG_CREDENTIAL"
         raise RealmlogError("invalid_request", f"no endpoints or no credential; {message}")
-    ca_certificate = os.getenv("REALMLOG_CA_CERTIFICATE") or settings.get("ca_certificate_path")
+    ca_certificate = get_setting("REALMLOG_CA_CERTIFICATE") or settings.get("ca_certificate_path")
     return Client(Connection(endpoints, ca_certificate=ca_certificate), credential)

@@ -8,6 +8,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 
+use super::input::JSON_TEXT_FIELD;
+
 /// Has the schema of `T`. Deserializing never fails, so that bad arguments become a tool result
 /// with an error code. An unknown argument stays an error: it may be a misspelt precondition.
 pub struct Lenient<T>(pub Result<T, Rejection>);
@@ -31,31 +33,43 @@ impl<'de, T: JsonSchema + DeserializeOwned> Deserialize<'de> for Lenient<T> {
                 .is_some_and(|names| names.contains(&name.as_str().into()));
             let is_absent = value.is_null() || (!is_required && value == "");
             let types = &schema["properties"][&name]["type"];
-            (!is_absent).then(|| (name, convert_value(value, types, is_required)))
+            (!is_absent)
+                .then(|| Ok((name, convert_value(unwrap_value(value, types, is_required)?, types))))
         };
-        let arguments =
-            Map::from_iter(Map::deserialize(deserializer)?.into_iter().filter_map(convert));
-        let result = serde_json::from_value(arguments.into());
+        let arguments = Map::deserialize(deserializer)?.into_iter().filter_map(convert);
+        let arguments = arguments.collect::<serde_json::Result<Map<_, _>>>();
+        let result = arguments.and_then(|arguments| serde_json::from_value(arguments.into()));
         Ok(Self(result.map_err(|error| reject!(InvalidRequest, "invalid arguments: {error}"))))
     }
 }
 
 /// `types` is a schema's `type`: a name, or a list that starts with one.
-fn convert_value(value: Value, types: &Value, is_required: bool) -> Value {
-    match (types.get(0).unwrap_or(types).as_str(), value) {
+fn get_type_name(types: &Value) -> Option<&str> {
+    types.get(0).unwrap_or(types).as_str()
+}
+
+/// Undoes the wrapping of [`super::input`]. A required string gets the argument's exact JSON text.
+fn unwrap_value(value: Value, types: &Value, is_required: bool) -> serde_json::Result<Value> {
+    let Some(text) = value[JSON_TEXT_FIELD].as_str() else { return Ok(value) };
+    if is_required && get_type_name(types) == Some("string") && !text.starts_with('"') {
+        return Ok(text.into());
+    }
+    text.parse()
+}
+
+fn convert_value(value: Value, types: &Value) -> Value {
+    match (get_type_name(types), value) {
         (Some("integer" | "boolean"), Value::String(text)) => {
             let parsed =
                 text.trim().to_lowercase().parse::<Value>().ok().filter(|value| !value.is_string());
-            parsed.map_or(text.into(), |value| convert_value(value, types, is_required))
+            parsed.map_or(text.into(), |value| convert_value(value, types))
         }
         (Some("integer"), Value::Number(number)) => match number.as_f64() {
             Some(float) if number.is_f64() && float as u64 as f64 == float => (float as u64).into(),
             _ => number.into(),
         },
         // The optional strings are cursors, and the number 7.10 would become the cursor 7.1.
-        (Some("string"), value) if !value.is_string() && (is_required || value.is_u64()) => {
-            value.to_string().into()
-        }
+        (Some("string"), value) if value.is_u64() => value.to_string().into(),
         (_, value) => value,
     }
 }

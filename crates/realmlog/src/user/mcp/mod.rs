@@ -2,6 +2,7 @@
 
 mod budget;
 mod cancellation;
+mod input;
 mod lenient;
 mod listings;
 mod parameters;
@@ -63,7 +64,7 @@ pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
         budget: Budget(arguments.max_result_bytes as usize),
     };
     tools.reload_credential()?;
-    tools.serve(rmcp::transport::stdio()).await?.waiting().await?;
+    tools.serve((input::open_input(), tokio::io::stdout())).await?.waiting().await?;
     Ok(())
 }
 

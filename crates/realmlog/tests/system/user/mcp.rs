@@ -1,5 +1,7 @@
 //! `realmlog mcp`, driven by the official MCP client.
 
+use std::process::Stdio;
+
 use realmlog_client::{Client, Content};
 use realmlog_protocol::{ExpectedVersion, Permission, Scope};
 use rmcp::model::{CallToolRequest, CallToolRequestParams, CancelledNotificationParam};
@@ -7,6 +9,7 @@ use rmcp::service::{PeerRequestOptions, RunningService};
 use rmcp::transport::TokioChildProcess;
 use rmcp::{RoleClient, ServiceExt};
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::commands::assert_exit_status;
 use super::{HOUR, Project};
@@ -280,4 +283,50 @@ async fn result_of_a_cancelled_call_does_not_count_as_read() {
         call_tool(&service, "get", json!({ "key": key })).await;
         assert!(call_tool(&service, "put", put).await["version"].is_u64());
     }
+}
+
+#[tokio::test]
+async fn mcp_keeps_json_text_and_answers_every_request() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let cli = project.create_cli();
+    let agent =
+        project.create_agent(alice, "agent", &[Permission::Read, Permission::RecordPut]).await;
+    project.add_context(&cli, "agent", &agent);
+    let mut command = cli.build_command("mcp -c agent");
+    let mut server = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut input = server.stdin.take().unwrap();
+    let mut output = BufReader::new(server.stdout.take().unwrap()).lines();
+    let mut send_request = async |method: &str, parameters: &str| -> Value {
+        let line =
+            format!(r#"{{"jsonrpc":"2.0","id":7,"method":"{method}","params":{parameters}}}"#);
+        input.write_all((line + "\n").as_bytes()).await.unwrap();
+        let response = tokio::time::timeout(HOUR / 60, output.next_line()).await.unwrap();
+        serde_json::from_str(&response.unwrap().unwrap()).unwrap()
+    };
+    let client_info = json!({ "name": "test", "version": "1" });
+    let parameters =
+        json!({ "protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": client_info });
+    send_request("initialize", &parameters.to_string()).await;
+    let format_put = |value: &str| {
+        let arguments = r#""circle":"shared/tasks","key":1.10,"overwrite":true"#;
+        format!(r#"{{"name":"put","arguments":{{{arguments},"value":{value}}}}}"#)
+    };
+
+    let nested = "[".repeat(200) + &"]".repeat(200);
+    for (value, expected) in [
+        ("123456789012345678901234", "123456789012345678901234"),
+        (r#"{"b": [0.10, 1e999], "a": "\\\" x\\"}"#, r#"{"b":[0.10,1e999],"a":"\\\" x\\"}"#),
+        (r#"{"json_text": "1"}"#, r#"{"json_text":"1"}"#),
+        (&nested, &nested),
+    ] {
+        let response = send_request("tools/call", &format_put(value)).await;
+        assert_eq!(response["result"]["isError"], false, "{response}");
+        let record = agent.get_record(*realm, *tasks, "1.10").await.unwrap().unwrap();
+        assert_eq!(record.value.unwrap().as_text(), Some(expected));
+    }
+    let response = send_request("tools/call", &format_put(r#""\ud83d""#)).await;
+    assert_eq!(response["result"]["structuredContent"]["error"]["code"], "invalid_request");
+    let response = send_request("tools/call", r#"{"name":"\ud83d"}"#).await;
+    assert!(response["id"] == 7 && response["error"].is_object(), "{response}");
 }
