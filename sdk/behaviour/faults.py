@@ -1,4 +1,4 @@
-"""An HTTP proxy that loses or refuses chosen requests."""
+"""An HTTP proxy that loses, delays or refuses chosen requests."""
 
 import json
 import threading
@@ -28,24 +28,38 @@ def run_fault_proxy(
     upstream_url: str, faults: FaultQueues, stale_responses: StaleResponses | None = None
 ) -> Iterator[str]:
     """Yield the proxy's URL."""
+    delayed_requests: deque[tuple[str, str, bytes, dict[str, str]]] = deque()
+
+    @contextmanager
+    def send_upstream(
+        method: str, path: str, body: bytes, headers: dict[str, str]
+    ) -> Iterator[HTTPResponse]:
+        with closing(HTTPConnection(upstream_url.removeprefix("http://"))) as upstream:
+            upstream.request(method, path, body, headers)
+            yield upstream.getresponse()
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("content-length", 0)))
-            fault = faults[self.path].popleft() if faults.get(self.path) else None
-            self.close_connection = fault in ("drop_request", "drop_response")
+            queue = faults.get(self.path) or faults.get(self.path.partition("?")[0])
+            fault = queue.popleft() if queue else None
+            self.close_connection = fault in ("drop_request", "drop_response", "delay_request")
+            names = ("authorization", "content-type")
+            headers = {name: self.headers[name] for name in names if name in self.headers}
+            request = (self.command, self.path, body, headers)
             if fault == "forbid":
                 self.send_body(403, json.dumps(FORBIDDEN_PROBLEM).encode())
             elif stale_responses and (stale_body := stale_responses.find_body(self.path)):
                 self.send_body(200, stale_body)
+            elif fault == "delay_request":
+                delayed_requests.append(request)
             elif fault != "drop_request":
-                names = ("authorization", "content-type")
-                headers = {name: self.headers[name] for name in names if name in self.headers}
-                with closing(HTTPConnection(upstream_url.removeprefix("http://"))) as upstream:
-                    upstream.request(self.command, self.path, body, headers)
-                    response = upstream.getresponse()
+                with send_upstream(*request) as response:
+                    if fault == "deliver_delayed":
+                        with send_upstream(*delayed_requests.popleft()) as delayed_response:
+                            delayed_response.read()
                     if fault != "drop_response":
                         self.forward_response(response)
 

@@ -40,7 +40,9 @@ mod transport;
 pub mod types;
 
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
-pub use client::{Client, Committed, DisplayName, Draft, RecordWrite};
+pub use client::{
+    Client, Committed, DisplayName, Draft, NameVersion, NameVersionQuery, RecordWrite,
+};
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};
 pub use credential::{Credential, get_current_time, get_time_after};

@@ -127,8 +127,7 @@ export class Client {
     encodeText("the label", text);
     const label = { person: { organization, person }, text };
     const { signature } = this.credential.key.signObject(PERSON_LABEL, label);
-    const request = { path: "/v1/labels", body: { ...label, signature } };
-    return this.#signer.fetchJson(this.connection, request);
+    return this.#submitNameChange("/v1/labels", { ...label, signature });
   }
 
   /**
@@ -141,7 +140,20 @@ export class Client {
     const fields = { realm: id, text: name };
     const { signature } = this.credential.key.signObject(DISPLAY_NAME, fields);
     const body = { ...fields, signature, min_commit: computeMinCommit(head) };
-    return this.#signer.fetchJson(this.connection, { path: "/v1/display-names", body });
+    return this.#submitNameChange("/v1/display-names", body, id);
+  }
+
+  /** Sends the current version, so that a delayed copy cannot undo a later change. */
+  async #submitNameChange(path: string, body: object, realm?: string): Promise<Author> {
+    const request = { path: "/v1/name-version", query: { realm } };
+    const query = await this.#signer
+      .fetchJson<{ version?: number }>(this.connection, request)
+      .catch((error) => {
+        // The node runs a release without this route.
+        if (error instanceof RealmlogError && error.code === "not_found") return {};
+        throw error;
+      });
+    return this.#signer.fetchJson(this.connection, { path, query, body });
   }
 
   /** Creates a realm at the signer's organization and returns its root circle. */

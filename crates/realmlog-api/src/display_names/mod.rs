@@ -73,17 +73,25 @@ impl ApiState {
         Ok(change.map(|change| change.text).filter(|text| !text.is_empty()))
     }
 
+    pub(crate) fn count_name_changes(&self, realm: RealmId, member: Identity) -> Result<u32> {
+        Ok(self.read_last_change(realm, member)?.0)
+    }
+
     /// Stores the name of `member`, of this organization, in `realm`. An empty `text` removes it.
-    /// Call it after a read barrier whose time is `time`.
+    /// Call it after a read barrier whose time is `time`. Any change after the first
+    /// `known_change_count` supersedes this one.
     pub(crate) async fn store_display_name(
         &self,
         realm: RealmId,
         member: Identity,
         text: String,
         time: Timestamp,
+        known_change_count: Option<u32>,
     ) -> Result<()> {
         let (change_count, current) = self.read_last_change(realm, member)?;
-        if current.as_ref().is_some_and(|change| change.text == text) {
+        if known_change_count.is_some_and(|count| change_count > count)
+            || current.as_ref().is_some_and(|change| change.text == text)
+        {
             return Ok(());
         }
         require!(

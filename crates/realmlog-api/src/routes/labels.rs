@@ -1,18 +1,21 @@
 //! A person's private names for people of other organizations, and the name that they share with a realm.
 
 use axum::Json;
-use realmlog_client::{Author, DisplayName, PersonLabel};
+use realmlog_client::{Author, DisplayName, NameVersion, NameVersionQuery, PersonLabel};
 use realmlog_protocol::{GrantKind, require};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::access;
 use crate::error::Result;
-use crate::extract::{JsonBody, State};
+use crate::extract::{JsonBody, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 
 pub(super) fn list_routes() -> Routes {
-    Routes::new().routes(routes!(list_labels, set_label)).routes(routes!(set_display_name))
+    Routes::new()
+        .routes(routes!(list_labels, set_label))
+        .routes(routes!(set_display_name))
+        .routes(routes!(get_name_version))
 }
 
 /// An agent sees a label only on an author that its scope lets it see.
@@ -37,11 +40,29 @@ async fn list_labels(state: State, LiveReader(reader): LiveReader) -> Result<Jso
     Ok(Json(views))
 }
 
+/// Returns the `version` for the caller's next change of a label, or of the display name in `realm`.
+#[utoipa::path(get, path = "/v1/name-version", params(NameVersionQuery),
+    responses((status = OK, body = NameVersion)))]
+async fn get_name_version(
+    state: State,
+    LiveReader(reader): LiveReader,
+    Query(query): Query<NameVersionQuery>,
+) -> Result<Json<NameVersion>> {
+    check_person(&reader)?;
+    let version = match query.realm {
+        Some(realm) => state.count_name_changes(realm, reader.bundle.get_identity())?,
+        None => reader.load_labels(&state)?.change_count,
+    };
+    Ok(Json(NameVersion { version: Some(version) }))
+}
+
 /// Sets or removes a label, and returns the person as the caller now sees them.
-#[utoipa::path(post, path = "/v1/labels", request_body = PersonLabel, responses((status = OK, body = Author)))]
+#[utoipa::path(post, path = "/v1/labels", params(NameVersion), request_body = PersonLabel,
+    responses((status = OK, body = Author)))]
 async fn set_label(
     state: State,
     LiveReader(reader): LiveReader,
+    Query(NameVersion { version }): Query<NameVersion>,
     JsonBody(label): JsonBody<PersonLabel>,
 ) -> Result<Json<Author>> {
     check_person(&reader)?;
@@ -50,18 +71,19 @@ async fn set_label(
         InvalidSignature,
         "the label is not signed by the token's key"
     );
-    reader.store_label(&state, label.person, &label.text).await?;
+    reader.store_label(&state, label.person, &label.text, version).await?;
     let mut view = state.build_person_view(label.person)?;
     reader.load_labels(&state)?.name_authors([&mut view]);
     Ok(Json(view))
 }
 
 /// Sets or removes the caller's display name in a realm, and returns the caller as it is now shown.
-#[utoipa::path(post, path = "/v1/display-names", request_body = DisplayName,
+#[utoipa::path(post, path = "/v1/display-names", params(NameVersion), request_body = DisplayName,
     responses((status = OK, body = Author)))]
 async fn set_display_name(
     state: State,
     reader: Reader,
+    Query(NameVersion { version }): Query<NameVersion>,
     JsonBody(name): JsonBody<DisplayName>,
 ) -> Result<Json<Author>> {
     let (realm, identity) = (name.realm, reader.bundle.get_identity());
@@ -79,7 +101,7 @@ async fn set_display_name(
         InvalidSignature,
         "the display name is not signed by the token's key"
     );
-    state.store_display_name(realm, identity, name.text, time).await?;
+    state.store_display_name(realm, identity, name.text, time, version).await?;
     let mut view = state.build_person_view(identity)?;
     state.add_display_names(realm, [&mut view])?;
     Ok(Json(view))

@@ -23,7 +23,9 @@ type Change = (Identity, String);
 /// One person's labels after their first `change_count` changes.
 #[derive(Clone, Default)]
 pub(crate) struct Labels {
-    change_count: u32,
+    pub change_count: u32,
+    /// The `change_count` after the last change of each label, removals included.
+    versions: HashMap<Identity, u32>,
     pub texts: HashMap<Identity, String>,
 }
 
@@ -56,21 +58,29 @@ impl Reader {
             let (identity, text) = change?;
             let labels = Arc::make_mut(&mut labels);
             labels.change_count += 1;
+            labels.versions.insert(identity, labels.change_count);
             match text.is_empty() {
                 true => labels.texts.remove(&identity),
                 false => labels.texts.insert(identity, text),
             };
         }
         if labels.change_count > cached_count {
-            let heap_bytes =
-                labels.texts.values().map(|text| text.len() + 2 * size_of::<Change>()).sum();
+            let text_bytes: usize = labels.texts.values().map(String::len).sum();
+            let heap_bytes = text_bytes + labels.versions.len() * 4 * size_of::<Change>();
             api.views.labels.0.insert(person, labels.clone(), heap_bytes);
         }
         Ok(labels)
     }
 
     /// Returns once the label of `identity` is `text`, or is absent if that is empty.
-    pub async fn store_label(&self, api: &ApiState, identity: Identity, text: &str) -> Result<()> {
+    /// A change of that label after `version` supersedes this one.
+    pub async fn store_label(
+        &self,
+        api: &ApiState,
+        identity: Identity,
+        text: &str,
+        version: Option<u32>,
+    ) -> Result<()> {
         require!(
             identity.organization != api.organization,
             InvalidRequest,
@@ -84,7 +94,9 @@ impl Reader {
         // A concurrent change can take the index, in which case this one takes the next.
         loop {
             let labels = self.load_labels(api)?;
-            if labels.texts.get(&identity).map_or("", String::as_str) == text {
+            let is_superseded =
+                version.is_some() && labels.versions.get(&identity).copied() > version;
+            if is_superseded || labels.texts.get(&identity).map_or("", String::as_str) == text {
                 return Ok(());
             }
             require!(

@@ -43,6 +43,6 @@ impl Client {
             min_commit: self.get_min_commit(realm),
             ..DisplayName::new(realm, name, self.credential().key())
         };
-        self.post_query("/v1/display-names", &request).await
+        self.submit_name_change("/v1/display-names", Some(realm), &request).await
     }
 }

@@ -6,6 +6,8 @@ mod display_names;
 mod enrolment;
 mod grants;
 mod invitations;
+mod name_versions;
+mod person_references;
 mod positions;
 mod reads;
 mod records;
@@ -24,6 +26,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::display_names::DisplayName;
+pub use self::name_versions::{NameVersion, NameVersionQuery};
 use self::positions::RealmPosition;
 pub use self::records::RecordWrite;
 use self::shared_reads::SharedReads;

@@ -1,13 +1,12 @@
 //! Authenticated reads, and the resolution of names to ids.
 
-use realmlog_protocol::{Action, CircleId, EventId, GrantKind, Identity, OrganizationId, RealmId};
+use realmlog_protocol::{Action, CircleId, EventId, Identity, OrganizationId, RealmId};
 
 use crate::transport::Request;
 use crate::{
     Author, CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery,
-    ExplainRequest, Explanation, GrantQuery, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView,
-    PersonLabel, ReadQuery, RealmAcceptance, RealmQuery, RealmView, Result, Subscription,
-    select_by_name,
+    ExplainRequest, Explanation, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView, PersonLabel,
+    ReadQuery, RealmAcceptance, RealmQuery, RealmView, Result, Subscription, select_by_name,
 };
 
 impl Client {
@@ -134,8 +133,12 @@ impl Client {
     /// Gives `person`, of another organization, a name that only this person and their agents see.
     /// An empty `text` removes it.
     pub async fn label_person(&self, person: Identity, text: &str) -> Result<Author> {
-        self.post_query("/v1/labels", &PersonLabel::new(person, text, self.credential().key()))
-            .await
+        self.submit_name_change(
+            "/v1/labels",
+            None,
+            &PersonLabel::new(person, text, self.credential().key()),
+        )
+        .await
     }
 
     /// Returns the persons that this person has labelled.
@@ -202,44 +205,6 @@ impl Client {
             .id;
         }
         Ok((realm, circle))
-    }
-
-    /// Resolves `PERSON@ORGANIZATION`, or `PERSON` in this client's organization. A person of
-    /// another organization needs their whole id or this person's label, because names never leave an organization.
-    pub async fn resolve_person(&self, reference: &str) -> Result<Identity> {
-        let own_organization = self.credential().organization_id();
-        let (person, organization) = match reference.rsplit_once('@') {
-            Some((person, suffix)) => match self.resolve_organization(suffix).await {
-                // The whole reference can be a name, such as an email address.
-                Err(ClientError::NotFound(_)) => (reference, own_organization),
-                organization => (person, organization?),
-            },
-            None => (reference, own_organization),
-        };
-        if let Ok(person) = person.parse() {
-            return Ok(Identity { organization, person });
-        }
-        if organization != own_organization {
-            let is_person = self.credential().grant().kind == GrantKind::Person;
-            let mut views = if is_person { self.list_labels().await? } else { Vec::new() };
-            views.retain(|view| view.organization == organization);
-            let result = select_by_name("person", person, views, |view| {
-                (view.person, view.person_name.as_deref())
-            });
-            return result.map(|view| view.get_identity()).map_err(|error| match error {
-                ClientError::NotFound(_) => ClientError::NotFound(format!(
-                    "{reference:?} is in another organization, whose names are private; use the \
-                     identity that `realmlog whoami` prints for that person, or your label for them"
-                )),
-                other => other,
-            });
-        }
-        let query = GrantQuery { kind: Some(GrantKind::Person), ..GrantQuery::default() };
-        let views = self.list_grants(query).await?;
-        let view = select_by_name("person", person, views, |view| {
-            (view.grant.person, view.name.as_deref())
-        })?;
-        Ok(view.grant.get_identity())
     }
 
     async fn query_realms(&self, reference: &str, pending: Option<bool>) -> Result<Vec<RealmView>> {

@@ -69,7 +69,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Leave(path) => (path, Action::MemberLeave),
         Command::Add { member: reference, role } => (
             reference.circle,
-            Action::MemberAdd { member: client.resolve_person(&reference.person).await?, role },
+            Action::MemberAdd { member: client.resolve_new_member(&reference.person).await?, role },
         ),
         Command::SetRole { member: reference, role } => (
             reference.circle,
@@ -105,7 +105,7 @@ async fn list_members(path: &CirclePath, client: &Client, session: &Session) -> 
 /// Adds the person wherever they are not yet a member, so repeating it is harmless.
 pub async fn invite_person(arguments: InviteArguments, session: &Session) -> Result<()> {
     let client = session.create_client()?;
-    let member = client.resolve_person(&arguments.person).await?;
+    let member = client.resolve_new_member(&arguments.person).await?;
     let targets = futures::future::try_join_all(
         arguments.circles.iter().map(|path| client.resolve_circle(path)),
     )

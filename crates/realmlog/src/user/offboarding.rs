@@ -11,10 +11,12 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, stream};
 use realmlog_client::files::{read_json_file, write_json_file};
-use realmlog_client::{Client, Credential, GrantRequest, GrantView, RealmList, get_home_directory};
+use realmlog_client::{
+    Client, Credential, GrantRequest, GrantView, RealmList, get_home_directory, get_time_after,
+};
 use realmlog_protocol::{
-    Action, ControlAction, ErrorCode, Identity, OrganizationId, Permission, PersonId, RealmId,
-    Rejection, Role, Scope, Selection, SigningKey,
+    Action, ControlAction, ErrorCode, Grant, Identity, OrganizationId, Permission, PersonId,
+    RealmId, Rejection, Role, Scope, Selection, SigningKey, require,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -79,7 +81,7 @@ pub async fn offboard_person(
     let root_key = load_root_key(arguments.root_key.as_deref())?;
     let grants = find_grants(client, &arguments.person).await?;
     let new_owner = match &arguments.new_owner {
-        Some(reference) => Some(client.resolve_person(reference).await?),
+        Some(reference) => Some(resolve_new_owner(client, reference, &grants[0].grant).await?),
         None => None,
     };
     let (grant, grant_ids) = (&grants[0].grant, Vec::from_iter(grants.iter().map(|view| view.id)));
@@ -143,6 +145,37 @@ async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>>
     }
 }
 
+/// Nobody can replace a sole owner who has no key. Only the own organization's keys can be checked.
+async fn resolve_new_owner(client: &Client, reference: &str, leaver: &Grant) -> Result<Identity> {
+    let owner = client.resolve_person(reference).await?;
+    require!(
+        owner != leaver.get_identity(),
+        InvalidRequest,
+        "--new-owner is the person to offboard"
+    );
+    if owner.organization == leaver.organization {
+        let grants = client.list_person_grants(Some(owner.person)).await?;
+        require!(
+            grants.iter().any(|view| !is_temporary_grant(&view.grant)),
+            NotFound,
+            "--new-owner {reference:?} has no live grant in your organization; a person of another \
+             organization is PERSON_ID@ORGANIZATION"
+        );
+    }
+    Ok(owner)
+}
+
+/// Returns whether `grant` has the terms of a temporary key, which outlives an interrupted command.
+pub fn is_temporary_grant(grant: &Grant) -> bool {
+    // The factor allows for the clock of another administrator's machine.
+    let max_expiry = get_time_after(2 * TEMPORARY_KEY_LIFETIME);
+    grant.scope == build_temporary_scope() && grant.is_expired_at(max_expiry)
+}
+
+fn build_temporary_scope() -> Scope {
+    Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY }
+}
+
 fn get_pending_path(person: PersonId) -> Result<PathBuf> {
     Ok(get_home_directory()?.join(format!("offboarding/{person}.json")))
 }
@@ -156,8 +189,8 @@ async fn offboard_realms(
     root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<(Vec<RealmOutcome>, RealmList)> {
-    let scope = Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY };
-    let mut request = request.with_scope(scope).with_lifetime(TEMPORARY_KEY_LIFETIME);
+    let mut request =
+        request.with_scope(build_temporary_scope()).with_lifetime(TEMPORARY_KEY_LIFETIME);
     request.terms.delegation_depth = None;
     let (grant_id, bundle) = submit_grant(request, root_key, session).await?;
     let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);

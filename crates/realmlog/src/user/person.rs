@@ -120,9 +120,7 @@ async fn list_persons(client: &Client, session: &Session) -> Result<()> {
 /// Returns the live grants of the person's own keys: at least one.
 pub async fn list_person_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
     let person = Some(client.resolve_person(reference).await?.person);
-    let grants = client
-        .list_grants(GrantQuery { kind: Some(GrantKind::Person), person, ..GrantQuery::default() })
-        .await?;
+    let grants = client.list_person_grants(person).await?;
     require!(
         !grants.is_empty(),
         NotFound,
@@ -144,12 +142,35 @@ fn load_person_grant(client: &Client, path: &Path, person_id: &str) -> Result<Gr
         grant.organization
     );
     require!(
+        !offboarding::is_temporary_grant(grant),
+        InvalidRequest,
+        "{path:?} holds the temporary grant of an offboarding"
+    );
+    require!(
         grant.person.to_string() == person_id,
         InvalidRequest,
         "{path:?} belongs to person {}, not {person_id:?}; give the full id",
         grant.person
     );
     Ok(grant.clone())
+}
+
+/// Returns the one of a person's live `grants` that lasts longest.
+fn select_current_grant(grants: &[GrantView]) -> Result<Grant> {
+    let mut views = grants.iter().filter(|view| !offboarding::is_temporary_grant(&view.grant));
+    let longest = views.clone().max_by_key(|view| view.grant.expires_at.unwrap_or(u64::MAX));
+    let longest = longest.ok_or_else(|| {
+        reject!(NotFound, "the person is offboarded; give their full id and --previous-bundle")
+    })?;
+    if let Some(other) = views.find(|view| view.grant.scope != longest.grant.scope) {
+        let (first, second) = (longest.id, other.id);
+        let remedy = "revoke the one whose scope the new key should not have";
+        Err(reject!(
+            InvalidRequest,
+            "grants {first} and {second} have different scopes; {remedy}"
+        ))?;
+    }
+    Ok(longest.grant.clone())
 }
 
 /// Requests `subject_key` for the person of `grant`. Fails without `root_key` unless `client`
@@ -173,7 +194,7 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
         Some(path) => (load_person_grant(client, path, &arguments.person)?, Vec::new()),
         None => {
             let grants = list_person_grants(client, &arguments.person).await?;
-            (grants[0].grant.clone(), Vec::from_iter(grants.iter().map(|view| view.id)))
+            (select_current_grant(&grants)?, Vec::from_iter(grants.iter().map(|view| view.id)))
         }
     };
     let request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;

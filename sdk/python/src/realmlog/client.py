@@ -121,9 +121,7 @@ class Client:
         label = {"person": identity, "text": text}
         key = self.credential.key
         _, signature = sign_object(key, Domain.PERSON_LABEL, PERSON_LABEL.encode(label))
-        request = Request("/v1/labels", body={**label, "signature": signature.hex()})
-        author: Author = await self._signer.fetch_json(self.connection, request)
-        return author
+        return await self._submit_name_change("/v1/labels", {**label, "signature": signature.hex()})
 
     async def share_name(self, realm: str, name: str) -> Author:
         """Show `name` as this person's `display_name` throughout `realm`, a name or an id.
@@ -137,8 +135,19 @@ class Client:
         _, signature = sign_object(key, Domain.DISPLAY_NAME, DISPLAY_NAME.encode(fields))
         min_commit = compute_min_commit(view["head"])
         body = {**fields, "signature": signature.hex(), "min_commit": min_commit}
-        request = Request("/v1/display-names", body=body)
-        author: Author = await self._signer.fetch_json(self.connection, request)
+        return await self._submit_name_change("/v1/display-names", body)
+
+    async def _submit_name_change(self, path: str, body: Fields) -> Author:
+        """Send the current version, so that a delayed copy cannot undo a later change."""
+        request = Request("/v1/name-version", {"realm": body.get("realm")})
+        try:
+            query = await self._signer.fetch_json(self.connection, request)
+        except RealmlogError as error:
+            # The node runs a release without this route.
+            if error.code != "not_found":
+                raise
+            query = {}
+        author: Author = await self._signer.fetch_json(self.connection, Request(path, query, body))
         return author
 
     async def create_realm(self, name: str) -> Circle:

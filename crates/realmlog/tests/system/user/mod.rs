@@ -10,6 +10,7 @@ mod console;
 mod display_names;
 mod enrolment;
 mod erasure;
+mod exact_input;
 mod example;
 mod http;
 mod labels;
