@@ -14,6 +14,7 @@ def run_scenario():
     guest, pending_paths = get_person_reference("beta"), set() if IS_CONTROL else {"/v1/display-names", "/v1/labels"}
 
     def select_fault(path, body):
+        path = path.partition("?")[0]
         if body and path in pending_paths:
             pending_paths.remove(path)
             return "delay_request"
@@ -22,6 +23,8 @@ def run_scenario():
     for text in ("old", "new"):
         run_cli("person", "share-name", "project", text, "--endpoint", proxy.url)
         run_cli("person", "label", guest, text, "--endpoint", proxy.url)
+    if pending_paths:
+        raise RuntimeError(f"no request for {pending_paths} was delayed")
     proxy.deliver_delayed_requests()
     members = {
         view["member"]["organization_name"]: view["member"] for view in run_json("member", "list", "project")["members"]
