@@ -20,7 +20,7 @@ use crate::archive::{Archive, Session};
 use crate::block::{BlockBytes, BlockDescriptor};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::error::{ArchiveError, Result};
-use crate::manifest::{Manifest, hash_object};
+use crate::manifest::{ArchivedGrant, Manifest, hash_object};
 use crate::unlisted::Attempts;
 use crate::volume::{Part, Volume, VolumeId};
 
@@ -54,6 +54,8 @@ pub struct LaterVolume {
     pub checkpoint: AuthorityCheckpoint,
     /// Dependencies first.
     pub evidence: Vec<EvidenceObject>,
+    /// Parents first.
+    pub grants: Vec<ArchivedGrant>,
     /// The generations of the volume's realms, unless they are the original one.
     pub generations: Vec<(RealmId, Generation)>,
     /// In log order within each realm.
@@ -76,6 +78,8 @@ pub struct Adoption {
     recoverer: Recoverer,
     /// The next one last.
     remaining_volumes: Vec<VolumeId>,
+    /// How many of the first `remaining_volumes` are outside the newest history.
+    side_volume_count: usize,
     /// Of the volume that was read last, unless it cannot be listed.
     listing: Option<Listing>,
     /// Per realm, listed commits that later ones may still name as their basis, with their times.
@@ -100,10 +104,12 @@ impl Archive {
     pub async fn begin_adoption(self: &Arc<Self>, recoverer: Recoverer) -> Result<Adoption> {
         let station = recoverer.clone();
         let find_volumes = async move |session: Session| session.find_later_volumes(&station).await;
+        let (remaining_volumes, side_volume_count) = self.run_job(find_volumes).await?;
         Ok(Adoption {
             archive: self.clone(),
             recoverer,
-            remaining_volumes: self.run_job(find_volumes).await?,
+            remaining_volumes,
+            side_volume_count,
             listing: None,
             recent_commits: BTreeMap::new(),
         })
@@ -122,9 +128,13 @@ impl Adoption {
             let recoverer = self.recoverer.clone();
             let read =
                 async move |session: Session| session.read_later_volume(id, &recoverer).await;
-            if let Some((volume, listing)) =
+            if let Some((mut volume, listing)) =
                 self.recoverer.tolerate(self.archive.run_job(read).await)?
             {
+                // The newest history could not revoke a grant that it did not know.
+                if self.remaining_volumes.len() < self.side_volume_count {
+                    volume.grants.clear();
+                }
                 self.listing = listing;
                 return Ok(Some(volume));
             }
@@ -186,7 +196,8 @@ impl Adoption {
 
 impl Session {
     /// Lists the volumes to import, the first one last: the newest history's, and then all others.
-    async fn find_later_volumes(&self, recoverer: &Recoverer) -> Result<Vec<VolumeId>> {
+    /// Also returns the number of those others.
+    async fn find_later_volumes(&self, recoverer: &Recoverer) -> Result<(Vec<VolumeId>, usize)> {
         self.archive.objects.check_access().await?;
         let last_listed = self.read_last_volume()?.map(|volume| volume.id);
         if let Some(id) = last_listed {
@@ -223,8 +234,9 @@ impl Session {
         let chain = self.find_chain(&attempts, recoverer).await?;
         let chain_positions = BTreeSet::from_iter(chain.iter().map(get_position));
         ids.retain(|id| !chain_positions.contains(&get_position(id)));
+        let side_volume_count = ids.len();
         ids.extend(chain);
-        Ok(ids)
+        Ok((ids, side_volume_count))
     }
 
     /// Lists the unlisted volumes of the newest history in `attempts`, newest first.
@@ -307,13 +319,15 @@ impl Session {
             generations,
             evidence,
             checkpoint,
+            grants,
             ..
         } = self.read_own_manifest(id, recoverer).await?;
         (volume.key, volume.is_adopted) = (id.derive_key(&recoverer.secret), true);
         // A backup of an earlier version has no secret, and its station has made a new one.
         volume.is_key_unknown = volume.compute_key_check() != key_check;
         let (runs, late_bodies) = Default::default();
-        let mut later = LaterVolume { checkpoint, evidence, generations, runs, late_bodies };
+        let mut later =
+            LaterVolume { checkpoint, evidence, grants, generations, runs, late_bodies };
         let blocks = self.read_later_blocks(&volume, commits_hash, recoverer, &mut later).await;
         let is_next =
             previous == self.read_last_volume()?.map(|last| last.id) && !volume.is_key_unknown;

@@ -48,6 +48,8 @@ pub struct Archive {
     pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
     /// The cutoff time of the last round in which this node has archived all commits, or zero.
     pub(crate) archived_time: AtomicU64,
+    /// The control commits before this number have their grants in a volume that this node has written.
+    pub archived_grant_end: AtomicU64,
     write_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
@@ -91,6 +93,7 @@ impl Archive {
             organization,
             last_cleanup_time: Mutex::default(),
             archived_time: AtomicU64::default(),
+            archived_grant_end: AtomicU64::default(),
             write_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
             governed: Arc::downgrade(governed),

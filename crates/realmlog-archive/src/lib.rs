@@ -30,7 +30,7 @@ pub use archive::{Archive, ArchiveOptions};
 pub use catalog::{Catalog, CatalogUpdate};
 pub use checking::ArchiveReport;
 pub use error::{ArchiveError, Result};
-pub use manifest::VolumeSigner;
+pub use manifest::{ArchivedGrant, VolumeSigner};
 pub use objects::{ArchiveLocation, S3Credentials, S3Location};
 pub use rollback::RollbackProof;
 pub use writing::Round;

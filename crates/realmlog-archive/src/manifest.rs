@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{EvidenceClosure, Ledger, SizedCache};
 use realmlog_protocol::{
-    AuthorityCheckpoint, Domain, EvidenceId, EvidenceObject, Generation, Hash, RealmId, Signature,
-    SigningKey, StationIdentity, decode, encode,
+    AuthorityCheckpoint, Domain, EvidenceId, EvidenceObject, Generation, Grant, Hash, RealmId,
+    Signature, Signed, SigningKey, StationIdentity, decode, encode,
 };
 
 use crate::archive::Session;
@@ -34,6 +34,15 @@ pub struct VolumeSigner {
     pub read_generation: fn(&Ledger, &RealmId) -> Generation,
 }
 
+/// A grant that was live when its volume was written.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedGrant {
+    /// The grant, signed by its issuer.
+    pub grant: Signed<Grant>,
+    /// Its bundle, unless the station can build that again from the live grants.
+    pub credential: Option<EvidenceId>,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     /// Its key is zero, and so is the manifest's length.
@@ -50,6 +59,9 @@ pub(crate) struct Manifest {
     pub evidence: Vec<EvidenceObject>,
     pub checkpoint: AuthorityCheckpoint,
     pub identity: StationIdentity,
+    /// Parents first. They follow the other fields if there are any, since version 0.2.0 wrote none.
+    #[borsh(skip)]
+    pub grants: Vec<ArchivedGrant>,
 }
 
 pub(crate) fn hash_object(part: Part, bytes: &[u8]) -> Hash {
@@ -59,14 +71,21 @@ pub(crate) fn hash_object(part: Part, bytes: &[u8]) -> Hash {
 impl Manifest {
     /// Returns the object's bytes.
     pub fn sign(&self, key: &SigningKey) -> Vec<u8> {
-        let content = encode(self);
+        let mut content = encode(self);
+        if !self.grants.is_empty() {
+            content.extend(encode(&self.grants));
+        }
         encode(&(key.sign(&hash_object(Part::Manifest, &content)), content))
     }
 
     /// Returns `None` unless a station key of the organization has signed `bytes` as the manifest of `id`.
     fn verify(session: &Session, id: VolumeId, bytes: &[u8]) -> Option<Self> {
         let (signature, content): (Signature, Vec<u8>) = decode(bytes).ok()?;
-        let mut manifest: Self = decode(&content).ok()?;
+        let mut remainder = &content[..];
+        let mut manifest = Self::deserialize(&mut remainder).ok()?;
+        if !remainder.is_empty() {
+            manifest.grants = decode(remainder).ok()?;
+        }
         let station = manifest.identity.verify().ok()?;
         let is_valid = (station.organization, station.key_epoch, manifest.volume.id)
             == (session.archive.organization, id.key_epoch, id)

@@ -15,7 +15,7 @@ use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::erasure::{ErasureTask, Redaction};
 use crate::error::{ArchiveError, Result};
 use crate::index::{ExtentPointer, GROUP_COMMITS, IndexEntry, IndexKey};
-use crate::manifest::{Manifest, VolumeSigner, hash_object};
+use crate::manifest::{ArchivedGrant, Manifest, VolumeSigner, hash_object};
 use crate::reading::DESCRIPTORS_PER_READ;
 use crate::volume::{Part, Volume, VolumeId};
 
@@ -30,6 +30,7 @@ pub struct Round {
     pub(crate) time: Timestamp,
     pub(crate) signer: VolumeSigner,
     pub(crate) moved_realms: BTreeMap<RealmId, u64>,
+    grants: Vec<ArchivedGrant>,
     /// The realms that may still have commits for this round, the next one last. `None` at first.
     remaining_realms: Option<Vec<RealmId>>,
     /// The latest commit time of the current pass over the realms, if it leaves later commits for another.
@@ -41,13 +42,26 @@ pub struct Round {
 impl Round {
     /// Starts a round at station time `time`.
     pub fn new(time: Timestamp, signer: VolumeSigner) -> Self {
-        let (moved_realms, remaining_realms, failed_tasks) = Default::default();
-        Self { time, signer, moved_realms, remaining_realms, pass_end_time: None, failed_tasks }
+        let (moved_realms, grants, remaining_realms, failed_tasks) = Default::default();
+        Self {
+            time,
+            signer,
+            moved_realms,
+            grants,
+            remaining_realms,
+            pass_end_time: None,
+            failed_tasks,
+        }
     }
 
     /// Sets, for each realm that a transfer has taken from the ledger, its last commit at that time.
     pub fn set_moved_realms(&mut self, last_numbers: BTreeMap<RealmId, u64>) {
         self.moved_realms = last_numbers;
+    }
+
+    /// Makes the round's next update add a volume with `grants`, unless that is empty.
+    pub fn set_grants(&mut self, grants: Vec<ArchivedGrant>) {
+        self.grants = grants;
     }
 
     /// Returns the damage that has kept this round from erasing a body.
@@ -78,8 +92,9 @@ impl Session {
     async fn prepare_update(&self, round: &mut Round) -> Result<Option<CatalogUpdate>> {
         self.remove_failed_attempts(&round.moved_realms).await?;
         loop {
-            let builder = self.fill_volume(round)?;
-            if !builder.commits.is_empty() {
+            let mut builder = self.fill_volume(round)?;
+            builder.grants = std::mem::take(&mut round.grants);
+            if !builder.commits.is_empty() || !builder.grants.is_empty() {
                 return builder.write_volume().await.map(Some);
             }
             if round.pass_end_time.is_none() {
@@ -172,6 +187,7 @@ pub(crate) struct VolumeBuilder<'a> {
     blocks: Vec<BlockDescriptor>,
     open_block: Option<BlockEncoder>,
     evidence_ids: BTreeSet<EvidenceId>,
+    grants: Vec<ArchivedGrant>,
     index_entries: Vec<IndexEntry>,
     commits: Vec<ArchivedCommits>,
     copied_realms: Vec<RealmId>,
@@ -201,6 +217,7 @@ impl<'a> VolumeBuilder<'a> {
             last_commit_time: 0,
             open_block: None,
             evidence_ids: BTreeSet::new(),
+            grants: Vec::new(),
             volume,
             index_seed,
             objects,
@@ -350,7 +367,12 @@ impl<'a> VolumeBuilder<'a> {
         session.write_run(&mut volume, self.index_entries).await?;
 
         let roots = [signer.checkpoint.station_certificate, signer.checkpoint.revocation_hash];
-        let roots = Vec::from_iter(roots.into_iter().chain(self.evidence_ids));
+        let roots = Vec::from_iter(
+            roots
+                .into_iter()
+                .chain(self.evidence_ids)
+                .chain(self.grants.iter().filter_map(|grant| grant.credential)),
+        );
         let generations = commits.iter().map(|ArchivedCommits { realm, .. }| {
             (*realm, (signer.read_generation)(&session.governed, realm))
         });
@@ -364,6 +386,7 @@ impl<'a> VolumeBuilder<'a> {
             evidence: session.collect_evidence(volume.id, &roots)?,
             checkpoint: signer.checkpoint,
             identity: signer.identity,
+            grants: self.grants,
         };
         let bytes = manifest.sign(&signer.signing_key);
         volume.lengths[Part::Manifest as usize] = bytes.len() as u64;

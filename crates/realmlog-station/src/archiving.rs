@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use realmlog_archive::{Archive, Round, VolumeSigner};
@@ -130,6 +131,9 @@ impl Node {
     /// Returns the damage that has kept the round from erasing a body.
     pub async fn write_round(&self, archive: &Arc<Archive>) -> Result<Option<String>, Rejection> {
         let mut round = self.begin_round().await?;
+        let (grants, mut grant_end) =
+            self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?;
+        round.set_grants(grants);
         loop {
             let _guard = self.maintenance.archive_lock.lock().await;
             self.require_leadership()?;
@@ -145,6 +149,9 @@ impl Node {
             // It must pass on a full disk, which it relieves.
             self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                 .await?;
+            if let Some(end) = grant_end.take() {
+                archive.archived_grant_end.store(end, Ordering::Relaxed);
+            }
         }
     }
 

@@ -1,9 +1,10 @@
 //! The control realm's reducer.
 
 use realmlog_protocol::{
-    Basis, CommitHeader, ControlAction, Domain, EntriesSummary, EventId, EvidenceObject, Grant,
-    GrantId, GrantKind, Hash, Rejection, RevocationEntry, Signed, StationIdentity, Timestamp,
-    hash_entry, limits::BASIS_WINDOW_MILLISECONDS, reject, require,
+    Basis, CommitHeader, ControlAction, Domain, EntriesSummary, ErrorCode, EventId, EvidenceObject,
+    Grant, GrantId, GrantKind, Hash, PublicKey, Rejection, RevocationEntry, Signed,
+    StationIdentity, Timestamp, VerifyingKey, hash_entry, limits::BASIS_WINDOW_MILLISECONDS,
+    reject, require,
 };
 
 use super::{AgentLineage, ControlState, LiveGrant, VerifiedControlEvent};
@@ -139,6 +140,46 @@ impl ControlState {
             }
         }
         self.finish_commit(timestamp, changes)
+    }
+
+    /// Makes `grants` live again, as a restored station does with those in its archive. It leaves out
+    /// each one that its issuer could not grant now. Fails if the [`crate::RevocationHistory`] cannot be read.
+    pub fn commit_recovered_grants<'a>(
+        &mut self,
+        timestamp: Timestamp,
+        grants: impl IntoIterator<Item = &'a Signed<Grant>>,
+    ) -> Result<Option<ControlCommit>, Rejection> {
+        let (timestamp, mut changes) =
+            (timestamp.max(self.log.get_head_timestamp()), Changes::default());
+        for grant in grants {
+            if self.get_grant(&grant.compute_id()).is_some() || !self.has_issuer_signature(grant) {
+                continue;
+            }
+            match self.add_grant(grant.parent, grant, timestamp) {
+                Ok(id) => {
+                    changes.new_grants.push(id);
+                    changes.add_entry(id.0, Hash::ZERO);
+                }
+                Err(rejection) if rejection.code == ErrorCode::StorageUnavailable => {
+                    return Err(rejection);
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(self.finish_commit(timestamp, changes))
+    }
+
+    /// Returns whether the live parent of `grant` has signed it, or without a parent one of the root keys.
+    fn has_issuer_signature(&self, grant: &Signed<Grant>) -> bool {
+        let is_signer =
+            |key: &PublicKey| VerifyingKey::parse(key).is_ok_and(|key| grant.is_signed_by(&key));
+        match &grant.parent {
+            Some(id) => self.get_grant(id).is_some_and(|live| is_signer(&live.grant.subject_key)),
+            None => self.identity.as_ref().is_some_and(|identity| {
+                is_signer(&identity.genesis.root_key)
+                    || identity.rotations.iter().any(|rotation| is_signer(&rotation.root_key))
+            }),
+        }
     }
 
     fn apply_event(

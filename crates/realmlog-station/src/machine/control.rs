@@ -1,6 +1,7 @@
 //! Applies changes of the control realm: grants, revocations and key epochs.
 
 use borsh::BorshSerialize;
+use realmlog_archive::ArchivedGrant;
 use realmlog_consensus::StateMachineError;
 use realmlog_core::{
     AgentLineage, ControlCommit, SignaturePolicy, VerifiedControlEvent, verify_control_events,
@@ -24,6 +25,7 @@ enum ControlContent<'a> {
     Events(Vec<&'a SignedControlEvent>),
     Identity(&'a StationIdentity),
     RecoveredRevocations(&'a [RevocationEntry]),
+    RecoveredGrants(&'a [GrantId]),
 }
 
 impl Machine {
@@ -155,6 +157,26 @@ impl Machine {
             self.store_control_commit(batch, &mut state, &commit, content)?;
         }
         Ok(self.record_revoked_persons(batch, &state, persons)?)
+    }
+
+    pub(super) fn recover_grants(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
+        grants: &[ArchivedGrant],
+    ) -> Result<(), Failure> {
+        let mut state = self.shared.state.write();
+        let commit =
+            state.control.commit_recovered_grants(time, grants.iter().map(|item| &item.grant));
+        let commit = commit.map_err(|rejection| convert_history_error(&self.ledger, rejection))?;
+        let Some(commit) = commit else { return Ok(()) };
+        let credentials = grants.iter().filter_map(|ArchivedGrant { grant, credential }| {
+            let id = Some(grant.compute_id()).filter(|id| state.control.get_grant(id).is_some())?;
+            Some((RecordKey::Credential(id), encode(&(*credential)?).into()))
+        });
+        self.put_records(batch, &Vec::from_iter(credentials))?;
+        let content = ControlContent::RecoveredGrants(&commit.new_grants);
+        Ok(self.store_control_commit(batch, &mut state, &commit, content)?)
     }
 
     /// The caller still holds the state's lock, so no reader sees a checkpoint before its evidence.

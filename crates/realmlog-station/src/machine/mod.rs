@@ -293,6 +293,7 @@ impl Machine {
             Command::ImportRunPrefix { run, bodies } => {
                 self.import_run(batch, *run, None, bodies, false)?
             }
+            Command::RecoverGrants(grants) => self.recover_grants(batch, time, &grants)?,
             Command::ImportArchivedRuns(runs) => self.import_archived_runs(batch, runs)?,
             Command::CompleteImport(realm) => self.complete_import(&realm),
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,

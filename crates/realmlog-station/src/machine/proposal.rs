@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use realmlog_archive::{ArchivedRun, CatalogUpdate};
+use realmlog_archive::{ArchivedGrant, ArchivedRun, CatalogUpdate};
 use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
@@ -106,6 +106,8 @@ pub(crate) enum Command {
         run: Box<CommitRun>,
         bodies: Vec<Option<Body>>,
     },
+    /// Makes grants from the station's own archive live again. It needs `INTEGRITY_VERSION`.
+    RecoverGrants(Vec<ArchivedGrant>),
 }
 
 impl From<Command> for Proposal {

@@ -158,7 +158,8 @@ impl Node {
         skips_damage: bool,
         pacer: &mut ImportPacer,
     ) -> Result<(), Rejection> {
-        let LaterVolume { checkpoint, evidence, mut generations, mut runs, late_bodies } = volume;
+        let LaterVolume { checkpoint, evidence, grants, mut generations, mut runs, late_bodies } =
+            volume;
         let tolerate = |result: Result<(), Rejection>| match result {
             Err(rejection) if skips_damage && is_gap(&rejection) => {
                 tracing::error!(%rejection, "the recovery skips a part of the archive");
@@ -166,10 +167,11 @@ impl Node {
             }
             result => result,
         };
-        let evidence = self.select_importable_evidence(evidence)?;
-        if !evidence.is_empty() {
+        for evidence in split_by_size(self.select_importable_evidence(evidence)?) {
             self.replicate(Proposal::from_evidence(evidence), Vec::new(), Priority::Normal).await?;
         }
+        // Before the revocations, which may include the administrator who has enrolled a person.
+        self.recover_grants(grants).await?;
         tolerate(self.recover_checkpoint(&checkpoint).await)?;
         // Tokens of the generations that the backup lacks must not become valid again.
         generations.retain(|(realm, generation)| {

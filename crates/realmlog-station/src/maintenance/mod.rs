@@ -2,6 +2,7 @@
 
 mod archive_adoption;
 mod archived_bodies;
+mod archived_grants;
 mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;

@@ -416,3 +416,22 @@ async fn former_member_supplies_a_body_after_its_commit_was_recovered_and_archiv
     };
     retry_until_ok(TIMEOUT, has_body).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grants_after_the_backup_return_from_the_archive_unless_they_were_revoked() {
+    let (_directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let station = &partners.organizations[0];
+    partners.run_station_command(0, "backup backup.bin").await;
+    let newcomer = station.enroll_person("newcomer").await.unwrap();
+    let leaver = station.enroll_person("leaver").await.unwrap();
+    wait_until_archived(&partners).await;
+    leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
+    wait_until_archived(&partners).await;
+
+    restore_station(&partners).await;
+
+    create_new_client(&partners, &newcomer).create_realm("new", station.id()).await.unwrap();
+    let refusal = leaver.create_realm("revived", station.id()).await.unwrap_err();
+    assert_eq!(refusal.code(), ErrorCode::GrantRevoked, "{refusal}");
+}
