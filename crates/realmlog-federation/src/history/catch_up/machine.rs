@@ -44,7 +44,8 @@ pub(super) enum Input {
     /// `is_large` if the source is more than [`MIN_BULK_EVENTS`] ahead.
     Claim { source: Link, last_number: u64, is_large: bool },
     /// `is_relayed` if `source` is the station, and has sent the commits to a relay.
-    Announcement { source: Link, head: AnnouncedHead, is_relayed: bool },
+    /// `next_number` is the mirror's next commit, which can be ahead of the last observation.
+    Announcement { source: Link, head: AnnouncedHead, is_relayed: bool, next_number: u64 },
     /// The result of the last [`Action::Pull`].
     PullEnded(Result<(), PullFailure>),
     /// The answer to [`Action::ObserveAt`]. Pulls start and stop only on this input.
@@ -220,9 +221,10 @@ impl CatchUpMachine {
             Input::Claim { source, last_number, is_large } => {
                 self.add_claim(source, last_number, is_large, now).then_some(now)
             }
-            Input::Announcement { source, head, is_relayed } => {
+            Input::Announcement { source, head, is_relayed, next_number } => {
                 // A node that is already catching up cannot attribute a delay to its relay.
-                let awaits_relay = is_relayed && self.get_claimed_number(source).is_none();
+                let awaits_relay =
+                    is_relayed && self.get_claimed_number(source) < Some(next_number);
                 Some(self.announcements.add_head(source, head, awaits_relay, now))
             }
             Input::PullEnded(result) => self.pull.as_mut().map(|pull| {

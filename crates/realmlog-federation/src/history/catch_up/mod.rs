@@ -176,10 +176,11 @@ impl Context {
         head: AnnouncedHead,
         is_relayed: bool,
     ) {
-        self.send_head_to_machine(source, &head, |_| Input::Announcement {
+        self.send_head_to_machine(source, &head, |own_head| Input::Announcement {
             source,
             head,
             is_relayed,
+            next_number: own_head.map_or(0, |own| own.number + 1),
         });
     }
 

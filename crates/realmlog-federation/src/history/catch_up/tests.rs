@@ -110,7 +110,8 @@ impl Simulation {
     fn send_announcement(&mut self, index: usize, number: u64) {
         let (source, realm) = (self.hold_source(index), RealmId::default());
         let head = AnnouncedHead { realm, number, state_digest: None, event_count: 0 };
-        self.send_input(Input::Announcement { source, head, is_relayed: index == STATION });
+        let (is_relayed, next_number) = (index == STATION, self.observation.next_number);
+        self.send_input(Input::Announcement { source, head, is_relayed, next_number });
     }
 
     fn send_input(&mut self, input: Input) {
@@ -483,5 +484,19 @@ fn a_relay_is_bypassed_only_if_its_delay_is_unexpected() {
 
         assert_eq!(simulation.has_bypassed_relay(), is_bypassed, "configuration {index}");
         assert!(simulation.machine.is_idle());
+    }
+}
+
+#[test]
+fn only_an_unmet_claim_excuses_a_relay() {
+    for (next_number, is_bypassed) in [(5, false), (6, true)] {
+        let mut simulation = Simulation::new(0, &[RELIABLE]);
+        simulation.send_claim(STATION, 5);
+        simulation.observation.next_number = next_number;
+
+        simulation.send_announcement(STATION, 10);
+        simulation.run_for(Duration::from_secs(5));
+
+        assert_eq!(simulation.has_bypassed_relay(), is_bypassed, "next_number {next_number}");
     }
 }
