@@ -8,6 +8,8 @@ const SECRET_KEY = "realmlog-link-secret";
 const REQUEST_TIMEOUT_MS = 8000;
 const RENEWAL_INTERVAL_MS = 1000;
 const MAX_RENEWAL_ATTEMPTS = 12;
+/** A list of large messages ends early. */
+const MAX_LIST_CHARACTERS = 1 << 20;
 
 /** Moves a token from the URL fragment to session storage. Returns whether there is a token. */
 export function loadToken() {
@@ -30,7 +32,7 @@ export async function renewToken() {
   const secret = sessionStorage.getItem(SECRET_KEY);
   const request = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ secret }) };
   for (let attempt = 0; secret && attempt < MAX_RENEWAL_ATTEMPTS; attempt++) {
-    const { token } = await fetchJson("console/latest-token", request).catch(() => ({}));
+    const token = await fetchJson("console/latest-token", request).then(({ body }) => body.token, () => null);
     if (token && token !== sessionStorage.getItem(TOKEN_KEY)) {
       sessionStorage.setItem(TOKEN_KEY, token);
       return true;
@@ -40,8 +42,30 @@ export async function renewToken() {
   return false;
 }
 
-/** Leaves out the parameters of `query` that are null or undefined. An API error has a `code`. */
-export function getJson(path, query = {}) {
+export async function getJson(path, query) {
+  return (await getResponse(path, query)).body;
+}
+
+/** Joins the node's pages to at most `limit` events, while `isActive` returns true. */
+export async function fetchEvents(realm, query, limit, isActive) {
+  const [parameters, events] = [{ ...query }, []];
+  let hasMore = true;
+  while (hasMore && events.length < limit && !isListFull(events.map(({ content }) => content)) && isActive()) {
+    const page = await getJson(`realms/${realm}/events`, { ...parameters, limit: limit - events.length });
+    events.push(...page.events);
+    parameters[query.order === "newest" ? "before" : "after"] = page.cursor;
+    hasMore = page.has_more;
+  }
+  return { events, hasMore };
+}
+
+/** Returns whether `contents`, of messages or records, are too large to join another page to them. */
+export function isListFull(contents) {
+  return contents.reduce((sum, content) => sum + (content?.text ?? content?.base64 ?? "").length, 0) >= MAX_LIST_CHARACTERS;
+}
+
+/** Returns `{ body, headers }`. Omits the null and undefined parameters of `query`. An API error has a `code`. */
+export function getResponse(path, query = {}) {
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
   const headers = { authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` };
   return fetchJson(`${path}?${parameters}`, { headers });
@@ -56,7 +80,7 @@ async function fetchJson(path, request) {
   } catch (cause) {
     throw new Error("The node does not answer.", { cause });
   }
-  if (response.ok) return body;
+  if (response.ok) return { body, headers: response.headers };
   throw Object.assign(new Error(`${body.detail} (${body.code})`), { code: body.code });
 }
 

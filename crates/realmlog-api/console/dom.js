@@ -19,6 +19,19 @@ export function createText(className, text) {
   return createElement("span", { className }, text);
 }
 
+/** Runs `action` when `button` is pressed. A refresh can move or replace it before the release. */
+export function setPressHandler(button, action) {
+  button.onmousedown = (event) => {
+    if (event.button !== 0) return;
+    event.preventDefault();
+    button.focus({ preventScroll: true });
+    action();
+  };
+  // A click from the keyboard has no press.
+  button.onclick = (event) => void (event.detail === 0 && action());
+  return button;
+}
+
 export function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS(SVG_NAMESPACE, tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -26,13 +39,17 @@ export function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-/** Replaces the children of element `id` if they differ, so that a refresh keeps the focus. */
+/** Replaces the children of element `id` if they differ. The focus stays with the button of the same title. */
 export function updateChildren(id, children) {
   const parent = getElement(id);
   const isUnchanged =
     children.length === parent.childNodes.length &&
     children.every((child, index) => child.isEqualNode(parent.childNodes[index]));
-  if (!isUnchanged) parent.replaceChildren(...children);
+  if (isUnchanged) return;
+  const focusedTitle = parent.contains(document.activeElement) && document.activeElement.title;
+  parent.replaceChildren(...children);
+  if (!focusedTitle) return;
+  [...parent.querySelectorAll("button")].find(({ title }) => title === focusedTitle)?.focus({ preventScroll: true });
 }
 
 /** Returns how many items of the list in element `id` the reader has asked to see. */
@@ -50,9 +67,9 @@ export function renderTable(id, items, createCells = (cells) => cells, emptyText
   updateChildren(id, children);
   const button = getElement(id).querySelector(":scope > button");
   if (button) {
-    button.onclick = () => {
+    setPressHandler(button, () => {
       rowLimits.set(id, getRowLimit(id) * 4);
       renderTable(id, items, createCells, emptyText);
-    };
+    });
   }
 }

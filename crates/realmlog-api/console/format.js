@@ -2,20 +2,38 @@
 
 const SHORT_ID_LENGTH = 8;
 const TIME_UNITS = [["d", 86_400], ["h", 3_600], ["min", 60]];
-/** Control characters other than tab and line breaks, and the characters that reorder text. */
-const UNSAFE_CHARACTERS = /[^\P{Cc}\t\n\r]|[\u2028-\u202e\u2066-\u2069]/gu;
-const MISSING_BODY_TEXTS = { none: "", unavailable: "[not received yet]" };
+/** A log can hold a longer name or key from another implementation. */
+const MAX_NAME_LENGTH = 2048;
+/** Control characters other than tab and line breaks, those that reorder text, and the start of a literal escape. */
+const UNSAFE_CHARACTERS = /[^\P{Cc}\t\n\r]|[\u2028-\u202e\u2066-\u2069]|<(?=U\+)/gu;
+/** White space other than one space between words, and format characters other than joiners. */
+const INVISIBLE_CHARACTERS = /(?<!\S) | (?!\S)|[^\S ]|[^\P{Cf}\u200c\u200d]/gu;
+
+function formatCodePoint(character) {
+  return `<U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}>`;
+}
 
 /** Makes a user's text display literally. */
 export function escapeText(text) {
-  const formatCode = (character) => character.codePointAt(0).toString(16).toUpperCase();
-  return text.replace(UNSAFE_CHARACTERS, (character) => `<U+${formatCode(character).padStart(4, "0")}>`);
+  return text.replace(UNSAFE_CHARACTERS, formatCodePoint);
 }
 
-/** Isolates a user's text, so that its direction does not reorder the text around it. */
+/** Returns at most `length` code units of `text`, without dividing a character. */
+export function truncateText(text, length) {
+  return text.slice(0, length).replace(/[\ud800-\udbff]$/, "");
+}
+
+/** Makes the white space of a name or key visible, and keeps its direction from reordering the text around it. */
 export function isolateText(text) {
-  const escaped = escapeText(text);
+  const shortened = text.length > MAX_NAME_LENGTH ? `${truncateText(text, MAX_NAME_LENGTH)}…` : text;
+  const escaped = escapeText(shortened).replace(INVISIBLE_CHARACTERS, formatCodePoint);
   return /^[\0-\x7f]*$/.test(escaped) ? escaped : `\u2068${escaped}\u2069`;
+}
+
+/** Formats the name of a realm or circle, with its id if one of `siblings` has the same name. */
+export function formatUniqueName({ id, name }, siblings) {
+  const isAmbiguous = name !== null && siblings.some((sibling) => sibling.name === name && sibling.id !== id);
+  return formatName(name, id) + (isAmbiguous ? ` (${formatName(null, id)})` : "");
 }
 
 export function formatName(name, id) {
@@ -28,12 +46,6 @@ export function formatAuthor(author) {
   const hasDeclaredName = author.person_name == null && author.display_name != null;
   const declared = hasDeclaredName ? ` ${isolateText(JSON.stringify(author.display_name))}` : "";
   return `${person}@${formatName(author.organization_name, author.organization)}${agent}${declared}`;
-}
-
-/** Formats a message or a record's value, or says why there is none. */
-export function formatContent(content, status) {
-  if (!content) return MISSING_BODY_TEXTS[status] ?? `[${status}]`;
-  return "text" in content ? escapeText(content.text) : `[${atob(content.base64).length} bytes]`;
 }
 
 /** Formats local time as `YYYY-MM-DD HH:MM:SS`. */

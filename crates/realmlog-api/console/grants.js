@@ -1,6 +1,6 @@
 // Grants, recent denials, and an event's delegation chain.
 
-import { getJson } from "./api.js";
+import { getJson, getResponse } from "./api.js";
 import { createElement, createText, getRowLimit, renderTable, updateChildren } from "./dom.js";
 import { formatAuthor, formatName, formatRemainingLife, formatScope, formatTime } from "./format.js";
 
@@ -27,9 +27,21 @@ export async function refreshGrants(ownGrant) {
   });
 }
 
-export async function refreshDenials() {
-  renderTable("denials", await getJson("denials"), ({ timestamp, author, action, error }) => {
-    const detail = createElement("p", { className: "muted" }, `${formatTime(timestamp)} ${action}`);
+export async function refreshDenials(ownGrant) {
+  const { body: denials, headers } = await getResponse("denials");
+  const coverage =
+    ownGrant.kind === "administrator"
+      ? "Only this administrator's own requests. Each person sees their own and their agents'."
+      : "Requests under your grant and the grants issued from it.";
+  const notes = [createElement("p", { className: "muted" }, `${coverage} A node forgets its denials when it restarts.`)];
+  const missingNodes = headers.get("realmlog-missing-nodes");
+  if (missingNodes) {
+    notes.push(createElement("p", { className: "failure" }, `This list is partial: no answer from node ${missingNodes}.`));
+  }
+  updateChildren("denial-coverage", notes);
+  renderTable("denials", denials, ({ timestamp, author, action, error }) => {
+    const request = action === "lookup" ? "lookup before a write or read" : action;
+    const detail = createElement("p", { className: "muted" }, `${formatTime(timestamp)} ${request}`);
     return [
       createElement("div", {}, formatAuthor(author), detail),
       createElement("span", { className: "failure", title: error.message }, error.code),

@@ -48,7 +48,7 @@ async function refreshPanels() {
   getElement("identity").textContent = `${formatName(name, id)}, ${grant.kind} at ${organization}`;
   document.querySelector("main").hidden = getElement("sign-out").hidden = false;
   getSelection()?.refresh();
-  const refreshes = [refreshRealms().then(refreshStation).then(setStaleReasons), refreshGrants(grant), refreshDenials()];
+  const refreshes = [refreshRealms().then(refreshStation).then(setStaleReasons), refreshGrants(grant), refreshDenials(grant)];
   // No panel may be updated after a failure has been shown.
   await Promise.allSettled(refreshes);
   await Promise.all(refreshes);

@@ -1,31 +1,38 @@
 // The realm list.
 
 import { getJson } from "./api.js";
+import { createPlaceholder } from "./content.js";
 import { createElement, createText, updateChildren } from "./dom.js";
+import { formatUniqueName } from "./format.js";
 import { createNavigationButton, getSelection, selectCircle } from "./selection.js";
 
 let realms = [];
+let isIncomplete = false;
 
 /** Returns the reader's realms. */
 export async function refreshRealms() {
-  realms = await getJson("realms");
-  const selectedId = getSelection()?.realm;
-  if (!realms.some(({ id }) => id === selectedId)) {
-    selectCircle((realms.find((realm) => !realm.is_pending) ?? realms[0])?.id ?? null, null);
-  }
+  ({ realms, is_incomplete: isIncomplete } = await getJson("realm-list"));
+  // A selected realm that has left the list stays selected, so that the page says why.
+  if (!getSelection()) selectCircle(realms.find((realm) => !realm.is_pending) ?? realms[0] ?? null, null);
+  getSelection()?.setRealmView(realms.find(({ id }) => id === getSelection().realm));
   renderRealms();
   return realms;
 }
 
 function renderRealms() {
+  const realmsByName = Map.groupBy(realms, ({ name }) => name);
   const createItem = (realm) => {
     const onclick = () => {
-      selectCircle(realm.id, null);
+      selectCircle(realm, null);
       renderRealms();
     };
-    const button = createNavigationButton(realm, getSelection()?.realm, onclick);
+    const label = formatUniqueName(realm, realmsByName.get(realm.name));
+    const button = createNavigationButton(realm.id, label, getSelection()?.realm, onclick);
     if (realm.is_pending) button.append(createText("muted", " (invitation, not accepted)"));
+    if (realm.settings.closed) button.append(" ", createPlaceholder("closed"));
     return createElement("li", {}, button);
   };
-  updateChildren("realms", realms.length ? realms.map(createItem) : [createText("muted", "None")]);
+  const items = realms.map(createItem);
+  if (isIncomplete) items.push(createText("failure", "This list may lack realms that the node cannot serve yet."));
+  updateChildren("realms", items.length ? items : [createText("muted", "None")]);
 }

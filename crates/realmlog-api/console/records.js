@@ -1,21 +1,25 @@
-// One page of the records of the selected circle, in key order.
+// One page of the records of the selected circle or realm, by circle and in key order.
 
-import { getJson } from "./api.js";
-import { clearDetail, createPreview, showContent } from "./content.js";
-import { createElement, createText, updateChildren } from "./dom.js";
-import { formatAuthor, formatContent, formatName, formatRemainingLife } from "./format.js";
+import { getJson, isListFull } from "./api.js";
+import { clearDetail, createPlaceholder, createPreview, showContent } from "./content.js";
+import { createElement, createText, setPressHandler, updateChildren } from "./dom.js";
+import { formatAuthor, formatName, formatRemainingLife } from "./format.js";
 
 const PAGE_ROWS = 100;
 
 export class RecordList {
-  /** The `after` value of each page up to the one that is shown. */
+  /** The `{ circle, after }` at which each page starts, up to the one that is shown. */
   #starts = [null];
   #page = null;
-  #selectedKey = null;
+  #selectedId = null;
   isFollowing = true;
 
   constructor(selection, prefix) {
     Object.assign(this, { selection, prefix });
+  }
+
+  get hasPage() {
+    return this.#page !== null;
   }
 
   /** Returns the label of each paging button, and its effect or null if it is disabled. */
@@ -33,45 +37,59 @@ export class RecordList {
   async refresh(revision) {
     const starts = this.#starts;
     if (this.#page?.revision !== revision) {
-      const { realm, circle } = this.selection;
-      const query = { prefix: this.prefix, after: starts.at(-1), limit: PAGE_ROWS };
-      let page;
-      do {
-        page = await getJson(`realms/${realm}/circles/${circle ?? realm}/records`, query);
-        query.after = page.next;
-      } while (page.next && !page.records.length && this.selection.isCurrent(this));
+      const page = await this.#fetchPage(starts.at(-1));
       if (starts !== this.#starts) return;
       this.#page = { ...page, revision };
     }
     if (this.selection.isCurrent(this)) this.render();
   }
 
+  /** Joins the node's pages of the readable circles. Ordering them by id keeps `start` valid when they change. */
+  async #fetchPage(start) {
+    const { realm, circle: selectedCircle, circles } = this.selection;
+    const isIncluded = ({ id, readable }) => readable && id === (selectedCircle ?? id) && id >= (start?.circle ?? id);
+    const records = [];
+    for (const circle of circles.filter(isIncluded).map(({ id }) => id).sort()) {
+      let after = circle === start?.circle ? start.after : null;
+      do {
+        const isFull = records.length >= PAGE_ROWS || isListFull(records.map(({ value }) => value));
+        if (isFull || !this.selection.isCurrent(this)) return { records, next: { circle, after } };
+        const query = { prefix: this.prefix, after, limit: PAGE_ROWS - records.length };
+        const page = await getJson(`realms/${realm}/circles/${circle}/records`, query);
+        records.push(...page.records.map((record) => ({ ...record, circle, id: `${circle}/${record.hashed_key}` })));
+        after = page.next;
+      } while (after);
+    }
+    return { records, next: null };
+  }
+
   render() {
-    const { realm, circle } = this.selection;
+    const { circle, path } = this.selection;
     const records = this.#page?.records;
-    const emptyText = `No matching records in ${this.selection.getCircleName(circle ?? realm)}`;
+    const scope = circle ? `the circle ${path}` : `the circles of ${path} that you may read`;
+    const emptyText = `No ${this.#starts.length > 1 ? "further" : "matching"} records in ${scope}`;
     const rows = records?.map((record) => this.#createRow(record));
     updateChildren("timeline", rows?.length ? rows : [createText("muted", rows ? emptyText : "Loading…")]);
-    const selected = records?.find(({ hashed_key }) => hashed_key === this.#selectedKey);
+    const selected = records?.find(({ id }) => id === this.#selectedId);
     if (!selected) return clearDetail();
-    showContent(formatContent(selected.value, selected.body_status));
+    showContent({ content: selected.value, status: selected.body_status });
     updateChildren("chain", []);
   }
 
-  #createRow({ key, hashed_key, version, hold, holder, value, body_status }) {
-    const onclick = () => {
-      this.#selectedKey = hashed_key;
-      this.render();
-    };
-    const ariaCurrent = String(hashed_key === this.#selectedKey);
+  #createRow({ id, circle, key, version, hold, holder, value, body_status }) {
     const button = createElement(
       "button",
-      { title: hashed_key, ariaCurrent, onclick },
-      createText("name", key === null ? "[unknown key]" : formatName(key)),
+      { title: id, ariaCurrent: String(id === this.#selectedId) },
+      createText("muted", this.selection.getCirclePath(circle)),
+      key === null ? createPlaceholder("unknown key") : createText("name", formatName(key)),
       createText("muted", `version ${version}`),
       createText("action", hold ? describeHold(holder, hold.until) : ""),
-      createPreview(formatContent(value, body_status)),
+      createPreview({ content: value, status: body_status }),
     );
+    setPressHandler(button, () => {
+      this.#selectedId = id;
+      this.render();
+    });
     return createElement("li", {}, button);
   }
 }

@@ -2,8 +2,8 @@
 
 import { getJson } from "./api.js";
 import { clearDetail } from "./content.js";
-import { createElement, createText, getElement, renderTable, updateChildren } from "./dom.js";
-import { formatAuthor, formatName } from "./format.js";
+import { createElement, createText, getElement, renderTable, setPressHandler, updateChildren } from "./dom.js";
+import { formatAuthor, formatName, formatUniqueName } from "./format.js";
 import { RecordList } from "./records.js";
 import { Timeline } from "./timeline.js";
 
@@ -12,6 +12,7 @@ const MAX_SHORT_MEMBER_COUNT = 1000;
 const MEMBERSHIP_INTERVAL_MS = 5000;
 /** Labels and display names change without a commit. */
 const NAME_INTERVAL_MS = 5000;
+const NO_MEMBERSHIP = { revision: null, time: -Infinity };
 
 let current = null;
 let findStaleReason = () => null;
@@ -27,33 +28,46 @@ export function setStaleReasons(findReason) {
   current?.renderControls();
 }
 
-/** Selects `circle`, or with null every readable circle of `realm`. */
-export function selectCircle(realm, circle) {
-  const circles = realm === current?.realm ? current.circles : [];
-  current = realm && new Selection(realm, circle, circles);
+/** Selects `circle`, or with null every readable circle, of the item `realmView` of the realm list. */
+export function selectCircle(realmView, circle) {
+  const circles = current && realmView?.id === current.realm ? current.circles : [];
+  current = realmView && new Selection(realmView, circle, circles);
   renderTable("members", [], undefined, "");
-  if (current) current.resetView();
-  else for (const id of ["timeline", "circles", "paging", "content", "chain", "stream-state"]) updateChildren(id, []);
+  if (current) return current.resetView();
+  clearDetail("");
+  for (const id of ["timeline", "circles", "paging", "stream-state"]) updateChildren(id, []);
 }
 
 class Selection {
   #members = [];
-  #membership = { revision: null, time: -Infinity };
+  #membership = NO_MEMBERSHIP;
   #view = null;
   #refreshingView = null;
   #error = null;
   #isLoaded = false;
+  #realmView;
+  #isListed = true;
 
-  constructor(realm, circle, circles) {
-    Object.assign(this, { realm, circle, circles });
+  constructor(realmView, circle, circles) {
+    Object.assign(this, { realm: realmView.id, circle, circles });
+    this.#realmView = realmView;
+    this.path = circle ? this.getCirclePath(circle) : formatName(realmView.name, realmView.id);
+  }
+
+  /** `realmView` is undefined if the realm list lacks this realm. */
+  setRealmView(realmView) {
+    [this.#realmView, this.#isListed] = [realmView ?? this.#realmView, realmView !== undefined];
   }
 
   isCurrent(view) {
     return this === current && view === this.#view;
   }
 
-  getCircleName(id) {
-    return formatName(this.circles.find((circle) => circle.id === id)?.name, id);
+  getCirclePath(id) {
+    const circle = this.circles.find((circle) => circle.id === id);
+    if (!circle) return formatName(null, id);
+    const name = formatUniqueName(circle, this.circles.filter(({ parent }) => parent === circle.parent));
+    return circle.parent ? `${this.getCirclePath(circle.parent)}/${name}` : name;
   }
 
   getMemberName(identity) {
@@ -63,32 +77,64 @@ class Selection {
 
   /** Starts the view that the controls select. */
   resetView() {
+    this.#createView();
+    this.#reloadView();
+  }
+
+  #createView() {
     const prefix = getElement("prefix");
     prefix.hidden = !getElement("show-records").checked;
     this.#view = prefix.hidden ? new Timeline(this) : new RecordList(this, prefix.value);
     clearDetail();
-    this.#reloadView();
   }
 
   /** Never fails: the state next to the heading shows an error. */
   async refresh() {
     const view = this.#view;
     if (this.#refreshingView === view) return;
+    // Each further request would be listed as a denial.
+    if (this.#error?.code === "not_realm_member" && !this.#isListed) return;
     this.#refreshingView = view;
     let error = null;
     try {
       const head = await getJson(`realms/${this.realm}/head`);
       const revision = `${head.commit_hash} ${Math.floor(performance.now() / NAME_INTERVAL_MS)}`;
       await this.#refreshMembership(this.#members.length > MAX_SHORT_MEMBER_COUNT ? head.commit_hash : revision);
+      this.#checkAccess();
       await view.refresh(revision);
     } catch (cause) {
       error = cause;
     }
     if (this.#refreshingView === view) this.#refreshingView = null;
     if (!this.isCurrent(view)) return;
+    // The reader has just left one circle of the selected realm, which the next refresh omits.
+    if (error?.code === "not_circle_member" && !this.circle) return void (this.#membership = NO_MEMBERSHIP);
     [this.#error, this.#isLoaded] = [error, true];
-    if (error?.code === "not_circle_member") selectCircle(this.realm, null);
-    else this.renderControls();
+    const refusal = this.#describeRefusal();
+    if (refusal) {
+      this.#createView();
+      renderTable("members", [], undefined, error.code === "out_of_scope" ? "Outside your scope" : "");
+      this.#membership = NO_MEMBERSHIP;
+      if (error.code === "not_realm_member") this.circles = [];
+    }
+    if (error && !this.#view.hasPage) updateChildren("timeline", [createText("failure", refusal ?? error.message)]);
+    this.renderControls();
+  }
+
+  /** Fails as the node would if `circles` shows that the reader may not read the selection. */
+  #checkAccess() {
+    const selected = this.circles.filter(({ id }) => id === (this.circle ?? id));
+    if (selected.some(({ readable }) => readable)) return;
+    const code = selected.length ? "out_of_scope" : "not_circle_member";
+    throw Object.assign(new Error(code), { code });
+  }
+
+  #describeRefusal() {
+    return {
+      not_realm_member: `You are no longer a member of the realm ${formatName(this.#realmView.name, this.realm)}.`,
+      not_circle_member: `You are no longer a member of the circle ${this.path}.`,
+      out_of_scope: `Your grant does not allow reading ${this.path}.`,
+    }[this.#error?.code];
   }
 
   #reloadView() {
@@ -130,22 +176,24 @@ class Selection {
   }
 
   #describeState() {
+    if (this.#describeRefusal()) return ["failure", "no access"];
     const reason = findStaleReason(this.realm) ?? this.#error?.message;
     if (reason) return ["failure", `● may be out of date: ${reason}`];
     if (!this.#isLoaded) return ["muted", "loading"];
+    if (this.#realmView.settings.closed) return ["muted", "this realm is closed"];
     return this.#view.isFollowing ? ["success", "● live"] : ["muted", "earlier events"];
   }
 
   #createCircleItems(circlesByParent, parent) {
-    return (circlesByParent.get(parent) ?? []).map((circle) => {
-      const button = createNavigationButton(circle, this.circle, () => selectCircle(this.realm, circle.id));
+    return (circlesByParent.get(parent) ?? []).map((circle, _, siblings) => {
+      const selectItem = () => selectCircle(current.#realmView, circle.id);
+      const button = createNavigationButton(circle.id, formatUniqueName(circle, siblings), this.circle, selectItem);
       const children = createElement("ul", {}, ...this.#createCircleItems(circlesByParent, circle.id));
       return createElement("li", {}, button, children);
     });
   }
 }
 
-export function createNavigationButton({ id, name }, selectedId, onclick) {
-  const properties = { onclick, title: id, ariaCurrent: String(id === selectedId) };
-  return createElement("button", properties, formatName(name, id));
+export function createNavigationButton(id, label, selectedId, action) {
+  return setPressHandler(createElement("button", { title: id, ariaCurrent: String(id === selectedId) }, label), action);
 }

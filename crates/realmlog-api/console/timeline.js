@@ -1,20 +1,20 @@
 // One page of the events of the selected realm or circle, newest first.
 
-import { getJson } from "./api.js";
-import { createPreview, showContent } from "./content.js";
-import { createElement, createText, updateChildren } from "./dom.js";
-import { formatAuthor, formatContent, formatName, formatTime, isolateText } from "./format.js";
+import { fetchEvents, getJson } from "./api.js";
+import { clearDetail, createPlaceholder, createPreview, showContent } from "./content.js";
+import { createElement, createText, setPressHandler, updateChildren } from "./dom.js";
+import { formatAuthor, formatName, formatTime } from "./format.js";
 import { showChain } from "./grants.js";
+import { EditTracker, fetchLatestEdit } from "./messages.js";
 
 const PAGE_ROWS = 100;
-/** A page of large messages ends early. */
-const MAX_PAGE_CHARACTERS = 1 << 20;
 const NEWEST_PAGE = { order: "newest" };
 const OLDEST_PAGE = { order: "oldest" };
 
 export class Timeline {
   #query = NEWEST_PAGE;
   #page = null;
+  #editTracker = new EditTracker();
   #selectedId = null;
 
   constructor(selection) {
@@ -23,7 +23,11 @@ export class Timeline {
 
   /** Returns whether the page shows new events as they commit. */
   get isFollowing() {
-    return this.#query === NEWEST_PAGE;
+    return this.#query === NEWEST_PAGE || (this.#query.order === "oldest" && this.#page?.hasMore === false);
+  }
+
+  get hasPage() {
+    return this.#page !== null;
   }
 
   /** Returns the label of each paging button, and its effect or null if it is disabled. */
@@ -32,7 +36,7 @@ export class Timeline {
     const hasOlder = this.#query.order === "newest" ? hasMore : this.#query !== OLDEST_PAGE;
     const createMove = (isEnabled, query) => (isEnabled ? () => this.#selectPage(query) : null);
     return [
-      ["Newest", createMove(!this.isFollowing, NEWEST_PAGE)],
+      ["Newest", createMove(this.#query !== NEWEST_PAGE, NEWEST_PAGE)],
       ["Newer", createMove(events.length && !this.isFollowing, { order: "oldest", after: events[0]?.cursor })],
       ["Older", createMove(events.length && hasOlder, { order: "newest", before: events.at(-1)?.cursor })],
       ["Oldest", createMove(hasOlder, OLDEST_PAGE)],
@@ -41,14 +45,12 @@ export class Timeline {
 
   /** Loads the page again if `revision` has changed, which may redact a row or change a name. */
   async refresh(revision) {
-    const query = this.#query;
     if (this.#page?.revision !== revision) {
-      const page = await this.#fetchPage(query, revision);
-      if (query !== this.#query) return;
-      if (query.order === "oldest" && !page.hasMore) {
-        this.#selectPage(NEWEST_PAGE);
-        return this.refresh(revision);
-      }
+      // Each selected page has its own tracker.
+      const tracker = this.#editTracker;
+      const isActive = () => tracker === this.#editTracker && this.selection.isCurrent(this);
+      const page = await this.#fetchPage(this.#query, tracker, revision, isActive);
+      if (tracker !== this.#editTracker) return this.refresh(revision);
       this.#page = page;
     }
     if (this.selection.isCurrent(this)) this.render();
@@ -61,73 +63,76 @@ export class Timeline {
   }
 
   #selectPage(query) {
-    [this.#query, this.#page] = [query, null];
+    [this.#query, this.#page, this.#editTracker] = [query, null, new EditTracker()];
   }
 
-  /** Joins the node's pages. One event beyond the last row shows whether there are more. */
-  async #fetchPage(query, revision) {
+  /** One event beyond the last row shows whether there are more. */
+  async #fetchPage(query, tracker, revision, isActive) {
     const { realm, circle } = this.selection;
-    const parameters = { ...query, circle };
-    const events = [];
-    let [hasMore, characterCount] = [true, 0];
-    while (hasMore && events.length <= PAGE_ROWS && characterCount < MAX_PAGE_CHARACTERS) {
-      parameters.limit = PAGE_ROWS + 1 - events.length;
-      const page = await getJson(`realms/${realm}/events`, parameters);
-      events.push(...page.events);
-      for (const { content } of page.events) characterCount += (content?.text ?? content?.base64 ?? "").length;
-      parameters[query.order === "newest" ? "before" : "after"] = page.cursor;
-      hasMore = page.has_more && this.selection.isCurrent(this);
-    }
+    let { events, hasMore } = await fetchEvents(realm, { ...query, circle }, PAGE_ROWS + 1, isActive);
     hasMore ||= events.length > PAGE_ROWS;
     events.splice(PAGE_ROWS);
     if (query.order === "oldest") events.reverse();
-    return { events, hasMore, revision };
+    if (query !== NEWEST_PAGE) await tracker.refresh(this.selection, events, isActive);
+    return { events, hasMore, revision, replacedIds: tracker.findReplacedEvents(events) };
   }
 
   #createRow(event) {
-    const onclick = () => {
+    const button = createElement(
+      "button",
+      { title: `Position ${event.cursor}`, ariaCurrent: String(event.event_id === this.#selectedId) },
+      createText("muted", formatTime(event.timestamp)),
+      createText("muted", this.selection.getCirclePath(event.circle)),
+      createText("name", formatAuthor(event.author)),
+      createText("action", describeAction(event)),
+      this.#page.replacedIds.has(event.event_id) ? createPlaceholder("edited; select the row for the current text") : "",
+      createPreview(this.#getBody(event)),
+    );
+    setPressHandler(button, () => {
+      if (this.#selectedId !== event.event_id) clearDetail("Loading…");
       this.#selectedId = event.event_id;
       this.render();
       this.#refreshDetail();
-    };
-    const ariaCurrent = String(event.event_id === this.#selectedId);
-    const button = createElement(
-      "button",
-      { title: `Position ${event.cursor}`, ariaCurrent, onclick },
-      createText("muted", formatTime(event.timestamp)),
-      createText("muted", this.selection.getCircleName(event.circle)),
-      createText("name", formatAuthor(event.author)),
-      createText("action", event.action.type),
-      createPreview(this.#describeEvent(event)),
-    );
+    });
     return createElement("li", {}, button);
   }
 
-  /** A grant can be revoked, and a message redacted, while it is selected. */
+  /** A grant can be revoked, and a message edited or redacted, while it is selected. */
   async #refreshDetail() {
     const id = this.#selectedId;
     if (!id) return;
     const isShown = () => id === this.#selectedId && this.selection.isCurrent(this);
     try {
       const detail = await getJson(`realms/${this.selection.realm}/events/${id}`);
+      const edit = await fetchLatestEdit(this.selection.realm, detail.event, isShown);
       if (!isShown()) return;
-      showContent(this.#describeEvent(detail.event));
+      const body = this.#getBody(detail.event);
+      if (edit) {
+        const caption = `current text, edited by ${formatAuthor(edit.author)} at ${formatTime(edit.timestamp)}`;
+        showContent({ ...this.#getBody(edit), caption }, { ...body, caption: "replaced text of this event" });
+      } else {
+        showContent(body);
+      }
       showChain(detail);
     } catch (error) {
       if (!isShown()) return;
-      showContent("");
+      showContent();
       updateChildren("chain", [createText("failure", error.message)]);
     }
   }
 
-  #describeEvent({ action, body_status, content, key }) {
+  #getBody({ action, body_status: status, content, key }) {
     if (action.member) {
-      return this.selection.getMemberName(action.member) + (action.role ? ` as ${action.role}` : "");
+      return { label: this.selection.getMemberName(action.member) + (action.role ? ` as ${action.role}` : "") };
     }
-    if (action.type === "realm.transfer") return `to ${formatName(null, action.station)}`;
-    if (action.type === "organization.remove") return formatName(null, action.organization);
-    const text = formatContent(content, body_status);
-    if (key === null) return text;
-    return action.type === "record.put" ? `\u200e${isolateText(key)} = ${text}` : isolateText(key);
+    if (action.type === "realm.transfer") return { label: `to ${formatName(null, action.station)}` };
+    if (action.type === "organization.remove") return { label: formatName(null, action.organization) };
+    return action.type === "record.delete" && key !== null ? { key, status: "none" } : { key, content, status };
   }
+}
+
+/** A post, its edits and its redaction show the same message id. A claim is a put with a hold. */
+function describeAction({ action, message_id }) {
+  if (message_id) return `${action.type} #${formatName(null, message_id)}`;
+  return action.hold_until == null ? action.type : `claim until ${formatTime(action.hold_until)}`;
 }

@@ -11,6 +11,7 @@ use realmlog_client::{Denial, get_current_time};
 use realmlog_protocol::{
     ErrorCode, EvidenceId, GrantId, Outcome, Permission, RealmId, Rejection, Submission, Timestamp,
 };
+use realmlog_transport::NodeIndex;
 
 use crate::ApiState;
 use crate::error::Result;
@@ -18,12 +19,22 @@ use crate::extract::State;
 
 pub(crate) const MAX_DENIALS: usize = 1_024;
 
+/// The denials of an organization's other nodes.
+#[derive(Default)]
+pub struct SiblingDenials {
+    /// Those of the nodes that have answered.
+    pub denials: Vec<Denial>,
+    /// The indexes of the remaining nodes.
+    pub missing_nodes: Vec<NodeIndex>,
+}
+
 /// The part of a request that a denial shows.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Attempt {
     pub realm: RealmId,
     pub evidence_id: EvidenceId,
-    pub permission: Permission,
+    /// `None` for a lookup.
+    pub permission: Option<Permission>,
 }
 
 impl From<&Submission> for Attempt {
@@ -31,7 +42,7 @@ impl From<&Submission> for Attempt {
         Self {
             realm: event.realm,
             evidence_id: event.evidence_id,
-            permission: event.action.get_permission(),
+            permission: Some(event.action.get_permission()),
         }
     }
 }
@@ -41,6 +52,14 @@ impl From<&Submission> for Attempt {
 fn is_denial(code: ErrorCode) -> bool {
     matches!(code.get_rule(), Some(5 | 8)) && code != ErrorCode::RoleNewerThanBasis
         || code == ErrorCode::NotAuthor
+}
+
+/// Returns whether `path` needs no `read` permission. Clients request such routes before writes too,
+/// so their refusal does not show that the signer tried to read.
+fn is_lookup(path: &str) -> bool {
+    const CONTENT_SEGMENTS: [&str; 7] =
+        ["audit", "events", "holds", "members", "record", "records", "subscription"];
+    !path.split('/').any(|segment| CONTENT_SEGMENTS.contains(&segment))
 }
 
 /// A request's extension, which gets the signer of its token once that is verified.
@@ -58,7 +77,8 @@ pub(crate) async fn record_denied_read(state: State, mut request: Request, next:
     {
         let realm = uri.path().split('/').nth(3).and_then(|segment| segment.parse().ok());
         let realm = realm.unwrap_or(RealmId::ZERO);
-        let attempt = Attempt { realm, evidence_id, permission: Permission::Read };
+        let permission = (!is_lookup(uri.path())).then_some(Permission::Read);
+        let attempt = Attempt { realm, evidence_id, permission };
         state.denials.record_denials(&[attempt], vec![(0, rejection.clone())]);
     }
     response
@@ -86,7 +106,7 @@ impl DenialLog {
             // A client that repeats a read does not displace the other denials.
             denials.pop_front_if(|(_, attempt, earlier)| {
                 (*attempt, earlier.code) == (attempts[index], rejection.code)
-                    && attempt.permission == Permission::Read
+                    && matches!(attempt.permission, None | Some(Permission::Read))
             });
             denials.truncate(MAX_DENIALS - 1);
             denials.push_front((get_current_time(), attempts[index], rejection));
@@ -101,7 +121,9 @@ impl ApiState {
         for (timestamp, Attempt { realm, evidence_id, permission }, error) in entries {
             let Ok(signer) = self.station.resolve_bundle(&evidence_id) else { continue };
             if signer.list_revocable_links().any(|link| link.grant_id == *grant) {
-                let (author, action) = (self.get_author(&evidence_id)?, permission.to_string());
+                let author = self.get_author(&evidence_id)?;
+                let action =
+                    permission.map_or("lookup".to_owned(), |permission| permission.to_string());
                 denials.push(Denial { timestamp, realm, author, action, error });
             }
         }

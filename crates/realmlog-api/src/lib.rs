@@ -39,6 +39,7 @@ use realmlog_station::Station;
 pub use crate::connections::ClientConnection;
 use crate::connections::Connections;
 use crate::denials::DenialLog;
+pub use crate::denials::SiblingDenials;
 pub use crate::display_names::DisplayNameSender;
 use crate::read_pool::ReadPool;
 use crate::side_runtime::SideRuntime;
@@ -60,8 +61,8 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     ) -> BoxFuture<'a, Vec<bool>>;
     /// Returns whether the node is fetching commits of `realm` that it knows of.
     fn is_catching_up(&self, realm: &RealmId) -> bool;
-    /// Returns [`Api::list_local_denials`] of the organization's other nodes that answer.
-    fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, Vec<Denial>>;
+    /// Returns [`Api::list_local_denials`] of the organization's other nodes.
+    fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials>;
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
     /// Returns why `realm` has been unable to commit or catch up for some time, if it has.

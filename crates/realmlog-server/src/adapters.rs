@@ -2,8 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
-use realmlog_api::NodeView;
-use realmlog_client::Denial;
+use realmlog_api::{NodeView, SiblingDenials};
 use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_count};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
@@ -200,7 +199,7 @@ impl NodeView for Node {
         )
     }
 
-    fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, Vec<Denial>> {
+    fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials> {
         fetch_denials(&self.transport, grant).boxed()
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use realmlog_api::Api;
+use realmlog_api::{Api, SiblingDenials};
 use realmlog_client::Denial;
 use realmlog_protocol::{GrantId, decode, encode};
 use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
@@ -27,11 +27,23 @@ pub(crate) fn register_handler(transport: &Transport, api: Api) {
     transport.register_internal(DENIAL_CHANNEL, Arc::new(handler));
 }
 
-/// Returns the denials under `grant` of the siblings that answer.
-pub(crate) async fn fetch_denials(transport: &Transport, grant: GrantId) -> Vec<Denial> {
-    let sessions = transport.list_sessions().into_iter();
-    let siblings = sessions.filter(|session| matches!(session.link(), Link::Sibling(_)));
-    let calls = siblings.map(|session| session.call(DENIAL_CHANNEL, &encode(&grant), CALL_TIMEOUT));
-    let payloads = join_all(calls).await.into_iter().flatten();
-    payloads.flat_map(|payload| serde_json::from_slice::<Vec<_>>(&payload)).flatten().collect()
+/// Asks each sibling in the directory for its denials under `grant`.
+pub(crate) async fn fetch_denials(transport: &Transport, grant: GrantId) -> SiblingDenials {
+    let call_sibling = async |index| -> Option<Vec<Denial>> {
+        let session = transport.get_session(Link::Sibling(index))?;
+        let payload = session.call(DENIAL_CHANNEL, &encode(&grant), CALL_TIMEOUT).await.ok()?;
+        serde_json::from_slice(&payload).ok()
+    };
+    let record = transport.directory().get_own_organization();
+    let mut indexes = Vec::from_iter(record.nodes.iter().map(|node| node.index));
+    indexes.retain(|index| *index != transport.local_node().index);
+    let responses = join_all(indexes.iter().map(|index| call_sibling(*index))).await;
+    let mut result = SiblingDenials::default();
+    for (index, response) in indexes.into_iter().zip(responses) {
+        match response {
+            Some(denials) => result.denials.extend(denials),
+            None => result.missing_nodes.push(index),
+        }
+    }
+    result
 }

@@ -21,6 +21,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("format.js", JAVASCRIPT, include_str!("../../console/format.js")),
     ("grants.js", JAVASCRIPT, include_str!("../../console/grants.js")),
     ("main.js", JAVASCRIPT, include_str!("../../console/main.js")),
+    ("messages.js", JAVASCRIPT, include_str!("../../console/messages.js")),
     ("realms.js", JAVASCRIPT, include_str!("../../console/realms.js")),
     ("records.js", JAVASCRIPT, include_str!("../../console/records.js")),
     ("selection.js", JAVASCRIPT, include_str!("../../console/selection.js")),

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use axum::body::Body;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use hyper::body::Incoming;
 use realmlog_client::{Denial, SubmitRequest, SubmitResponse};
@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::Routes;
 use crate::ApiState;
 use crate::connections::ClientConnection;
-use crate::denials::{Attempt, MAX_DENIALS, select_denials};
+use crate::denials::{Attempt, MAX_DENIALS, SiblingDenials, select_denials};
 use crate::error::Result;
 use crate::extract::{JsonBody, State, check_batch_length};
 use crate::reader::LiveReader;
@@ -70,12 +70,16 @@ async fn submit_all(
 }
 
 /// Lists the recent requests of the caller and the caller's agents that lacked authority, newest first.
+///
+/// The header `realmlog-missing-nodes` lists the nodes that have not answered, if there are any.
 #[utoipa::path(get, path = "/v1/denials", responses((status = OK, body = Vec<Denial>)))]
-async fn list_denials(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<Denial>>> {
+async fn list_denials(state: State, LiveReader(reader): LiveReader) -> Result<impl IntoResponse> {
     let grant = reader.bundle.grant_id;
-    let mut denials = state.node.fetch_sibling_denials(grant).await;
+    let SiblingDenials { mut denials, missing_nodes } =
+        state.node.fetch_sibling_denials(grant).await;
     denials.extend(state.list_local_denials(&grant)?);
     denials.sort_by_key(|denial| Reverse(denial.timestamp));
     denials.truncate(MAX_DENIALS);
-    Ok(Json(denials))
+    let indexes = Vec::from_iter(missing_nodes.iter().map(ToString::to_string)).join(", ");
+    Ok(((!indexes.is_empty()).then_some([("realmlog-missing-nodes", indexes)]), Json(denials)))
 }

@@ -117,7 +117,8 @@ pub struct Denial {
     #[schema(value_type = String)]
     pub realm: RealmId,
     pub author: Author,
-    /// The action's type, such as `message.post`, or `read`.
+    /// The action's type, such as `message.post`, or `read`. It is `lookup` for a request that
+    /// precedes writes too, such as for a head or a name.
     pub action: String,
     #[schema(value_type = RejectionSchema)]
     pub error: Rejection,

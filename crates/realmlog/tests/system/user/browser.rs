@@ -85,6 +85,27 @@ impl Browser {
         self.send_to_element(&xpath, "click", json!({})).await;
     }
 
+    /// Presses the mouse button on the first element of `selector`, and keeps it pressed.
+    pub async fn press_mouse_button(&self, selector: &str) {
+        let bounds = self
+            .evaluate_expression(&format!(
+                "document.querySelector({selector:?}).getBoundingClientRect()"
+            ))
+            .await;
+        let [x, y] = ["x", "y"].map(|axis| bounds[axis].as_f64().unwrap() as i64 + 10);
+        let actions = json!([{ "type": "pointerMove", "x": x, "y": y }, { "type": "pointerDown", "button": 0 }]);
+        self.send_mouse_actions(actions).await;
+    }
+
+    pub async fn release_mouse_button(&self) {
+        self.send_mouse_actions(json!([{ "type": "pointerUp", "button": 0 }])).await;
+    }
+
+    async fn send_mouse_actions(&self, actions: Value) {
+        let source = json!({ "type": "pointer", "id": "mouse", "actions": actions });
+        self.send_command("/actions", json!({ "actions": [source] })).await;
+    }
+
     pub async fn type_text(&self, id: &str, text: &str) {
         self.send_to_element(&format!("//*[@id='{id}']"), "value", json!({ "text": text })).await;
     }

@@ -1,5 +1,7 @@
 //! The web console in a real browser.
 
+mod accuracy;
+
 use std::time::Duration;
 
 use realmlog_client::{Client, Connection, ConnectionOptions, Draft, RecordWrite};
