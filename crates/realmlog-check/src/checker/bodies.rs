@@ -70,7 +70,7 @@ pub fn check_bodies(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
 }
 
 /// Returns whether a node may answer `body` for `entry` at `time`. A node can lack a body that
-/// expired at any organization before it was fetched, or whose redaction it has not applied yet.
+/// expired at any organization before it was fetched.
 fn is_explained(
     log: &LogModel,
     entry: &LogEntry,
@@ -84,7 +84,6 @@ fn is_explained(
         ReadBody::Content(checksum) => expected == Some(checksum),
         ReadBody::InTransit => expected.is_some(),
         ReadBody::Redacted => log.find_redaction(entry).is_some(),
-        ReadBody::Gone if log.find_redaction(entry).is_some() => true,
         ReadBody::Gone => {
             matches!(entry.sent.action, Action::MessagePost | Action::MessageEdit(_))
                 && retentions.values().any(|retention| entry.sent.signed_at + retention <= time)

@@ -44,12 +44,12 @@ fn redaction_through_another_circle_covers_nothing_and_violates_p6() {
 }
 
 #[test]
-fn only_an_old_or_redacted_message_may_be_gone() {
-    assert_violations(&[], |history| {
+fn only_an_old_message_may_be_gone() {
+    let violation = &["P1 wrong_body"][..];
+    assert_violations(violation, |history| {
         history.add_read(|read, _| read.events[2].body = ReadBody::Gone);
         history.redact_post();
     });
-    let violation = &["P1 wrong_body"][..];
     for (delay, index, expected) in
         [(SECOND, 2, &[][..]), (0, 2, violation), (SECOND, 0, violation)]
     {
