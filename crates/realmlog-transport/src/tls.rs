@@ -71,13 +71,24 @@ impl TlsEndpoint {
     pub async fn connect(&self, socket: TcpStream) -> io::Result<TlsStream> {
         socket.set_nodelay(true)?;
         let server_name = ServerName::from(socket.peer_addr()?.ip());
-        Ok(self.connector.connect(server_name, socket).await?.into())
+        check_protocol(self.connector.connect(server_name, socket).await?.into())
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream> {
         socket.set_nodelay(true)?;
-        Ok(self.acceptor.accept(socket).await?.into())
+        check_protocol(self.acceptor.accept(socket).await?.into())
     }
+}
+
+/// rustls refuses a peer that names another protocol, but accepts one that names none.
+fn check_protocol(stream: TlsStream) -> io::Result<TlsStream> {
+    if stream.get_ref().1.alpn_protocol() != Some(ALPN_PROTOCOL) {
+        let expected = ALPN_PROTOCOL.escape_ascii();
+        return Err(io::Error::other(format!(
+            "the peer named no ALPN protocol; expected {expected}"
+        )));
+    }
+    Ok(stream)
 }
 
 /// Returns the key that the peer proved to hold, as a DER-encoded SubjectPublicKeyInfo.
@@ -163,5 +174,33 @@ impl ClientCertVerifier for KeyPossessionVerifier {
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         Ok(ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Returns whether the dialer and the acceptor have accepted the connection.
+    async fn run_handshake(dialer: &TlsEndpoint, acceptor: &TlsEndpoint) -> (bool, bool) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let outbound = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (inbound, _) = listener.accept().await.unwrap();
+        let (outbound, inbound) = tokio::join!(dialer.connect(outbound), acceptor.accept(inbound));
+        (outbound.is_ok(), inbound.is_ok())
+    }
+
+    #[tokio::test]
+    async fn peer_without_alpn_is_refused_in_both_directions() {
+        let [endpoint, mut peer] = [(); 2].map(|()| TlsEndpoint::generate().unwrap());
+        assert_eq!(run_handshake(&endpoint, &peer).await, (true, true));
+        let mut client = ClientConfig::clone(peer.connector.config());
+        let mut server = ServerConfig::clone(peer.acceptor.config());
+        (client.alpn_protocols, server.alpn_protocols) = Default::default();
+        (peer.connector, peer.acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        assert!(!run_handshake(&endpoint, &peer).await.0);
+        assert!(!run_handshake(&peer, &endpoint).await.1);
     }
 }
