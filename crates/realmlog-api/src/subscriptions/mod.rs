@@ -12,7 +12,37 @@ mod limits;
 mod messages;
 mod staleness;
 mod stream;
+mod watchdog;
 
-pub(crate) use all_realms::open_all_realms;
-pub(crate) use hub::Hub;
-pub(crate) use stream::open_subscription;
+use std::sync::Arc;
+
+use axum::body::Body;
+use realmlog_client::{AllRealmsRequest, EventQuery};
+use realmlog_protocol::RealmId;
+
+pub(crate) use self::hub::Hub;
+use self::watchdog::add_watchdog;
+use crate::ApiState;
+use crate::error::Result;
+use crate::reader::Reader;
+
+/// Returns the server-sent events of `realm`.
+pub(crate) async fn open_subscription(
+    api: Arc<ApiState>,
+    reader: Reader,
+    realm: RealmId,
+    query: EventQuery,
+) -> Result<Body> {
+    let body = stream::open_subscription(api.clone(), reader.clone(), realm, query).await?;
+    Ok(add_watchdog(api, reader, body))
+}
+
+/// Returns the server-sent events of all realms of `reader`.
+pub(crate) async fn open_all_realms(
+    api: Arc<ApiState>,
+    reader: Reader,
+    request: AllRealmsRequest,
+) -> Result<Body> {
+    let body = all_realms::open_all_realms(api.clone(), reader.clone(), request).await?;
+    Ok(add_watchdog(api, reader, body))
+}
