@@ -69,6 +69,12 @@ impl OperatorClient {
         }
     }
 
+    /// Creates a client of the sibling at `url` of the node that `config` describes.
+    pub fn for_sibling(config: &NodeConfig, url: &str) -> Result<Self> {
+        let token = config.identity().load_secrets()?.operator_token;
+        Self::new(url, &token, load_built_in_authority(config)?.as_deref())
+    }
+
     /// Returns a client whose requests fail after `timeout` instead of 30 seconds.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
@@ -147,6 +153,13 @@ impl OperatorClient {
             Err(_) => bail!("the node at {} answered {status}", self.url),
         }
     }
+}
+
+/// Returns the certificate of the built-in authority, unless `[tls]` has replaced it. That is the remedy
+/// for a leak of its key.
+pub(super) fn load_built_in_authority(config: &NodeConfig) -> Result<Option<String>> {
+    let certificate_pem = config.identity().load_secrets()?.client_authority_certificate_pem;
+    Ok(config.tls.is_none().then_some(certificate_pem))
 }
 
 fn is_connection_lost(error: &reqwest::Error) -> bool {

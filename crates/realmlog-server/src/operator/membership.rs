@@ -14,6 +14,7 @@ use realmlog_protocol::{Hash, Rejection, reject, require};
 use realmlog_transport::{Link, NodeAddress, NodeIndex};
 use tokio::sync::Mutex;
 
+use super::client::load_built_in_authority;
 use super::routes::{NodeState, RouteResult, hash_bearer_token};
 use super::{InvitationRequest, JoinRequest, JoinResponse, JoinToken, MemberView};
 use crate::identity::DirectoryFile;
@@ -75,7 +76,7 @@ pub(super) async fn create_invitation(
         url: address
             .ok_or_else(|| reject!(InvalidRequest, "this node was removed from its organization"))?
             .client_url,
-        ca_certificate_pem: node.config.identity().load_secrets()?.client_authority_certificate_pem,
+        ca_certificate_pem: load_built_in_authority(&node.config)?.unwrap_or_default(),
         secret: hex::encode(rand::random::<[u8; 32]>()),
     };
     let mut invitations = invitations.0.lock().await;

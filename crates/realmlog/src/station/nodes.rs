@@ -30,17 +30,12 @@ pub struct StationNodes(Vec<(NodeIndex, OperatorClient, StationStatus)>);
 impl StationNodes {
     /// Fails unless every node answers.
     pub async fn connect(config: &NodeConfig) -> Result<Self> {
-        let (local_node, secrets) =
-            (OperatorClient::from_config(config)?, config.identity().load_secrets()?);
+        let local_node = OperatorClient::from_config(config)?;
         let mut nodes = Vec::new();
         for address in local_node.get_status().await?.nodes {
             let client = match address.index == config.node_index {
                 true => local_node.clone(),
-                false => OperatorClient::new(
-                    &address.client_url,
-                    &secrets.operator_token,
-                    Some(&secrets.client_authority_certificate_pem),
-                )?,
+                false => OperatorClient::for_sibling(config, &address.client_url)?,
             };
             let status = get_station_status(&client).await;
             let status = status.with_context(|| {
