@@ -1,12 +1,17 @@
 //! Verifies an export file with the same check and reducer that servers run.
 
 use std::io::Read;
+use std::sync::Arc;
 use std::thread;
 
+use foldhash::HashMap;
 use realmlog_core::{
-    EvidenceCache, RealmState, SignaturePolicy, VerifiedEntry, VerifiedRun, Verifier, WindowHistory,
+    EvidenceCache, RealmState, SignaturePolicy, VerifiedEntry, VerifiedRun, VerifiedStation,
+    Verifier, WindowHistory,
 };
-use realmlog_protocol::{Body, Cursor, Hash, KeyEpoch, OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{
+    Body, Cursor, Hash, KeyEpoch, KeyStanding, OrganizationId, RealmId, Timestamp, judge_key,
+};
 use serde::Serialize;
 
 use crate::container::{FileKind, FrameReader};
@@ -58,6 +63,7 @@ pub(crate) fn verify_and_visit<E: From<AuditError>>(
         evidence: EvidenceCache::with_capacity(usize::MAX),
         state: RealmState::new(realm),
         history: WindowHistory::default(),
+        admitting_keys: HashMap::default(),
         report: ExportReport { realm, ..ExportReport::default() },
     };
     let mut pages = Vec::new();
@@ -99,6 +105,8 @@ struct ExportVerifier {
     evidence: EvidenceCache,
     state: RealmState,
     history: WindowHistory,
+    /// The key of each organization's last admission. By rule V4 it is the latest in the log.
+    admitting_keys: HashMap<OrganizationId, Arc<VerifiedStation>>,
     report: ExportReport,
 }
 
@@ -143,6 +151,10 @@ impl ExportVerifier {
             verdict.map_err(|error| format!("commit {}: {error}", header.number))?;
             let head = self.state.get_head().expect("a commit was applied");
             self.history.append_commit(commit, head);
+            for entry in commit.get_entries() {
+                let key = entry.get_checkpoint().get_station();
+                self.admitting_keys.insert(key.organization, key.clone());
+            }
             self.report = ExportReport {
                 commit_number: header.number,
                 state_digest: header.state_digest,
@@ -153,7 +165,20 @@ impl ExportVerifier {
                 ..self.report
             };
         }
-        Ok(())
+        self.check_certifier(&run.certifier)
+    }
+
+    /// A station certifies an admission of its own only with that key or a later one.
+    fn check_certifier(&self, certifier: &VerifiedStation) -> Result<(), String> {
+        let Some(known) = self.admitting_keys.get(&certifier.organization) else { return Ok(()) };
+        match judge_key(certifier.get_lineage(), known.get_lineage()) {
+            KeyStanding::Current => Ok(()),
+            standing => Err(format!(
+                "commit {}: invalid_certificate: it is certified by key epoch {}, which is {standing} \
+                 since the log has an admission by key epoch {}",
+                self.report.commit_number, certifier.key_epoch, known.key_epoch
+            )),
+        }
     }
 }
 

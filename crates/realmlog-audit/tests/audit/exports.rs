@@ -96,3 +96,18 @@ fn forgeries_with_correct_checksums_fail_and_name_the_commit() {
     };
     assert_failure(&certify_elsewhere, "commit 3 is not certified by the station");
 }
+
+#[test]
+fn export_certified_by_a_key_that_its_log_retires_is_refused() {
+    let mut fixture = Fixture::new(0);
+    let retired_station = fixture.first_station.clone();
+    fixture.first_station.rotate_station_key();
+    fixture.commit_posts(1);
+    let mut page = read_new_page(&mut fixture);
+    verify_export(fixture.realm.id, &write_export([page.clone()])[..]).unwrap();
+
+    page.commits = retired_station.certify_run(page.commits.run);
+    let error = verify_export(fixture.realm.id, &write_export([page])[..]).unwrap_err();
+
+    assert!(error.to_string().contains("which is a retired key epoch"), "{error}");
+}
