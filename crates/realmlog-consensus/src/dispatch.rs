@@ -19,7 +19,10 @@ pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]
         node.get_running().filter(|running| running.replica.accept_header(&message.header));
     match message.body {
         Body::Report { report, needs_reply } => {
-            node.record_report(sender, *report);
+            // A recovering node offers a new Raft id, and may be a removed node or a copy.
+            if !report.is_recovering || node.network.is_at_published_address(sender) {
+                node.record_report(sender, *report);
+            }
             if needs_reply {
                 node.send_report(sender, message.header.sender, false);
             }

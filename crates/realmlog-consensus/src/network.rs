@@ -30,6 +30,9 @@ pub trait Network: Send + Sync + 'static {
     /// Returns whether a connection to `target` is open.
     fn is_connected(&self, target: NodeIndex) -> bool;
 
+    /// Returns whether the connected process of `sibling` is known to listen at its published address.
+    fn is_at_published_address(&self, sibling: NodeIndex) -> bool;
+
     /// Lists the other nodes of this organization that have a known address.
     fn list_siblings(&self) -> Vec<NodeIndex>;
 }

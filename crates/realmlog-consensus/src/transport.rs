@@ -44,6 +44,10 @@ impl Network for SiblingLinks {
         self.0.get_session(Link::Sibling(target)).is_some()
     }
 
+    fn is_at_published_address(&self, sibling: NodeIndex) -> bool {
+        self.0.is_at_published_address(sibling) == Some(true)
+    }
+
     fn list_siblings(&self) -> Vec<NodeIndex> {
         let local = self.0.local_node();
         let nodes = self.0.directory().list_nodes(&local.organization);

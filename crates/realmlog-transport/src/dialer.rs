@@ -71,7 +71,11 @@ pub(crate) async fn connect_tls(
 ) -> io::Result<TlsStream> {
     shared.faults.delay_handshake(target).await;
     let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    shared.tls.connect(socket).await
+    let stream = shared.tls.connect(socket).await?;
+    if target.organization == shared.local_node.organization {
+        shared.sibling_addresses.record_connection(target.index, address, &stream);
+    }
+    Ok(stream)
 }
 
 /// Fails if the other end refuses the session or is not `target`.

@@ -3,14 +3,41 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::dialer::{connect_tls, exchange_greetings};
+use crate::framing::{Channel, Priority};
 use crate::handshake::{Purpose, SessionInfo};
+use crate::session_table::DUPLICATE_REPORT_DURATION;
 use crate::tls::get_peer_key;
-use crate::transport::Shared;
+use crate::transport::{Shared, Transport};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An empty frame tells the original that a sibling has refused a second process of it.
+pub(crate) const DUPLICATE_CHANNEL: Channel = Channel::new(3, Priority::Low);
+
+/// The time of the latest frame on [`DUPLICATE_CHANNEL`].
+#[derive(Default)]
+pub(crate) struct DuplicateNotices(Mutex<Option<Instant>>);
+
+impl DuplicateNotices {
+    pub fn record_notice(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+}
+
+impl Transport {
+    /// Returns whether a sibling has recently refused another process that runs as this node.
+    pub fn is_duplicated(&self) -> bool {
+        self.0
+            .duplicate_notices
+            .0
+            .lock()
+            .is_some_and(|time| time.elapsed() < DUPLICATE_REPORT_DURATION)
+    }
+}
 
 /// Judges the process that has dialed this node for the sibling session `new`.
 pub(crate) async fn check_sibling_process(
@@ -26,6 +53,9 @@ pub(crate) async fn check_sibling_process(
         Ok(Ok(true)) => Ok(()),
         Ok(Ok(false)) => {
             shared.sessions.report_duplicate(new);
+            if let Some(session) = shared.sessions.get(new.link) {
+                let _ = session.send(DUPLICATE_CHANNEL, &[]);
+            }
             Err("another process runs as this node at its published address")
         }
         // The node may have a new address. The session of a dead process ends within seconds.

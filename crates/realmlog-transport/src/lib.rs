@@ -6,6 +6,7 @@
 //! Addresses come from the signed [`Directory`], which spreads between nodes by gossip.
 
 mod acceptor;
+mod address_probe;
 mod connection;
 mod counters;
 mod dialer;

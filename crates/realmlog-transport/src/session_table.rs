@@ -21,7 +21,7 @@ use crate::transport::Shared;
 /// Two sessions that open within this time of each other count as a simultaneous dial.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(1);
 /// How long a sibling counts as duplicated after a second process of it was last refused.
-const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(30);
+pub(crate) const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(30);
 /// The bulk sessions that one organization may hold; a further one closes its oldest.
 const MAX_BULK_SESSIONS_PER_ORGANIZATION: usize = 32;
 

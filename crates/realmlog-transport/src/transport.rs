@@ -15,9 +15,11 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::acceptor::accept_connections;
+use crate::address_probe::SiblingAddresses;
 use crate::counters::{AtomicCounters, TransportCounters};
 use crate::dialer::{DialOutcome, dial_node, ensure_link};
 use crate::directory::Directory;
+use crate::duplicates::{DUPLICATE_CHANNEL, DuplicateNotices};
 use crate::error::{DirectoryError, TransportError};
 use crate::faults::{FaultState, LinkFaults};
 use crate::framing::Channel;
@@ -60,6 +62,8 @@ pub(crate) struct Shared {
     pub directory: Arc<Directory>,
     pub gateway: watch::Sender<Gateway>,
     pub sessions: SessionTable,
+    pub sibling_addresses: SiblingAddresses,
+    pub duplicate_notices: Arc<DuplicateNotices>,
     pub handlers: HandlerTable,
     pub ticker: Ticker,
     pub io_threads: IoThreads,
@@ -110,6 +114,8 @@ impl Transport {
             directory: directory.clone(),
             gateway: watch::Sender::default(),
             sessions: SessionTable::default(),
+            sibling_addresses: SiblingAddresses::default(),
+            duplicate_notices: Arc::default(),
             handlers: HandlerTable::new(),
             ticker: Ticker::new(config.max_tick_interval),
             io_threads: IoThreads::new(config.io_thread_count),
@@ -121,6 +127,9 @@ impl Transport {
         transport.register(GOSSIP_CHANNEL, Arc::new(GossipHandler(directory.clone())));
         transport.register(ROOT_GOSSIP_CHANNEL, Arc::new(RootGossipHandler(directory)));
         transport.register(PROBE_CHANNEL, Arc::new(answer_probes));
+        let notices = transport.0.duplicate_notices.clone();
+        let handle_notices = move |_: &Session, _| notices.record_notice();
+        transport.register_internal(DUPLICATE_CHANNEL, Arc::new(handle_notices));
         Ok(transport)
     }
 

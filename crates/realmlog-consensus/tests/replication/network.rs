@@ -93,6 +93,10 @@ impl Network for Endpoint {
             && !(links.is_blocking_visible && links.blocked.contains(&(self.node_index, target)))
     }
 
+    fn is_at_published_address(&self, _sibling: NodeIndex) -> bool {
+        true
+    }
+
     fn list_siblings(&self) -> Vec<NodeIndex> {
         self.links
             .lock()

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_store::disk::BudgetLevel;
-use realmlog_transport::{Channel, Frame, Link, NodeId, Priority, Session};
+use realmlog_transport::{Channel, Frame, Link, NodeAddress, NodeId, Priority, Session};
 
 use super::Severity::{Failure, Warning};
 use super::routes::NodeState;
@@ -40,6 +40,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
         vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
     findings.extend(check_station_time(&status));
     findings.extend(check_duplicates(&status));
+    findings.extend(check_processes(&node, &status));
     findings.extend(check_root(&node));
     findings.extend(check_certificate(&node));
     findings.extend(check_grants(&node));
@@ -116,6 +117,24 @@ fn check_duplicates(status: &NodeStatus) -> impl Iterator<Item = Finding> {
         );
         Finding::new("station", Failure, message)
     })
+}
+
+/// Reports a copy of this node, and each sibling that is connected from another address than its own.
+fn check_processes(node: &Node, status: &NodeStatus) -> Vec<Finding> {
+    let check_node = |NodeAddress { index, peer_address, .. }: &NodeAddress| {
+        let message = if *index == status.node_index && node.transport.is_duplicated() {
+            format!("two processes run as node {index}; stop the one that is not at {peer_address}")
+        } else if node.transport.is_at_published_address(*index) == Some(false) {
+            format!(
+                "the process that is connected as node {index} does not answer at {peer_address}; \
+                 stop it if it is a removed node or a copy, and otherwise run `realmlog node set-address`"
+            )
+        } else {
+            return None;
+        };
+        Some(Finding::new("station", Failure, message))
+    };
+    status.nodes.iter().filter_map(check_node).collect()
 }
 
 fn check_certificate(node: &Node) -> Option<Finding> {

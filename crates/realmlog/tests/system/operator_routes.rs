@@ -247,6 +247,13 @@ async fn siblings_refuse_and_report_a_running_copy_of_a_node_but_not_its_restart
     detection.await.unwrap();
     let doctor = &format!("doctor --config {}", sibling.directory().display());
     cli.assert_failure(doctor, "two processes run as node 2").await;
+    let original_doctor = &format!("doctor --config {}", original.directory().display());
+    let notice = retry_until_ok(TIMEOUT, || async {
+        let report = String::from_utf8(cli.build_command(original_doctor).output().await?.stdout)?;
+        ensure!(report.contains("two processes run as node 2"), "the original reports {report}");
+        Ok(())
+    });
+    notice.await.unwrap();
 
     // A sibling that starts has no session yet to tell it which process is the original.
     for node in &organization.nodes()[..2] {
