@@ -8,14 +8,27 @@ gamma is restored with `--skip-unreachable`, replays the realm from alpha and ac
 from support import *
 
 
+def move_identity_to_volume(node):
+    """The witness in `identity/` exposes a rollback of `data/` alone, which then stops the node."""
+    directory, saved_directory = node.directory / "identity", Path(f"{node.directory}.saved-identity")
+    directory.rename(saved_directory)
+    volume = LoopVolume(directory)
+    # The default image path is that of the data volume.
+    volume.image_path = Path(volume.image_path).rename(f"{node.directory}.identity.img")
+    shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
+    return volume
+
+
 def run_scenario():
     volumes = []
-    (former,) = create_organization("alpha", prepare_node=lambda node: volumes.append(move_data_to_volume(node)))
+    prepare_node = lambda node: volumes.extend([move_identity_to_volume(node), move_data_to_volume(node)])
+    (former,) = create_organization("alpha", prepare_node=prepare_node)
     (current,), (member,) = create_organization("beta"), create_organization("gamma")
     add_person("dismissed", "gamma", [member])
     realm = create_realm("project", "alpha", "beta", "gamma", "dismissed")
     post_id = run_json("post", realm, "confidential", "-c", "alpha")["event_id"]
-    volumes[0].take_snapshot()
+    for volume in volumes:
+        volume.take_snapshot()
     transfer_realm(realm, current, "alpha")
     retry_cli("member", "remove", realm, get_person_reference("dismissed"), "-c", "alpha")
     run_cli("message", "redact", realm, post_id, "-c", "alpha")
@@ -30,7 +43,8 @@ def run_scenario():
     for node in (current, member, former):
         node.kill_server()
     if not IS_CONTROL:
-        volumes[0].restore_snapshot()
+        for volume in volumes:
+            volume.restore_snapshot()
     former.start_server()
     former.wait_until_ready()
     restore_backup(member, "gamma.backup")
