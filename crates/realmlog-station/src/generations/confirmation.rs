@@ -124,6 +124,7 @@ impl Node {
         let ledger = self.ledgers.select_ledger(&realm);
         let tenures = ledger.and_then(|ledger| ledger.read_membership(&realm, list_tenures));
         let tenures = tenures.unwrap_or_else(|| vec![(0, station)]);
+        self.observe_tenure(realm, tenures.last().map_or(0, |(start, _)| *start));
         let later_tenures = tenures
             .iter()
             .rev()

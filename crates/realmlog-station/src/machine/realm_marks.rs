@@ -1,4 +1,4 @@
-//! What a recovery has decided about single realms. Marks are realm metadata of the governed ledger,
+//! What a recovery has decided, or needs to know, about single realms. Marks are realm metadata of the governed ledger,
 //! and exist from [`super::StationState::INTEGRITY_VERSION`] on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +23,8 @@ pub(crate) enum RealmMark {
     /// The station may have lost the whole realm, whose genesis then names a grant of a control
     /// commit below this number or of another organization. The id is that of [`HeadLog::truncate_id`].
     Lost(u64),
+    /// Another station's realm had this many commits when it was last transferred.
+    Transferred(u64),
 }
 
 /// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
@@ -32,6 +34,7 @@ pub(crate) enum MarkKind {
     UnprovenRevocations,
     Awaited,
     Lost,
+    Transferred,
 }
 
 impl RealmMark {
@@ -41,6 +44,7 @@ impl RealmMark {
             Self::UnprovenRevocations => MarkKind::UnprovenRevocations,
             Self::Awaited(_) => MarkKind::Awaited,
             Self::Lost(_) => MarkKind::Lost,
+            Self::Transferred(_) => MarkKind::Transferred,
         }
     }
 }
@@ -68,6 +72,7 @@ impl MarkKind {
             Self::UnprovenRevocations => "recovery_unproven_revocations",
             Self::Awaited => "recovery_awaited",
             Self::Lost => "recovery_lost",
+            Self::Transferred => "mirror_transferred",
         }
     }
 }

@@ -10,6 +10,7 @@ mod floors;
 mod head_requests;
 mod lost_floors;
 mod station_heads;
+mod tenures;
 
 use std::io;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use self::floor_file::{FloorFile, FloorRecord, Header};
 use self::floors::{Floors, SyncProgress};
 use self::head_requests::HeadRequests;
 use self::lost_floors::StationReports;
+use self::tenures::PendingTenures;
 use crate::Station;
 use crate::node::Node;
 
@@ -63,6 +65,7 @@ pub(crate) struct ReadGate {
     /// The organizations whose calls for this station's heads are in progress.
     callers: Mutex<HashSet<OrganizationId>>,
     head_requests: HeadRequests,
+    pending_tenures: PendingTenures,
 }
 
 /// What the tasks of a [`ReadGate`] start from.
@@ -97,6 +100,7 @@ impl ReadGate {
 
 pub(crate) fn start_read_gate(node: &Arc<Node>, files: GateFiles, tasks: &mut JoinSet<()>) {
     station_heads::register_heads_handler(node);
+    tasks.spawn(tenures::replicate_tenures(node.clone()));
     tasks.spawn(floors::run_floor_syncs(node.clone(), files.file));
     tasks.spawn(lost_floors::supervise_floors(node.clone(), files.is_first_start));
 }
@@ -177,7 +181,10 @@ impl Node {
         let floor = state.floors.get_commit_count(realm);
         let floor =
             floor.or(state.floors.get_header().is_complete.then_some(0)).or_else(|| match head {
-                Some(head) => state.reports.get_commit_count(&head),
+                Some(head) => state
+                    .reports
+                    .get_commit_count(&head)
+                    .map(|count| count.max(self.get_tenure_start(realm))),
                 None => state.reports.excludes_realm(realm).then_some(0),
             });
         floor.ok_or_else(|| {
