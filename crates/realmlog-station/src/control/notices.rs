@@ -364,11 +364,23 @@ impl Node {
         Ok(report)
     }
 
+    fn shares_realm_with(&self, organization: &OrganizationId) -> bool {
+        self.ledgers.list_realms_of_organization(organization).iter().any(|realm| {
+            let ledger = self.ledgers.select_ledger(realm);
+            ledger.is_some_and(|ledger| ledger.has_current_organization(realm, organization))
+        })
+    }
+
     /// Returns the partners, or every other organization while this node may have lost a realm.
     fn list_possible_partners(&self) -> BTreeSet<OrganizationId> {
         let has_all_realms = self.has_all_realms();
         let partners = self.peers.get().map(|peers| peers.list_partner_organizations());
         let mut partners = BTreeSet::from_iter(partners.into_iter().flatten());
+        // The list keeps former partners, and one that is withdrawn can never answer.
+        partners.retain(|partner| {
+            !self.transport.directory().is_peer_withdrawn(partner)
+                || self.shares_realm_with(partner)
+        });
         if !has_all_realms {
             let records = self.transport.directory().list_organizations();
             partners.extend(records.iter().map(|record| record.id));
