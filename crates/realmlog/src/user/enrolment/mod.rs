@@ -13,10 +13,10 @@ use clap::{Args, Subcommand};
 use encoding_rs::Encoding;
 use realmlog_client::files::{load_bundle, load_key, lock_file, save_key, write_private_file};
 use realmlog_client::{
-    Client, Context, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer,
+    Client, Context, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer, GrantQuery,
     get_home_directory, get_time_after,
 };
-use realmlog_protocol::{SigningKey, require};
+use realmlog_protocol::{ErrorCode, GrantKind, SigningKey, reject, require};
 use serde_json::json;
 
 use self::roster::{Roster, RosterEntry, Status};
@@ -93,18 +93,40 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::List => list_enrolments(session).await,
         Command::Approve { emails } => approve_enrolments(&emails, session).await,
         Command::Remove { email } => {
-            let mut roster = Roster::load_for_update(&session.create_client()?)?;
-            require!(
-                roster.entries.remove(&email.to_lowercase()).is_some(),
-                NotFound,
-                "{email:?} was not imported"
-            );
+            let client = session.create_client()?;
+            let mut roster = Roster::load_for_update(&client)?;
+            let entry = roster.entries.remove(&email.to_lowercase());
+            let entry = entry.ok_or_else(|| reject!(NotFound, "{email:?} was not imported"))?;
+            check_no_live_grant(&client, &entry).await?;
             roster.save()?;
             session
                 .output
                 .print(&json!({ "removed": email }), format!("removed the code of {email}"))
         }
     }
+}
+
+/// Fails if the approval of `entry` has enrolled a person who still has a key.
+async fn check_no_live_grant(client: &Client, entry: &RosterEntry) -> Result<()> {
+    let bundle = match client.connection().get_enrolment(entry.code.derive_id()).await {
+        Err(error) if error.code() == ErrorCode::NotFound => None,
+        result => result?.bundle,
+    };
+    let grants = bundle.iter().flat_map(|bundle| bundle.list_grants());
+    for person in grants
+        .filter(|grant| grant.kind == GrantKind::Person)
+        .map(|grant| grant.person)
+        .collect::<Vec<_>>()
+    {
+        let query = GrantQuery { person: Some(person), ..GrantQuery::default() };
+        require!(
+            client.list_grants(query).await?.is_empty(),
+            InvalidRequest,
+            "the code of {:?} is approved, and removing it would not end that person's access; first run `realmlog person offboard {person}`",
+            entry.person.email
+        );
+    }
+    Ok(())
 }
 
 async fn import_people(arguments: ImportArguments, session: &Session) -> Result<()> {
