@@ -7,6 +7,7 @@ mod control;
 mod enrolment;
 mod events;
 mod explain;
+mod holds;
 mod labels;
 mod node;
 mod realms;
@@ -53,6 +54,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(enrolment::list_routes())
         .merge(events::list_routes())
         .merge(explain::list_routes())
+        .merge(holds::list_routes())
         .merge(labels::list_routes())
         .merge(node::list_routes())
         .merge(realms::list_routes())

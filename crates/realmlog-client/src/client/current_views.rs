@@ -1,9 +1,12 @@
 //! Realm lists that respect this client's positions, and reads of the stations' current heads.
 
 use foldhash::HashSet;
-use realmlog_protocol::{ErrorCode, RealmId, reject};
+use realmlog_protocol::{CircleId, ErrorCode, RealmId, reject};
 
-use crate::{Client, ClientError, Head, ReadQuery, RealmList, RealmListQuery, RealmView, Result};
+use crate::{
+    Client, ClientError, Head, ReadQuery, RealmList, RealmListQuery, RealmView, Result,
+    UnreadableHolds,
+};
 
 impl Client {
     /// Waits until the node has every commit that the station of `realm` has made. Later reads of
@@ -43,6 +46,14 @@ impl Client {
             }
             is_first_attempt = false;
         }
+    }
+
+    /// Lists the circles of `realm` that this person has left and in which they, or their agents,
+    /// still hold a record. Only a person can call it.
+    pub async fn list_unreadable_holds(&self, realm: RealmId) -> Result<Vec<CircleId>> {
+        let query = ReadQuery { min_commit: self.get_min_commit(realm) };
+        let result = self.get_json(&format!("/v1/realms/{realm}/unreadable-holds"), &query).await;
+        result.map(|UnreadableHolds { circles }| circles).map_err(explain_missing_route)
     }
 
     async fn fetch_realm_list(&self, query: RealmListQuery) -> Result<RealmList> {

@@ -1,11 +1,21 @@
 //! Records.
 
-use realmlog_protocol::{BodyDigest, EventId, Hold, OrganizationId, RecordKey, StateProof};
+use realmlog_protocol::{
+    BodyDigest, CircleId, EventId, Hold, OrganizationId, RecordKey, StateProof,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::encoding::optional_proof;
 use super::{Author, BodyStatus, Content, Head};
+
+/// Where the caller's person or their agents hold records that they can no longer read.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UnreadableHolds {
+    /// The circles of those records. The person is a member of none of them.
+    #[schema(value_type = Vec<String>)]
+    pub circles: Vec<CircleId>,
+}
 
 /// The current version of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,6 +1,7 @@
 //! The commands of people and agents, which `docs/cli.md` describes. They use only the SDK.
 
 mod circle;
+mod circle_succession;
 pub mod completions;
 mod console;
 mod context;

@@ -22,6 +22,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
+use super::circle_succession::hand_over_circles;
 use super::grant::{load_root_key, revoke_grants, submit_grant};
 use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
@@ -226,6 +227,10 @@ async fn leave_realm(
 ) -> realmlog_client::Result<()> {
     let send_action =
         async |action| person.send(realm, realm.get_root_circle(), action, "").await.map(drop);
+    match hand_over_circles(person, realm, new_owner).await {
+        Err(error) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
+        result => result?,
+    }
     match (send_action(Action::MemberLeave).await, new_owner) {
         (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
             let role = Role::Owner;
@@ -262,7 +267,7 @@ fn format_outcome(
         None if plan.keep_memberships => return lines,
         None => format!("left realm {realm}"),
         Some(error) if error.code == ErrorCode::LastOwner => {
-            format!("remains the only owner of realm {realm}; add --new-owner PERSON")
+            format!("remains the only owner of realm {realm} or of circles in it ({}); add --new-owner PERSON", error.message)
         }
         Some(error) if error.code == ErrorCode::UnknownOutcome => {
             format!("may remain in realm {realm}: {error}")

@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::ensure;
 use realmlog_client::files::save_key;
 use realmlog_client::{Client, EnrolmentCode, EnrolmentOffer, GrantQuery, RecordWrite};
-use realmlog_protocol::{ExpectedVersion, Identity, RealmId, Role, Scope};
+use realmlog_protocol::{Action, ExpectedVersion, Identity, RealmId, Role, Scope};
 use realmlog_testkit::retry_until_ok;
 use serde_json::json;
 
@@ -188,4 +188,44 @@ async fn offboarding_releases_the_holds_of_a_person_and_their_agents() {
         GrantQuery { person: Some(alice.credential().identity().person), ..Default::default() };
     let administrator = project.federation.organization(0).connect_administrator().await.unwrap();
     assert!(administrator.list_grants(query).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn offboarding_lists_a_hold_in_a_circle_that_the_person_has_left() {
+    let project = Project::start(1).await;
+    let (cli, Project { alice, realm, private, tasks, .. }) =
+        (create_administrator_cli(&project).await, &project);
+    let hold = RecordWrite { hold: Some(HOUR), ..ExpectedVersion::Any.into() };
+    alice.put_record(*realm, *private, "task", "held", hold).await.unwrap();
+    alice.put_record(*realm, *tasks, "task", "free", ExpectedVersion::Any).await.unwrap();
+    for circle in [private, tasks] {
+        alice.send(*realm, *circle, Action::MemberLeave, "").await.unwrap();
+    }
+
+    let report = cli.run_json("person offboard alice -c admin --root-key root.json").await;
+    let holds = report["realms"][0]["remaining_holds"].as_array().unwrap();
+    assert_eq!(holds.len(), 1, "{report}");
+    assert_eq!(holds[0]["circle"], private.to_string());
+}
+
+#[tokio::test]
+async fn offboarding_leaves_no_circle_with_members_and_without_an_admin() {
+    let project = Project::start(1).await;
+    let (cli, Project { alice, bob, realm, tasks, .. }) =
+        (create_administrator_cli(&project).await, &project);
+    let member @ Identity { organization, person } = bob.credential().identity();
+    let promotion = Action::MemberSetRole { member, role: Role::Owner };
+    alice.send(*realm, realm.get_root_circle(), promotion, "").await.unwrap();
+    let leaver = alice.credential().identity().person;
+    let offboard = format!("person offboard {leaver} -c admin --root-key root.json");
+
+    let report = cli.run_json(&offboard).await;
+    assert_eq!(report["has_left_all_realms"], false, "{report}");
+    assert!(report["realms"].to_string().contains(&tasks.to_string()), "{report}");
+
+    let report = cli.run_json(&format!("{offboard} --new-owner {person}@{organization}")).await;
+    assert_eq!(report["has_left_all_realms"], true, "{report}");
+    bob.get_station_head(*realm).await.unwrap();
+    let members = bob.list_members(*realm, *tasks).await.unwrap().members;
+    assert_eq!(Vec::from_iter(members.iter().map(|view| view.role)), [Role::Owner]);
 }
