@@ -80,9 +80,18 @@ impl RealmReader<'_> {
         Ok(match self.read_stored_body(entry)? {
             Some(status) => status,
             None if self.is_redacted(&entry.stored.entry.event)? => BodyStatus::Redacted,
+            None if self.is_erased_value(entry)? => BodyStatus::Redacted,
             None if self.is_body_gone(entry)? => BodyStatus::Gone,
             None => BodyStatus::Unavailable,
         })
+    }
+
+    /// Judges an unreadable `entry`. An earlier build could erase a value and not index that.
+    fn is_erased_value(&mut self, entry: &LocatedEntry) -> Result<bool> {
+        let event = &entry.stored.entry.event;
+        Ok(matches!(event.action, Action::RecordPut { .. })
+            && self.locate_body(entry)?.is_some()
+            && self.is_named_by_redaction(event)?)
     }
 
     /// Judges an `entry` whose body is neither readable nor redacted.

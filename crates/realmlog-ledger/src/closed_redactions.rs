@@ -16,6 +16,9 @@ use crate::side_record::SideRecord;
 
 /// The realm metadata that holds [`ClosedRedactions`].
 pub(crate) const METADATA_NAME: &str = "closed_redactions";
+/// The redactions of one post under [`Key::ClosedRedaction`], all of which a lookup reads. Only one
+/// circle and author can be right, but a closed realm stores any.
+const MAX_REDACTIONS_PER_POST_KEY: usize = 2;
 
 /// Summarizes the redactions that a ledger has stored since a realm was closed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,15 +99,21 @@ impl RealmReader<'_> {
             return Ok(None);
         }
         let Some(message) = self.content.identify_message(event)? else { return Ok(None) };
-        let key = Key::ClosedRedaction(&message.post);
-        self.content.find_side_record(key, self.view.start_location, |record| match record {
+        let select = |record: SideRecord| match record {
             SideRecord::ClosedRedaction { entry, .. } => {
                 let stored = &entry.event;
                 let expected = (realm, event.circle, &Action::MessageRedact(message));
                 ((stored.realm, stored.circle, &stored.action) == expected).then_some(entry)
             }
             _ => None,
-        })
+        };
+        let find = |key: Key| self.content.find_side_record(key, self.view.start_location, select);
+        match find(Key::ClosedRedaction(&message.post))? {
+            None => {
+                find(Key::ClosedMessageRedaction(&message.compute_message_id(realm, event.circle)))
+            }
+            found => Ok(found),
+        }
     }
 }
 
@@ -126,17 +135,25 @@ impl Content {
         let Action::MessageRedact(message) = &redaction.action else { return Ok(()) };
         let (id, circle) = (redaction.realm, redaction.circle);
         let mut list = self.get_closed_redactions(&id);
-        self.insert_key(Key::ClosedRedaction(&message.post), location);
+        let message_id = message.compute_message_id(id, circle);
+        let (post_key, mut candidate_count) = (Key::ClosedRedaction(&message.post), 0);
+        let start = realm.summary.view.start_location;
+        let message_key = self.store.find_by_key(self.hash_key(post_key), start, |_| {
+            candidate_count += 1;
+            let is_full = candidate_count == MAX_REDACTIONS_PER_POST_KEY;
+            Ok(is_full.then_some(Key::ClosedMessageRedaction(&message_id)))
+        });
+        // Lookups try both keys, so a failed read need not stop the ledger.
+        self.insert_key(message_key.ok().flatten().unwrap_or(post_key), location);
         self.insert_key(Key::ClosedRedactionIndex(&id, list.count), location);
         list.count += 1;
-        let message_id = message.compute_message_id(id, circle);
         list.digest
             .0
             .iter_mut()
             .zip(message_id.as_bytes())
             .for_each(|(byte, other)| *byte ^= other);
         self.state.lock().set_metadata(id, METADATA_NAME.to_owned(), Some(encode(&list).into()));
-        realm.summary.view.has_redactions = true;
+        realm.record_redaction();
         self.erase_message(realm, circle, message)
             .map_err(|error| build_interruption_error("a redaction was not carried out", error))
     }

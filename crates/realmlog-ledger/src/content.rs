@@ -187,6 +187,7 @@ impl Content {
         self.missing_bodies.lock().remove_realm(id);
         realm.is_dropped = true;
         self.set_early_redactions(&mut realm, None);
+        self.remove_deferred_redactions(id);
         self.remove_remote_prefix(id);
         self.state.lock().set_metadata(*id, closed_redactions::METADATA_NAME.to_owned(), None);
         self.changes.lock().remove_realm(&realm);

@@ -29,11 +29,15 @@ pub(crate) enum Key<'a> {
     ControlLookup(&'a Hash),
     /// The mountain range over this many commit hashes.
     CommitHashes(&'a RealmId, u64),
-    /// The chunks that hold redactions that named this post before it was in the log.
+    /// The chunk that holds the first redaction that named this post before it was in the log.
     EarlyRedaction(&'a EventId),
-    /// The redactions of a closed realm that name this post.
+    /// The first few redactions of a closed realm that name this post.
     ClosedRedaction(&'a EventId),
     ClosedRedactionIndex(&'a RealmId, u64),
+    /// The redaction of this message of a closed realm, if it is not under [`Self::ClosedRedaction`].
+    ClosedMessageRedaction(&'a MessageId),
+    /// The chunk that holds the redaction that took effect with this record write.
+    DeferredRedaction(&'a EventId),
 }
 
 impl Key<'_> {
@@ -57,6 +61,8 @@ impl Key<'_> {
             }
             Self::EarlyRedaction(id) => hasher.hash_id(13, id.as_bytes()),
             Self::ClosedRedaction(id) => hasher.hash_id(24, id.as_bytes()),
+            Self::ClosedMessageRedaction(id) => hasher.hash_id(28, id.as_bytes()),
+            Self::DeferredRedaction(id) => hasher.hash_id(29, id.as_bytes()),
             Self::ClosedRedactionIndex(realm, index) => {
                 hasher.hash_sequence_number(25, realm.as_bytes(), index)
             }

@@ -17,6 +17,7 @@ mod commit_record;
 mod content;
 mod control_log;
 mod copies;
+mod deferred_redactions;
 mod entry_reads;
 mod erasure;
 mod error;
@@ -72,6 +73,7 @@ pub use missing_bodies::{RepairPlan, RepairScope};
 pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
+pub use redactions::is_redaction_target;
 pub use remote::{
     CommitRanges, DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
     allow_remote_wait, detect_pending_fetch,

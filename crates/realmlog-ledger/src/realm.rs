@@ -17,7 +17,7 @@ use crate::commit_facts::CommitFacts;
 use crate::error::{LedgerError, Result};
 use crate::keys::hash_identity;
 use crate::realm_reader::find_recent_index;
-use crate::redactions::EarlyRedactions;
+use crate::redactions::{EarlyRedactions, create_redaction_version};
 
 /// Commits within this much commit time of the head are summarized in memory, for rule V6.
 const RECENT_COMMIT_AGE_MS: u64 = 15_000;
@@ -133,6 +133,8 @@ pub(crate) struct Realm {
     pub is_in_use: AtomicBool,
     pub is_dropped: bool,
     pub early_redactions: Option<EarlyRedactions>,
+    /// See [`crate::Ledger::get_redaction_version`].
+    pub redaction_version: u64,
 }
 
 impl Realm {
@@ -148,7 +150,13 @@ impl Realm {
             is_in_use: AtomicBool::new(false),
             is_dropped: false,
             early_redactions: None,
+            redaction_version: create_redaction_version(),
         }
+    }
+
+    pub fn record_redaction(&mut self) {
+        self.summary.view.has_redactions = true;
+        self.redaction_version = create_redaction_version();
     }
 
     /// Returns realm `id` before its commit 0.

@@ -1,4 +1,9 @@
 //! Redactions: which bodies they cover, in whichever order a message's events commit.
+//!
+//! A body is redacted once the log has a redaction that names its circle, author and post, unless
+//! it is a record's current value. That depends neither on batching nor on which commits are local.
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_core::RealmState;
@@ -16,7 +21,7 @@ use crate::keys::{Key, hash_identity};
 use crate::ledger::Ledger;
 use crate::realm::Realm;
 use crate::realm_reader::{LocatedEntry, RealmReader};
-use crate::remote::ChunkStub;
+use crate::side_record::SideRecord;
 
 /// The realm metadata that holds [`EarlyRedactions`].
 const METADATA_NAME: &str = "early_redactions";
@@ -33,14 +38,44 @@ pub(crate) struct EarlyRedactions {
     deadline: Timestamp,
 }
 
+/// Returns a value for [`Realm::redaction_version`] that no realm of this process has had.
+pub(crate) fn create_redaction_version() -> u64 {
+    static NEXT_VERSION: AtomicU64 = AtomicU64::new(0);
+    NEXT_VERSION.fetch_add(1, Ordering::Relaxed)
+}
+
 impl Ledger {
+    /// Returns a number that changes whenever a body of `realm` becomes redacted. A copy of a body
+    /// is valid while the number equals one that was read before the body.
+    pub fn get_redaction_version(&self, realm: &RealmId) -> Option<u64> {
+        self.shared.lock_content().inspect_realm(realm, |realm| realm.redaction_version)
+    }
+
+    /// Returns whether the log has redactions of `message.post`, which is about to commit, and none
+    /// of them names `circle` and `message.author`.
+    pub fn has_only_misdirected_redactions(
+        &self,
+        realm: &RealmId,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> crate::Result<bool> {
+        self.shared.read(|content| -> Result<bool> {
+            let reader = content.inspect_realm(realm, |realm| {
+                realm.early_redactions.map(|_| RealmReader::new(content, &realm.summary.view))
+            });
+            let Some(mut reader) = reader.flatten() else { return Ok(false) };
+            Ok(reader.has_early_redaction(message.post)?
+                && !reader.is_message_redacted(circle, message)?)
+        })
+    }
+
     /// Returns whether a redaction covers `event`, an event of `realm`. Reads only local files.
     pub fn is_redacted(&self, realm: &RealmId, event: &Event) -> crate::Result<bool> {
         Ok(self.read_log(realm, u64::MAX, |reader| reader.is_redacted(event).map(Some))?
             == Some(true))
     }
 
-    /// Fails if a redaction of `message` in `circle` names an event of `realm` and would erase nothing.
+    /// Fails if a redaction of `message` in `circle` names an event of `realm` and would leave it readable.
     pub fn check_redaction_target(
         &self,
         realm: &RealmId,
@@ -56,11 +91,15 @@ impl Ledger {
             // A released event counts too: erasing a record's current value would lose it.
             let Some(found) = reader.find_redaction_target(id)? else { return Ok(Some(false)) };
             let event = &found.stored.entry.event;
-            let is_target = (event.action == Action::MessagePost || is_record_write(&event.action))
-                && event.circle == circle
-                && reader.content.identify_message(event)? == Some(*message);
-            target = is_target.then_some(found);
-            Ok(Some(!is_target && !reader.has_edit(circle, message)?))
+            let is_author = reader.content.identify_message(event)? == Some(*message);
+            if is_author && event.circle == circle && is_redaction_target(&event.action) {
+                target = Some(found);
+                return Ok(Some(false));
+            }
+            // An edit with the same mistake stays erasable, but not in place of its author's post.
+            let is_post_expected =
+                is_author && is_redaction_target(&event.action) && !reader.is_redacted(event)?;
+            Ok(Some(is_post_expected || !reader.has_edit(circle, message)?))
         })?;
         let is_current = target.filter(is_record_put).and_then(|put| {
             self.read_state(realm, |state| !state.is_closed() && is_current_value(state, &put))
@@ -79,6 +118,11 @@ impl Ledger {
             Ok(())
         })
     }
+}
+
+/// Returns whether a redaction can name an event with `action`.
+pub fn is_redaction_target(action: &Action) -> bool {
+    *action == Action::MessagePost || is_record_write(action)
 }
 
 fn is_record_put(entry: &LocatedEntry) -> bool {
@@ -103,9 +147,9 @@ impl RealmReader<'_> {
         }
         let is_redacted_in_log = match &event.action {
             Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference)?,
-            action if *action == Action::MessagePost || is_record_write(action) => {
+            action if is_redaction_target(action) => {
                 let id = event.compute_id();
-                self.has_redaction(Key::RedactedPost(&id), |post, _| post == id)?
+                self.is_post_covered(id)?
                     || (self.view.remote_commit_count > 0
                         && self.is_released_post_redacted(event, id)?)
             }
@@ -114,64 +158,73 @@ impl RealmReader<'_> {
         Ok(is_redacted_in_log || self.find_closed_redaction(event)?.is_some())
     }
 
+    /// Returns whether a redaction in the log names `event`, even if that is a current value.
+    pub fn is_named_by_redaction(&mut self, event: &Event) -> Result<bool> {
+        let message = self.content.identify_message(event)?;
+        message.map_or(Ok(false), |message| self.is_message_redacted(event.circle, &message))
+    }
+
     fn is_message_redacted(
         &mut self,
         circle: CircleId,
         message: &MessageReference,
     ) -> Result<bool> {
-        if !self.view.has_redactions {
-            return Ok(false);
-        }
+        Ok(self.view.has_redactions && self.locate_first_redaction(circle, message)?.is_some())
+    }
+
+    fn locate_first_redaction(
+        &mut self,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<Option<u64>> {
         let message_id = message.compute_message_id(self.view.head.realm, circle);
-        self.has_redaction(Key::Redaction(&message_id), |_, other_id| other_id == message_id)
+        self.locate_redaction(Key::Redaction(&message_id), |_, other_id| other_id == message_id)
     }
 
     /// A redaction that found no local post could not check that it names the post's author.
     fn is_released_post_redacted(&mut self, event: &Event, id: EventId) -> Result<bool> {
-        if !self.has_redaction(Key::EarlyRedaction(&id), |post, _| post == id)? {
-            return Ok(false);
-        }
-        let message = self.content.identify_message(event)?;
-        message.map_or(Ok(false), |message| self.is_message_redacted(event.circle, &message))
+        Ok(self.has_early_redaction(id)?
+            && !self.content.has_deferred_redaction(event, id)?
+            && self.is_named_by_redaction(event)?)
     }
 
-    /// Returns whether `key` indexes a matching redaction, in a chunk or in its stub.
-    fn has_redaction(
+    fn has_early_redaction(&mut self, id: EventId) -> Result<bool> {
+        Ok(self.locate_redaction(Key::EarlyRedaction(&id), |post, _| post == id)?.is_some())
+    }
+
+    fn is_post_covered(&mut self, id: EventId) -> Result<bool> {
+        Ok(self.locate_redaction(Key::RedactedPost(&id), |post, _| post == id)?.is_some())
+    }
+
+    /// Returns the location of a chunk, or of its stub, that `key` indexes and that has a matching redaction.
+    pub fn locate_redaction(
         &mut self,
         key: Key,
-        is_match: impl Fn(EventId, MessageId) -> bool,
-    ) -> Result<bool> {
+        mut is_match: impl FnMut(EventId, MessageId) -> bool,
+    ) -> Result<Option<u64>> {
         let (content, realm, start) =
             (self.content, self.view.head.realm, self.view.start_location);
-        // Most keys have no candidate.
-        if content.store.find_by_key(content.hash_key(key), start, |_| Ok(Some(())))?.is_none() {
-            return Ok(false);
-        }
-        let is_chunk_match = |circle, message: &MessageReference| {
-            is_match(message.post, message.compute_message_id(realm, circle))
-        };
-        let is_stub_match = |stub: &ChunkStub| {
-            stub.redactions.iter().any(|(post, message)| is_match(*post, *message))
-        };
-        Ok(!self.list_redactions(key, 0, is_chunk_match)?.is_empty()
-            || self.find_stub(key, is_stub_match)?.is_some())
+        content.store.find_by_key(content.hash_key(key), start, |location| {
+            let record = self.read_chunk_record(location)?;
+            let chunk = record.map(|record| self.decode_local_chunk(&record)).transpose()?;
+            let redactions = match chunk.flatten() {
+                Some(chunk) => chunk.list_redactions(realm),
+                None => self.read_stub_redactions(location)?,
+            };
+            Ok(redactions.into_iter().any(|(post, id)| is_match(post, id)).then_some(location))
+        })
     }
 
-    fn list_redactions(
-        &mut self,
-        key: Key,
-        min_location: u64,
-        is_match: impl Fn(CircleId, &MessageReference) -> bool,
-    ) -> Result<Vec<LocatedEntry>> {
-        self.list_matching_entries(
-            key,
-            min_location,
-            |stored| matches!(stored.entry.event.action, Action::MessageRedact(_)),
-            |event| match &event.action {
-                Action::MessageRedact(message) => is_match(event.circle, message),
-                _ => false,
-            },
-        )
+    fn read_stub_redactions(&self, location: u64) -> Result<Vec<(EventId, MessageId)>> {
+        // This reader's buffer can predate the release of the chunk.
+        let mut reader = self.content.store.create_reader();
+        let Some(record) = reader.read_local_record(location)? else { return Ok(Vec::new()) };
+        Ok(match SideRecord::decode(&mut reader, &record)? {
+            Some(SideRecord::Stub(stub)) if stub.realm_start == self.view.start_location => {
+                stub.redactions
+            }
+            _ => Vec::new(),
+        })
     }
 
     /// Finds the post or the record write that `message` names. The reducer accepts a reference to
@@ -223,10 +276,15 @@ impl Content {
         if realm.early_redactions.is_some_and(|early| early.deadline < commit.header.timestamp) {
             self.set_early_redactions(realm, None);
         }
+        let read_entry = |realm: &Realm, entry: &EntryFacts| {
+            RealmReader::new(self, &realm.summary.view)
+                .find_event(&entry.event_id, commit_location)?
+                .ok_or_else(|| self.build_lost_event_error(entry))
+        };
         for (entry_index, entry) in commit.entries.iter().enumerate() {
             match &entry.kind {
                 EntryKind::Redaction(target) => {
-                    realm.summary.view.has_redactions = true;
+                    realm.record_redaction();
                     let location =
                         self.locate_chunk(realm, commit, commit_location, entry_index)?;
                     self.redact_message(realm, target.0, &target.1, location)?;
@@ -234,25 +292,30 @@ impl Content {
                 EntryKind::Edit(target) => {
                     let mut reader = RealmReader::new(self, &realm.summary.view);
                     if reader.is_message_redacted(target.0, &target.1)? {
-                        let (commit_number, entry_index) =
-                            (commit.header.number, entry_index as u32);
-                        let stored = RealmReader::starting_at(self, realm, commit_number)
-                            .peek_entry(Cursor { commit_number, entry_index }, false)?;
-                        let stored = stored.ok_or_else(|| self.build_lost_event_error(entry))?;
-                        self.erase_body(realm, &stored)?;
+                        let edit = read_entry(realm, entry)?;
+                        self.erase_body(realm, &edit)?;
                     }
                 }
-                EntryKind::Post { .. } if let Some(early) = realm.early_redactions => {
-                    let key = self.hash_key(Key::EarlyRedaction(&entry.event_id));
-                    if self.store.find_by_key(key, early.min_location, |_| Ok(Some(())))?.is_some()
-                    {
-                        self.apply_early_redactions(realm, &entry.event_id, early.min_location)?;
+                _ if !realm.summary.view.has_redactions => {}
+                kind => {
+                    if matches!(kind, EntryKind::Other) && self.has_deferred_redactions(realm) {
+                        let write = read_entry(realm, entry)?;
+                        self.apply_deferred_redaction(realm, &write)?;
+                    }
+                    if self.may_have_early_redaction(realm, &entry.event_id)? {
+                        let post = read_entry(realm, entry)?;
+                        self.apply_early_redaction(realm, &post)?;
                     }
                 }
-                _ => {}
             }
         }
         Ok(())
+    }
+
+    fn may_have_early_redaction(&self, realm: &Realm, id: &EventId) -> Result<bool> {
+        let Some(early) = realm.early_redactions else { return Ok(false) };
+        let key = self.hash_key(Key::EarlyRedaction(id));
+        Ok(self.store.find_by_key(key, early.min_location, |_| Ok(Some(())))?.is_some())
     }
 
     /// Finds the chunk of an entry of `commit` through the index, without reading those before it.
@@ -313,7 +376,10 @@ impl Content {
         message: &MessageReference,
         location: u64,
     ) -> Result<()> {
-        if !self.redact_post(realm, circle, message, location)? {
+        let mut reader = RealmReader::new(self, &realm.summary.view);
+        if let Some(post) = reader.find_post(circle, message)? {
+            self.redact_post(realm, &post, message.post, location)?;
+        } else if !reader.has_early_redaction(message.post)? {
             self.insert_key(Key::EarlyRedaction(&message.post), location);
             let early = EarlyRedactions {
                 min_location: realm.early_redactions.map_or(location, |early| early.min_location),
@@ -321,7 +387,6 @@ impl Content {
             };
             self.set_early_redactions(realm, Some(early));
         }
-        let mut reader = RealmReader::new(self, &realm.summary.view);
         if !reader.is_message_redacted(circle, message)? {
             let message_id = message.compute_message_id(realm.get_head().realm, circle);
             self.insert_key(Key::Redaction(&message_id), location);
@@ -330,56 +395,52 @@ impl Content {
         Ok(())
     }
 
-    /// Covers the post of `message` with the redaction at `location`. Returns whether it is in the log.
+    /// Covers `post`, whose event id is `id`, with the redaction at `location`: now, or once it is
+    /// no longer a current value.
     fn redact_post(
         &self,
         realm: &mut Realm,
-        circle: CircleId,
-        message: &MessageReference,
+        post: &LocatedEntry,
+        id: EventId,
         location: u64,
-    ) -> Result<bool> {
-        let mut reader = RealmReader::new(self, &realm.summary.view);
-        let Some(post) = reader.find_post(circle, message)? else { return Ok(false) };
-        if is_record_put(&post) {
+    ) -> Result<()> {
+        if is_record_put(post) {
             if realm.get_loaded_state().is_none() || realm.has_state_delta() {
                 self.update_state(realm)?;
             }
-            if realm.get_loaded_state().is_some_and(|state| is_current_value(state, &post)) {
-                return Ok(true);
+            // The state can be ahead of the log, by commits that are stored under the same lock.
+            if realm.get_loaded_state().is_some_and(|state| is_current_value(state, post)) {
+                return self.defer_redaction(realm, post, id, location);
             }
         }
-        if !reader
-            .has_redaction(Key::RedactedPost(&message.post), |post, _| post == message.post)?
-        {
-            self.insert_key(Key::RedactedPost(&message.post), location);
-            self.erase_body(realm, &post)?;
-        }
-        Ok(true)
+        self.cover_post(realm, Some(post), id, location)
     }
 
-    fn apply_early_redactions(
+    /// Hides the body of event `id`, and erases it if `local_post` has its entry.
+    pub fn cover_post(
         &self,
         realm: &mut Realm,
-        post: &EventId,
-        min_location: u64,
+        local_post: Option<&LocatedEntry>,
+        id: EventId,
+        location: u64,
     ) -> Result<()> {
-        let redactions = RealmReader::new(self, &realm.summary.view).list_redactions(
-            Key::EarlyRedaction(post),
-            min_location,
-            |_, message| message.post == *post,
-        )?;
-        for LocatedEntry { stored, chunk_location, .. } in redactions {
-            if let Action::MessageRedact(message) = &stored.entry.event.action {
-                self.redact_post(realm, stored.entry.event.circle, message, chunk_location)?;
-            }
+        if RealmReader::new(self, &realm.summary.view).is_post_covered(id)? {
+            return Ok(());
         }
-        // A redaction may have been released, which leaves only its stub.
+        realm.record_redaction();
+        self.insert_key(Key::RedactedPost(&id), location);
+        local_post.map_or(Ok(()), |post| self.erase_body(realm, post))
+    }
+
+    /// Reads one redaction, however many have named `post`.
+    fn apply_early_redaction(&self, realm: &mut Realm, post: &LocatedEntry) -> Result<()> {
+        let event = &post.stored.entry.event;
         let mut reader = RealmReader::new(self, &realm.summary.view);
-        if realm.summary.view.remote_commit_count > 0
-            && let Some(entry) = reader.find_event(post, min_location)?
-            && reader.is_redacted(&entry.stored.entry.event)?
+        if is_redaction_target(&event.action)
+            && let Some(message) = self.identify_message(event)?
+            && let Some(location) = reader.locate_first_redaction(event.circle, &message)?
         {
-            self.erase_body(realm, &entry)?;
+            self.redact_post(realm, post, message.post, location)?;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{AcceptanceAnswers, ResponsePool, UndecidedEvents};
+use crate::pipeline::{AcceptanceAnswers, MessageRegistry, ResponsePool, UndecidedEvents};
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
@@ -47,6 +47,7 @@ pub(crate) struct Node {
     /// Bounds the requests that this follower has handed to its leader.
     pub follower_budget: Arc<Budget<Sender>>,
     pub undecided_events: UndecidedEvents,
+    pub proposed_messages: MessageRegistry,
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,

@@ -103,6 +103,7 @@ impl Station {
             follower_budget: Budget::new(config.max_queued_bytes),
             retry_budget: Budget::new(config.max_queued_bytes / 2),
             undecided_events: Default::default(),
+            proposed_messages: Default::default(),
             control_limits: Default::default(),
             notices: Default::default(),
             maintenance: Default::default(),

@@ -103,6 +103,8 @@ pub(super) struct RecentMessages {
     byte_count: usize,
     /// The last event that was already redacted when it was rendered.
     last_redacted: Option<Cursor>,
+    /// The realm's redaction version from before the first rendering.
+    redaction_version: Option<u64>,
 }
 
 fn count_retained_bytes(rendering: &Option<Bytes>) -> usize {
@@ -119,11 +121,13 @@ impl RecentMessages {
         end_commit: u64,
         is_selected: impl Fn(&CircleId) -> bool,
     ) -> Result<Option<Chunk>> {
+        let redaction_version = source.ledger.get_redaction_version(&source.realm);
+        if start > self.end || redaction_version != self.redaction_version {
+            let start = start.max(self.end);
+            *self = Self { start, end: start, redaction_version, ..Self::default() };
+        }
         if start < self.start {
             return Ok(None);
-        }
-        if start > self.end {
-            *self = Self { start, end: start, ..Self::default() };
         }
         if start == self.end {
             self.extend_range(source, end_commit)?;

@@ -104,7 +104,10 @@ fn check_refusal(
             event.action,
             Action::MessageEdit(message) if message.author != history.grants[&event.grant].person
         ),
-        InvalidRequest => history.find_misdirected_post(event).is_some(),
+        InvalidRequest => {
+            history.find_misdirected_post(event).is_some()
+                || history.has_misdirected_redaction(event)
+        }
         GrantExpired => history.may_be_expired(event.grant, request.interval.end),
         GrantRevoked => history.may_be_revoked(event.grant),
         WrongBasisDigest => event.basis.state_digest == Hash::ZERO,

@@ -9,10 +9,30 @@ use crate::fixture::{Fixture, TestLedger, wait_until};
 
 const KEY: RecordKey = RecordKey(Hash([7; 32]));
 
-pub fn put_record(fixture: &mut Fixture, value: &str) -> StoredEntry {
+fn build_put() -> Action {
     let expected = ExpectedVersion::Any;
-    let action = Action::RecordPut { key: KEY, expected, hold_until: None, override_hold: false };
-    fixture.commit_action(action, value)
+    Action::RecordPut { key: KEY, expected, hold_until: None, override_hold: false }
+}
+
+pub fn put_record(fixture: &mut Fixture, value: &str) -> StoredEntry {
+    fixture.commit_action(build_put(), value)
+}
+
+/// Returns the put, which holds the current value.
+pub fn commit_put_and_redaction(fixture: &mut Fixture, is_redaction_first: bool) -> StoredEntry {
+    let owner = fixture.owner.clone();
+    let put = fixture.build_entry(&owner, build_put(), "confidential value");
+    let (author, post) = (owner.get_identity(), put.0.event.compute_id());
+    let redaction = Action::MessageRedact(MessageReference { author, post });
+    if is_redaction_first {
+        fixture.commit_action(redaction.clone(), "");
+    }
+    assert_eq!(fixture.commit_entries(vec![put]), [None]);
+    let put = fixture.expected_entries.last().unwrap().clone();
+    if !is_redaction_first {
+        fixture.commit_action(redaction, "");
+    }
+    put
 }
 
 fn build_redaction(author: Identity, target: &StoredEntry) -> Action {
@@ -90,4 +110,34 @@ fn redaction_in_a_closed_realm_is_listed_once_and_survives_a_restart() {
     }
     mirror.write_batch(|batch| batch.drop_realm(&realm));
     assert_eq!(mirror.list_closed_redactions(), []);
+}
+
+#[test]
+fn redaction_of_a_current_value_takes_effect_with_the_next_write_in_any_batching() {
+    for is_redaction_first in [false, true] {
+        let mut fixture = Fixture::new();
+        let mut live_mirror = create_erasing_mirror(&fixture);
+        let put = commit_put_and_redaction(&mut fixture, is_redaction_first);
+        fixture.synchronize(&live_mirror, true);
+        live_mirror.write_checkpoint("");
+        live_mirror.reopen().unwrap();
+        for ledger in [&fixture.governed, &live_mirror] {
+            assert_eq!(ledger.read_body(&put), put.body);
+        }
+
+        let current = put_record(&mut fixture, "public value");
+        let mut late_mirror = create_erasing_mirror(&fixture);
+        for mirror in [&mut live_mirror, &mut late_mirror] {
+            fixture.synchronize(mirror, true);
+            assert_eq!(mirror.read_body(&put), BodyStatus::Redacted);
+            mirror.flush().unwrap();
+            wait_until("the value is erased", || !mirror.has_text_on_disk("confidential"));
+            mirror.reopen().unwrap();
+        }
+
+        for ledger in [&fixture.governed, &live_mirror, &late_mirror] {
+            assert_eq!(ledger.read_body(&put), BodyStatus::Redacted);
+            assert_eq!(ledger.read_body(&current), current.body);
+        }
+    }
 }

@@ -333,3 +333,17 @@ fn packs_of_many_releases_are_merged() {
     // Each pack is over twice the size of the next, so their number is logarithmic.
     wait_until("small packs are merged", || fixture.governed.list_files(".pack.records").len() < 8);
 }
+
+#[test]
+fn released_value_with_an_early_redaction_is_readable_until_it_is_replaced() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let put = crate::erasure::commit_put_and_redaction(&mut fixture, true);
+    release_governed(&mut fixture, &source);
+    allow_remote_wait((), || assert_eq!(fixture.governed.read_body(&put), put.body));
+
+    let next_put = crate::erasure::put_record(&mut fixture, "public value");
+
+    allow_remote_wait((), || assert_eq!(fixture.governed.read_body(&put), BodyStatus::Redacted));
+    let targets = fixture.governed.list_deferred_targets(&next_put.entry.event).unwrap();
+    assert_eq!(targets, [put.event_id]);
+}

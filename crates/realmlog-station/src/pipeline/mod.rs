@@ -12,6 +12,7 @@ mod intake;
 mod local_rules;
 mod missing_evidence;
 mod receipts;
+mod redaction_rules;
 mod responses;
 mod retired_acceptances;
 mod sequencing;
@@ -29,6 +30,7 @@ use realmlog_core::{BoxedEntry, VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{Rejection, SignedEvent, Timestamp};
 use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
+pub(crate) use redaction_rules::MessageRegistry;
 pub(crate) use responses::ResponsePool;
 pub(crate) use retired_acceptances::AcceptanceAnswers;
 use tokio::sync::oneshot;
@@ -158,13 +160,15 @@ async fn propose_sequence(
     sequence: Sequence,
     mut purpose: Purpose,
 ) -> Option<Sequence> {
-    let Sequence { proposal, priority, byte_count, waiting, dependent_jobs, undecided } = sequence;
+    let Sequence { proposal, priority, byte_count, waiting, dependent_jobs, undecided, messages } =
+        sequence;
     let mut work_bytes = byte_count;
     if let Purpose::Cycle { permit, batch_bytes } = &mut purpose {
         permit.shrink_to(byte_count);
         work_bytes = byte_count.max(*batch_bytes);
     }
     let result = node.replicate_encoded(proposal, priority).await;
+    drop(messages);
     if let Ok(applied) = &result {
         node.queue.record_apply(work_bytes, applied.duration);
     }

@@ -1,14 +1,17 @@
 //! Builds the one Raft proposal with which a cycle orders the entries of this station's realms.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, ErrorCode, Event, EvidenceId, RealmId, Rejection, reject};
+use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, reject};
 use tokio::time::Instant;
 
 use super::Lookup;
 use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
+use super::redaction_rules::{ProposedMessages, RedactionRules};
 use crate::errors::convert_consensus_error;
 use crate::machine::{EntryWithBody, Proposal, list_entry_evidence};
 use crate::node::Node;
@@ -25,6 +28,7 @@ pub(super) struct Sequence {
     pub dependent_jobs: Vec<Job<VerifiedEntry>>,
     /// It covers `dependent_jobs` too.
     pub undecided: UndecidedGuard,
+    pub messages: Arc<ProposedMessages>,
 }
 
 /// `lookups` change no state and are not replicated. They wait for the proposal all the same,
@@ -67,6 +71,9 @@ pub(super) fn continue_sequence(
     let mut slots = Vec::<(EventKey, Slot)>::with_capacity(jobs.len());
     let mut postponed = Vec::<(RealmId, Slot, Rejection)>::new();
     let (mut dependent_jobs, mut dependent_realms) = (Vec::new(), HashSet::default());
+    let redaction_rules =
+        RedactionRules::register_entries(&node.proposed_messages, jobs.iter().map(|job| &job.item));
+    let mut named_puts = HashSet::default();
     for Job { item: entry, body, slot } in jobs {
         // The events of a request keep their order in each realm.
         let realm = entry.get_event().realm;
@@ -80,10 +87,18 @@ pub(super) fn continue_sequence(
             postponed.push((realm, slot, rejection.clone()));
             continue;
         }
+        // Only the ledger tells whether the put has remained the current value.
+        if let Action::MessageRedact(message) = &entry.get_event().action
+            && named_puts.contains(&message.post)
+        {
+            dependent_realms.insert((slot.get_batch_id(), realm));
+            dependent_jobs.push(Job { item: entry, body, slot });
+            continue;
+        }
         let evidence_verdict =
             if has_all_evidence { Ok(()) } else { add_evidence(node, &mut evidence, &entry) };
         let verdict = evidence_verdict
-            .and_then(|()| check_redaction_target(node, entry.get_event()))
+            .and_then(|()| redaction_rules.check_entry(node, &entry))
             .and_then(|()| {
                 let event = entry.get_event();
                 node.check_acceptance_key(
@@ -108,6 +123,11 @@ pub(super) fn continue_sequence(
             lookups.push(Job { item, body, slot });
             continue;
         }
+        if matches!(entry.get_event().action, Action::RecordPut { .. })
+            && redaction_rules.is_named(&entry)
+        {
+            named_puts.insert(entry.get_event_id());
+        }
         slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
         entries.push((entry, body));
     }
@@ -121,6 +141,7 @@ pub(super) fn continue_sequence(
         waiting: WaitingEvents { slots, lookups },
         dependent_jobs,
         undecided,
+        messages: redaction_rules.own,
     })
 }
 
@@ -148,16 +169,6 @@ fn refuse_all_but_erasures(
     if jobs.is_empty() {
         answer_without_proposal(node, std::mem::take(lookups), &rejection);
     }
-}
-
-/// Refuses a redaction that the rules accept, although it would erase nothing.
-fn check_redaction_target(node: &Node, event: &Event) -> Result<(), Rejection> {
-    let Action::MessageRedact(message) = &event.action else { return Ok(()) };
-    // During a takeover the post is only in the mirror, and its import can precede this proposal.
-    let Some(ledger) = node.ledgers.select_ledger(&event.realm) else { return Ok(()) };
-    ledger
-        .check_redaction_target(&event.realm, event.circle, message)
-        .map_err(|error| reject!(StorageUnavailable, "{error}"))?
 }
 
 /// Returns whether `later` is a redaction whose target `earlier` may end as a record's current value.

@@ -218,3 +218,32 @@ async fn one_request_deletes_a_record_and_redacts_its_value() {
 
     assert!(cursors[0].is_some() && cursors.is_sorted(), "{cursors:?}");
 }
+
+#[tokio::test]
+async fn redaction_is_judged_with_the_events_of_its_own_request() {
+    let federation = start_federation(1, 1).await;
+    let owner = federation.organization(0).enroll_person("owner").await.unwrap();
+    let realm = owner.create_realm("notes", federation.organization(0).id()).await.unwrap();
+    let author = owner.credential().identity();
+    let other_author = realmlog_protocol::Identity { person: Default::default(), ..author };
+    let [deletion, put] = sign_deletion_and_put(&owner, realm, "key").await;
+    let post = sign_action(&owner, realm, Action::MessagePost, 1).await;
+    let sign_redaction = async |author, target: &Submission| {
+        let message = MessageReference { author, post: target.event.compute_id() };
+        sign_action(&owner, realm, Action::MessageRedact(message), 0).await
+    };
+    let batch = [
+        put.clone(),
+        sign_redaction(author, &put).await,
+        deletion,
+        sign_redaction(author, &put).await,
+        post.clone(),
+        sign_redaction(other_author, &post).await,
+    ];
+
+    let outcomes = owner.connection().submit(&batch).await;
+
+    let is_committed = |outcome| matches!(outcome, &Outcome::Committed(_));
+    let verdicts = Vec::from_iter(outcomes.iter().map(is_committed));
+    assert_eq!(verdicts, [true, false, true, true, true, false], "{outcomes:?}");
+}

@@ -1,0 +1,141 @@
+//! Keeps a redaction and the event that it names from both committing if it would not cover that
+//! event. The realm's rules accept any redaction, so the leader refuses whichever comes second.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use realmlog_core::VerifiedEntry;
+use realmlog_ledger::{LedgerError, is_redaction_target};
+use realmlog_protocol::{
+    Action, CircleId, EventId, Identity, MessageReference, RealmId, Rejection, reject, require,
+};
+
+use crate::node::Node;
+
+type TargetId = (RealmId, EventId);
+/// The circle and the author of an event.
+type Origin = (CircleId, Identity);
+
+/// The redactions of one proposal that is not yet applied, and the events that one could name.
+#[derive(Default)]
+pub(crate) struct ProposedMessages {
+    targets: Vec<(TargetId, Origin)>,
+    /// Built from `targets` for the first redaction that needs it.
+    target_index: OnceLock<HashMap<TargetId, Origin>>,
+    redactions: HashMap<TargetId, HashSet<Origin>>,
+}
+
+impl ProposedMessages {
+    fn find_origin(&self, id: &TargetId) -> Option<&Origin> {
+        self.target_index.get_or_init(|| self.targets.iter().copied().collect()).get(id)
+    }
+}
+
+/// One item for each proposal that this leader is building or replicating.
+pub(crate) type MessageRegistry = Mutex<Vec<Weak<ProposedMessages>>>;
+
+/// Judges the entries of one proposal by the ledger and by the proposals that it may lack.
+pub(super) struct RedactionRules {
+    /// Must be kept until the proposal is applied.
+    pub own: Arc<ProposedMessages>,
+    concurrent: Vec<Arc<ProposedMessages>>,
+}
+
+impl RedactionRules {
+    pub fn register_entries<'a>(
+        registry: &MessageRegistry,
+        entries: impl Iterator<Item = &'a VerifiedEntry>,
+    ) -> Self {
+        let mut own = ProposedMessages::default();
+        for entry in entries {
+            let event = entry.get_event();
+            if let Action::MessageRedact(message) = &event.action {
+                let origins = own.redactions.entry((event.realm, message.post)).or_default();
+                origins.insert((event.circle, message.author));
+            } else if is_redaction_target(&event.action) {
+                let origin = (event.circle, entry.get_bundle().get_identity());
+                own.targets.push(((event.realm, entry.get_event_id()), origin));
+            }
+        }
+        let (own, mut proposals) = (Arc::new(own), registry.lock());
+        proposals.retain(|proposal| proposal.strong_count() > 0);
+        let concurrent = proposals.iter().filter_map(Weak::upgrade).collect();
+        proposals.push(Arc::downgrade(&own));
+        Self { own, concurrent }
+    }
+
+    pub fn check_entry(&self, node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
+        let event = entry.get_event();
+        match &event.action {
+            Action::MessageRedact(message) => {
+                self.check_redaction(node, event.realm, event.circle, message)
+            }
+            action if is_redaction_target(action) => {
+                let (author, post) = (entry.get_bundle().get_identity(), entry.get_event_id());
+                self.check_target(
+                    node,
+                    event.realm,
+                    event.circle,
+                    &MessageReference { author, post },
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether a redaction of this proposal names `entry`.
+    pub fn is_named(&self, entry: &VerifiedEntry) -> bool {
+        self.own.redactions.contains_key(&(entry.get_event().realm, entry.get_event_id()))
+    }
+
+    fn check_redaction(
+        &self,
+        node: &Node,
+        realm: RealmId,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<(), Rejection> {
+        let mut proposals = self.concurrent.iter().chain([&self.own]);
+        let origin = proposals.find_map(|proposal| proposal.find_origin(&(realm, message.post)));
+        require!(
+            origin.is_none_or(|origin| *origin == (circle, message.author)),
+            InvalidRequest,
+            "event {} is not by author {} in circle {circle}",
+            message.post,
+            message.author
+        );
+        // During a takeover the post is only in the mirror, and its import can precede this proposal.
+        let Some(ledger) = node.ledgers.select_ledger(&realm) else { return Ok(()) };
+        ledger.check_redaction_target(&realm, circle, message).map_err(convert_read_error)?
+    }
+
+    fn check_target(
+        &self,
+        node: &Node,
+        realm: RealmId,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> Result<(), Rejection> {
+        let id = message.post;
+        let origins = self.concurrent.iter().filter_map(|other| other.redactions.get(&(realm, id)));
+        require!(
+            origins.flatten().all(|origin| *origin == (circle, message.author)),
+            Overloaded,
+            "a redaction of event {id} with another circle or author is undecided"
+        );
+        let Some(ledger) = node.ledgers.select_ledger(&realm) else { return Ok(()) };
+        require!(
+            !ledger
+                .has_only_misdirected_redactions(&realm, circle, message)
+                .map_err(convert_read_error)?,
+            InvalidRequest,
+            "a committed redaction names event {id} with another circle or author, and would not cover it"
+        );
+        Ok(())
+    }
+}
+
+fn convert_read_error(error: LedgerError) -> Rejection {
+    reject!(StorageUnavailable, "{error}")
+}
