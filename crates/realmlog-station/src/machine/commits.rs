@@ -13,6 +13,7 @@ impl Machine {
         mut entries: GroupedEntries,
         applied: &mut Applied,
     ) -> Result<(), Failure> {
+        let role_changes = self.repeat_role_refusals(&entries, applied)?;
         if applied.entry_verdicts.iter().any(Result::is_err) {
             entries = entries.select_entries(|index| applied.entry_verdicts[index].is_ok());
         }
@@ -49,6 +50,7 @@ impl Machine {
                 self.store_closed_redaction(batch, &entry, rejection)?;
             }
         }
+        self.record_role_refusals(batch, role_changes, applied)?;
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
         self.observe_committed_entries(batch, applied)

@@ -29,6 +29,8 @@ pub(super) struct GroupMember {
     /// The `rules_version` with which the entry creates or upgrades its realm.
     pub rules_version: Option<u32>,
     pub is_redaction: bool,
+    /// Whether the action is `member.set_role` or `member.remove`.
+    pub is_role_change: bool,
 }
 
 impl GroupedEntries {
@@ -53,7 +55,9 @@ impl GroupedEntries {
                 _ => None,
             };
             let is_redaction = matches!(event.action, Action::MessageRedact(_));
-            GroupMember { group_index, entry_index, rules_version, is_redaction }
+            let is_role_change =
+                matches!(event.action, Action::MemberSetRole { .. } | Action::MemberRemove { .. });
+            GroupMember { group_index, entry_index, rules_version, is_redaction, is_role_change }
         };
         let members: Vec<_> = entries.iter().map(assign_group).collect();
         let ids = list_entry_evidence(entries.iter().map(|(entry, _)| entry.get_entry()));

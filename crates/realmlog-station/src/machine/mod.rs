@@ -12,6 +12,7 @@ mod proposal;
 mod realm_marks;
 mod records;
 mod revoked_persons;
+mod role_refusals;
 mod signed_checkpoint;
 mod snapshot_check;
 mod state;

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    Domain, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId, PersonId, RealmId, Rejection,
-    decode, encode, reject,
+    Domain, EventId, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId, PersonId, RealmId,
+    Rejection, decode, encode, reject,
 };
 
 use super::{Machine, SignedCheckpoint};
@@ -43,6 +43,8 @@ pub(crate) enum RecordKey {
     ReplacedCheckpoints(OrganizationId),
     /// The seed of the generations that start under the key of this certificate.
     GenerationSeed(EvidenceId),
+    /// The code with which rule V8 has refused this event for its target's role.
+    RoleRefusal(EventId),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
