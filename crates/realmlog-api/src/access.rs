@@ -70,7 +70,15 @@ fn allows_any(
     circle: &CircleId,
     permissions: &[Permission],
 ) -> bool {
-    permissions.iter().any(|permission| state.check_scope(bundle, circle, *permission).is_ok())
+    let is_granted = |permission: &&Permission| {
+        let mut links = bundle.list_links();
+        links.all(|link| link.grant.scope.actions.has_match(|allowed| allowed == *permission))
+    };
+    // The lists of realms and circles treat all permissions alike, except that any list excludes `realm.create`.
+    let mut granted = permissions.iter().filter(is_granted);
+    let permission = granted.clone().find(|permission| **permission != Permission::RealmCreate);
+    let permission = permission.or_else(|| granted.next());
+    permission.is_some_and(|permission| state.check_scope(bundle, circle, *permission).is_ok())
 }
 
 /// Walks down from the root, parents first. A circle's members are a subset of its parent's.

@@ -33,7 +33,7 @@ pub use evidence::{
 pub use planted_bug::is_bug_planted;
 pub use realm::{
     BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RecordMap,
-    RunJob, RunOutcome, StateDelta, StateSnapshot, WindowHistory,
+    RemovalWork, RunJob, RunOutcome, StateDelta, StateSnapshot, WindowHistory,
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{

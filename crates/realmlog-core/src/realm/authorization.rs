@@ -1,5 +1,8 @@
 //! Rule V8: membership, role and scope.
 
+use std::cell::LazyCell;
+
+use foldhash::HashSet;
 use realmlog_protocol::{
     Action, CircleId, CircleScope, Event, Identity, Membership, Permission, Rejection, Role,
     Selection, reject, require,
@@ -94,6 +97,15 @@ impl RealmState {
             return Ok(());
         }
         let realm = self.get_realm();
+        // One walk serves every item of every grant.
+        let lineage = LazyCell::new(|| {
+            let get_parent = |circle: &CircleId| self.get_circle(circle)?.parent;
+            HashSet::from_iter(std::iter::successors(Some(*circle), get_parent))
+        });
+        let covers_circle = |allowed: &CircleScope| {
+            allowed.circle == *circle
+                || (allowed.include_descendants && lineage.contains(&allowed.circle))
+        };
         for VerifiedBundle { grant_id, grant, .. } in bundle.list_links() {
             let scope = &grant.scope;
             require!(
@@ -114,20 +126,11 @@ impl RealmState {
                 "grant {grant_id} does not allow realm {realm}"
             );
             require!(
-                scope.circles.has_match(|allowed| self.covers_circle(allowed, circle)),
+                scope.circles.has_match(covers_circle),
                 OutOfScope,
                 "grant {grant_id} does not allow circle {circle}"
             );
         }
         Ok(())
-    }
-
-    fn covers_circle(&self, allowed: &CircleScope, circle: &CircleId) -> bool {
-        if !allowed.include_descendants {
-            return allowed.circle == *circle;
-        }
-        let mut lineage =
-            std::iter::successors(Some(*circle), |circle| self.get_circle(circle)?.parent);
-        lineage.any(|ancestor| ancestor == allowed.circle)
     }
 }

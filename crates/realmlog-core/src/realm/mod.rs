@@ -31,6 +31,7 @@ use realmlog_protocol::{
     RealmId, RealmSettings, StateKey, StateProof, Timestamp,
 };
 pub use record_map::RecordMap;
+pub use removals::RemovalWork;
 pub use snapshot::StateSnapshot;
 pub use state_map::Circle;
 use state_map::StateMap;

@@ -4,24 +4,53 @@ use realmlog_protocol::{Action, CircleId, Event, Identity, Role};
 
 use super::RealmState;
 
+/// The part of an event's work that grows with its realm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RemovalWork {
+    /// The memberships that it ends.
+    pub membership_count: usize,
+    /// The members and circles that it scans, however few memberships it ends.
+    pub scanned_count: usize,
+}
+
 impl RealmState {
-    /// Returns how many memberships `event` would end, or 0 if `signer`'s role is too low for it.
-    pub fn count_removed_memberships(&self, event: &Event, signer: &Identity) -> usize {
+    /// Returns the work of `event`, which is none if `signer`'s role is too low for it.
+    pub fn estimate_removal_work(&self, event: &Event, signer: &Identity) -> RemovalWork {
         let has_role = |role: Role| {
             self.get_membership(&event.circle, signer).is_some_and(|own| own.role >= role)
         };
+        let estimate_member = |member| RemovalWork {
+            membership_count: self.count_memberships(&event.circle, member),
+            scanned_count: 0,
+        };
         match &event.action {
-            Action::MemberLeave => self.count_memberships(&event.circle, signer),
-            Action::MemberRemove { member } if has_role(Role::Admin) => {
-                self.count_memberships(&event.circle, member)
-            }
+            Action::MemberLeave => estimate_member(signer),
+            Action::MemberRemove { member } if has_role(Role::Admin) => estimate_member(member),
             Action::OrganizationRemove { organization } if has_role(Role::Owner) => {
-                let counts = self
-                    .list_circles()
-                    .filter_map(|(_, circle)| circle.member_counts.get(organization));
-                counts.map(|count| *count as usize).sum()
+                let scanned_count = self.get_root_circle().map_or(0, |root| root.members.len());
+                let mut work = RemovalWork { membership_count: 0, scanned_count };
+                for (_, circle) in self.list_circles() {
+                    let count = circle.member_counts.get(organization);
+                    work.membership_count += count.map_or(0, |count| *count as usize);
+                    work.scanned_count += 1;
+                }
+                work
             }
-            _ => 0,
+            // Each of these reads and writes a fixed number of values. A new action must be classified here.
+            Action::MemberRemove { .. }
+            | Action::OrganizationRemove { .. }
+            | Action::RealmCreate(_)
+            | Action::RealmClose
+            | Action::RealmUpgrade { .. }
+            | Action::RealmTransfer(_)
+            | Action::MemberAdd { .. }
+            | Action::MemberSetRole { .. }
+            | Action::CircleCreate
+            | Action::MessagePost
+            | Action::MessageEdit(_)
+            | Action::MessageRedact(_)
+            | Action::RecordPut { .. }
+            | Action::RecordDelete { .. } => RemovalWork::default(),
         }
     }
 

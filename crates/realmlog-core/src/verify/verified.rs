@@ -44,6 +44,11 @@ impl VerifiedEvent {
         &self.facts.bundle
     }
 
+    /// Returns whether the action is a transfer that its new station has signed.
+    pub fn is_accepted_transfer(&self) -> bool {
+        self.facts.is_accepted_transfer
+    }
+
     pub fn into_event(self) -> SignedEvent {
         *self.event
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedEvent};
 use realmlog_protocol::{
-    Action, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject, require,
+    Action, EvidenceId, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject, require,
 };
 
 use super::forwarding::{Class, Message, Outbound, Route};
@@ -31,8 +31,14 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
         Ok((signer.key, checkpoint.map_err(convert_check_error)?))
     });
     let check_grants = |(route, job): &Routed<VerifiedEvent>| {
-        (route.class != Class::Relay)
-            .then(|| state.control.check_bundle(job.item.get_bundle(), time))
+        (route.class != Class::Relay).then(|| {
+            state.control.check_bundle(job.item.get_bundle(), time)?;
+            if route.organization == node.organization {
+                Ok(())
+            } else {
+                check_acceptance(&job.item)
+            }
+        })
     };
     let verdicts: Vec<_> = routed_jobs.iter().map(check_grants).collect();
     drop(state);
@@ -73,6 +79,19 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
     });
     messages.iter_mut().for_each(restore_batches);
     messages
+}
+
+/// Refuses a transfer whose invalid acceptance names evidence. A station fails a whole message if it
+/// cannot fetch all the evidence in it.
+fn check_acceptance(event: &VerifiedEvent) -> Result<(), Rejection> {
+    let Action::RealmTransfer(transfer) = &event.get_event().action else { return Ok(()) };
+    require!(
+        event.is_accepted_transfer() || transfer.acceptance.station_certificate == EvidenceId::ZERO,
+        InvalidTransfer,
+        "the acceptance is not signed by organization {}",
+        transfer.station
+    );
+    Ok(())
 }
 
 /// Puts the entries of each batch that has a lookup back among its lookups, which came first.

@@ -194,11 +194,16 @@ fn pace_removal(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
         return Ok(());
     }
     let signer = entry.get_bundle().get_identity();
-    let count = node
+    let work = node
         .ledgers
         .governed
-        .read_membership(&event.realm, |state| state.count_removed_memberships(event, &signer));
-    node.queue.removals.reserve_memberships(event.realm, count.unwrap_or(0), Instant::now())
+        .read_membership(&event.realm, |state| state.estimate_removal_work(event, &signer));
+    node.queue.removals.reserve_memberships(
+        event.realm,
+        signer,
+        work.unwrap_or_default(),
+        Instant::now(),
+    )
 }
 
 fn add_evidence(

@@ -1,12 +1,13 @@
-//! Paces the removals of each realm. One event can end thousands of memberships, and every replica
-//! and member applies it in line with the commits of all other realms.
+//! Paces the removals of each realm and person. One event can end thousands of memberships, and every
+//! replica and member applies it in line with the commits of all other realms.
 
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use realmlog_core::RemovalWork;
 use realmlog_protocol::limits::MAX_CIRCLES;
-use realmlog_protocol::{RealmId, Rejection, require};
+use realmlog_protocol::{Identity, RealmId, Rejection, require};
 use tokio::time::Instant;
 
 /// One member can be in every circle. Applying this many takes about 35 ms.
@@ -15,17 +16,29 @@ const MAX_EVENT_MEMBERSHIPS: usize = MAX_CIRCLES;
 const MAX_BURST_MEMBERSHIPS: u32 = 512;
 /// A realm may end one membership in this time, which is about three times what that takes.
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_micros(25);
+/// Like [`MAX_BURST_MEMBERSHIPS`], for one person in all realms. The largest request of
+/// `member.leave` events in realms of two circles fits.
+const MAX_PERSON_BURST_MEMBERSHIPS: u32 = 8192;
+/// Scanning this many members or circles counts as ending one membership.
+const SCANNED_ITEMS_PER_MEMBERSHIP: usize = 256;
 
-/// For each realm, the time by which the rate allows all its removals so far.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Account {
+    Realm(RealmId),
+    Person(Identity),
+}
+
+/// For each account, the time by which the rate allows all its removals so far.
 #[derive(Default)]
-pub(crate) struct RemovalPacer(Mutex<HashMap<RealmId, Instant>>);
+pub(crate) struct RemovalPacer(Mutex<HashMap<Account, Instant>>);
 
 impl RemovalPacer {
     /// Fails with `overloaded` if the removal must wait, and with `limit_exceeded` if it never fits.
     pub fn reserve_memberships(
         &self,
         realm: RealmId,
-        count: usize,
+        signer: Identity,
+        RemovalWork { membership_count: count, scanned_count }: RemovalWork,
         now: Instant,
     ) -> Result<(), Rejection> {
         require!(
@@ -34,31 +47,63 @@ impl RemovalPacer {
             "one event may end {MAX_EVENT_MEMBERSHIPS} memberships, not {count}; first remove members \
              one by one, as `realmlog realm remove-organization` does"
         );
+        let cost = count + scanned_count / SCANNED_ITEMS_PER_MEMBERSHIP;
+        if cost == 0 {
+            return Ok(());
+        }
         let mut refill_times = self.0.lock();
         refill_times.retain(|_, time| *time > now);
-        let refill_time = refill_times.entry(realm).or_insert(now);
-        require!(
-            count == 0 || *refill_time <= now + MEMBERSHIP_INTERVAL * MAX_BURST_MEMBERSHIPS,
-            Overloaded,
-            "realm {realm} has just ended many memberships, so {count} more must wait"
-        );
-        *refill_time += MEMBERSHIP_INTERVAL * count as u32;
+        let limits = [
+            (Account::Realm(realm), MAX_BURST_MEMBERSHIPS),
+            (Account::Person(signer), MAX_PERSON_BURST_MEMBERSHIPS),
+        ];
+        for (account, max_burst) in limits {
+            require!(
+                refill_times
+                    .get(&account)
+                    .is_none_or(|time| *time <= now + MEMBERSHIP_INTERVAL * max_burst),
+                Overloaded,
+                "realm {realm} or signer {signer} has just ended many memberships, so {count} more must wait"
+            );
+        }
+        for (account, _) in limits {
+            *refill_times.entry(account).or_insert(now) += MEMBERSHIP_INTERVAL * cost as u32;
+        }
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::{ErrorCode, Hash};
+    use realmlog_protocol::{ErrorCode, Hash, PersonId};
 
     use super::*;
+
+    fn build_signer(byte: u8) -> Identity {
+        Identity { organization: Default::default(), person: PersonId(Hash([byte; 32])) }
+    }
+
+    #[test]
+    fn scans_and_removals_in_many_realms_are_paced() {
+        let (pacer, now) = (RemovalPacer::default(), Instant::now());
+        let is_accepted = |realm, person, membership_count, scanned_count| {
+            let work = RemovalWork { membership_count, scanned_count };
+            pacer
+                .reserve_memberships(RealmId(Hash([realm; 32])), build_signer(person), work, now)
+                .is_ok()
+        };
+        let verdicts = [1, 2, 3, 4].map(|realm| is_accepted(realm, 1, MAX_EVENT_MEMBERSHIPS, 0));
+        assert_eq!(verdicts, [true, true, true, false]);
+        assert_eq!([2, 3, 4].map(|person| is_accepted(4, person, 0, 100_000)), [true, true, false]);
+    }
 
     #[test]
     fn a_realm_waits_after_its_burst_and_delays_no_other() {
         let (pacer, now) = (RemovalPacer::default(), Instant::now());
-        let reserve = |byte, count, delay| {
+        let reserve = |byte, membership_count, delay| {
+            let work = RemovalWork { membership_count, scanned_count: 0 };
             pacer
-                .reserve_memberships(RealmId(Hash([byte; 32])), count, now + delay)
+                .reserve_memberships(RealmId(Hash([byte; 32])), build_signer(0), work, now + delay)
                 .err()
                 .map(|error| error.code)
         };
