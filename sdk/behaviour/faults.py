@@ -19,6 +19,11 @@ FORBIDDEN_PROBLEM = {
     "retryable": False,
 }
 
+OVERLOADED_PROBLEM = FORBIDDEN_PROBLEM | {"status": 429, "code": "overloaded", "retryable": True}
+OVERLOADED_STREAM = (
+    f"event: heartbeat\ndata: {{}}\n\nevent: close\ndata: {json.dumps(OVERLOADED_PROBLEM)}\n\n"
+)
+
 # Per path, the faults of the next requests.
 FaultQueues = dict[str, deque[str]]
 
@@ -51,6 +56,8 @@ def run_fault_proxy(
             request = (self.command, self.path, body, headers)
             if fault == "forbid":
                 self.send_body(403, json.dumps(FORBIDDEN_PROBLEM).encode())
+            elif fault == "close_stream":
+                self.send_body(200, OVERLOADED_STREAM.encode())
             elif stale_responses and (stale_body := stale_responses.find_body(self.path)):
                 self.send_body(200, stale_body)
             elif fault == "delay_request":

@@ -136,7 +136,7 @@ impl RealmSource<'_> {
     ) -> Result<SearchPage> {
         let filter = EntryFilter { circles, author, action, since, until };
         self.api.search_index.find_entries(self.ledger, &self.realm, range, &filter, |id| {
-            Ok(self.api.station.resolve_bundle(id)?.get_identity())
+            Ok(self.api.resolve_signer(id)?.get_identity())
         })
     }
 
@@ -154,7 +154,7 @@ impl RealmSource<'_> {
                 let realm = self.realm;
                 reject!(NotFound, "realm {realm} has no post {post} that the caller may read")
             })?;
-        let author = self.api.station.resolve_bundle(&event.evidence_id)?.get_identity();
+        let author = self.api.resolve_signer(&event.evidence_id)?.get_identity();
         let message = MessageReference { author, post };
         Ok(self.ledger.find_message_entries(&self.realm, range, event.circle, &message)?)
     }

@@ -27,7 +27,7 @@ pub struct AllRealmsSubscription {
     client: Client,
     positions: BTreeMap<RealmId, StreamPosition>,
     stream: ResumingStream,
-    is_connected: bool,
+    is_reconnecting: bool,
 }
 
 impl Client {
@@ -43,7 +43,7 @@ impl Client {
             client: self.clone(),
             positions: positions.collect(),
             stream: ResumingStream::default(),
-            is_connected: false,
+            is_reconnecting: false,
         }
     }
 
@@ -86,7 +86,7 @@ impl AllRealmsSubscription {
                 Ok(None) => {}
                 Err(error) => {
                     if self.stream.prepare_retry(&self.client, error).await?
-                        && std::mem::take(&mut self.is_connected)
+                        && !std::mem::replace(&mut self.is_reconnecting, true)
                     {
                         return Ok(AllRealmsItem::Heartbeat(Some(StaleReason::Reconnecting)));
                     }
@@ -97,7 +97,7 @@ impl AllRealmsSubscription {
 
     /// Advances a position. Returns `None` for a kind of message that this version does not know.
     fn accept_message(&mut self, message: &Message) -> Result<Option<AllRealmsItem>> {
-        self.is_connected = true;
+        self.is_reconnecting = false;
         Ok(Some(match &message.name[..] {
             b"event" => {
                 let event: Box<InRealm<EventView>> = parse_data(message)?;

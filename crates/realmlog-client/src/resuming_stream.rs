@@ -1,23 +1,39 @@
 //! A stream of server-sent events that is opened again, on any node, when it breaks.
 
 use std::io;
+use std::time::Duration;
 
 use http::HeaderValue;
+use realmlog_protocol::{ErrorCode, reject};
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 
 use crate::transport::{Backoff, Message, MessageDecoder, OpenStream, Request, read_chunk};
 use crate::{Client, ClientError, HEARTBEAT_INTERVAL, Result};
 
-/// A stream counts as broken after this many heartbeat intervals without data.
-const MAX_MISSED_HEARTBEATS: u32 = 3;
+/// A stream counts as broken after this time without data.
+const IDLE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 
+/// A cancelled call restarts no attempt and no timeout.
 #[derive(Default)]
 pub(crate) struct ResumingStream {
-    stream: Option<(OpenStream, MessageDecoder)>,
+    /// The attempt to open a stream. As a task, it holds no lock or permit while nobody reads.
+    opening: JoinSet<Result<OpenStream>>,
+    stream: Option<MessageReader>,
     /// The token with which the stream was last opened.
     authorization: Option<HeaderValue>,
-    /// Set from a failure until the next message.
+    /// When the first message since the last failure arrived.
+    first_message_time: Option<Instant>,
+    /// Runs from the first failure since a stream was served.
     backoff: Option<Backoff>,
+}
+
+struct MessageReader {
+    stream: OpenStream,
+    decoder: MessageDecoder,
+    /// Set from the first wait for a chunk until that chunk arrives.
+    idle_deadline: Option<Instant>,
 }
 
 impl ResumingStream {
@@ -30,16 +46,24 @@ impl ResumingStream {
     ) -> Result<Message> {
         let result = self.decode_message(client, create_request).await;
         match result {
-            Ok(_) => self.backoff = None,
+            Ok(_) => _ = self.first_message_time.get_or_insert_with(Instant::now),
             Err(_) => self.stream = None,
         }
         result
+    }
+
+    /// Gives the next failure a whole retry timeout.
+    pub fn reset_backoff(&mut self) {
+        self.backoff = None;
     }
 
     /// Waits until the next attempt, or returns `error` if there should be none. Returns `false` if
     /// only the token had to be replaced.
     pub async fn prepare_retry(&mut self, client: &Client, error: ClientError) -> Result<bool> {
         self.stream = None;
+        if self.first_message_time.take().is_some_and(|time| was_served(time.elapsed(), &error)) {
+            self.reset_backoff();
+        }
         // A token or grant that has been renewed since the stream opened gets a new attempt.
         if let Some(used) = &self.authorization
             && client.wait_for_authorization(used, error.code()).await
@@ -47,9 +71,8 @@ impl ResumingStream {
             return Ok(false);
         }
         let transport = client.connection().transport();
-        let mut backoff = self.backoff.take().unwrap_or_else(|| transport.start_backoff());
-        backoff.wait_or_fail(error).await?;
-        self.backoff = Some(backoff);
+        let backoff = self.backoff.get_or_insert_with(|| transport.start_backoff());
+        backoff.wait_or_fail(error).await.inspect_err(|_| self.reset_backoff())?;
         Ok(true)
     }
 
@@ -58,35 +81,54 @@ impl ResumingStream {
         client: &Client,
         create_request: impl FnOnce() -> Result<Request>,
     ) -> Result<Message> {
-        let transport = client.connection().transport();
-        let (stream, decoder) = match &mut self.stream {
+        let reader = match &mut self.stream {
             Some(open) => open,
             closed => {
-                self.authorization = Some(client.get_authorization());
-                let request =
-                    Request { authorization: self.authorization.clone(), ..create_request()? };
-                closed.insert((transport.open_stream(&request).await?, MessageDecoder::default()))
+                if self.opening.is_empty() {
+                    self.authorization = Some(client.get_authorization());
+                    let request =
+                        Request { authorization: self.authorization.clone(), ..create_request()? };
+                    let connection = client.connection().clone();
+                    self.opening
+                        .spawn(async move { connection.transport().open_stream(&request).await });
+                }
+                let result = self.opening.join_next().await.expect("an attempt has started");
+                let stream = result.map_err(|error| {
+                    ClientError::Refused(reject!(Internal, "cannot open the stream: {error}"))
+                })??;
+                let decoder = MessageDecoder::default();
+                closed.insert(MessageReader { stream, decoder, idle_deadline: None })
             }
         };
         loop {
-            match decoder.pop_message() {
+            match reader.decoder.pop_message() {
                 Some(message) if message.name == "close" => {
                     return Err(ClientError::Api(parse_data(&message)?));
                 }
                 Some(message) => return Ok(message),
-                None => match read_chunk_with_timeout(stream).await {
-                    Ok(chunk) => decoder.push_chunk(&chunk),
-                    Err(error) => return Err(transport.report_broken_stream(stream, error)),
-                },
+                None => reader.receive_chunk().await.map_err(|error| {
+                    client.connection().transport().report_broken_stream(&reader.stream, error)
+                })?,
             }
         }
     }
 }
 
-async fn read_chunk_with_timeout(stream: &mut OpenStream) -> io::Result<bytes::Bytes> {
-    let timeout = HEARTBEAT_INTERVAL * MAX_MISSED_HEARTBEATS;
-    let chunk = tokio::time::timeout(timeout, read_chunk(&mut stream.body)).await??;
-    chunk.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+impl MessageReader {
+    async fn receive_chunk(&mut self) -> io::Result<()> {
+        let deadline = *self.idle_deadline.get_or_insert_with(|| Instant::now() + IDLE_TIMEOUT);
+        let chunk = timeout_at(deadline, read_chunk(&mut self.stream.body)).await??;
+        self.idle_deadline = None;
+        self.decoder.push_chunk(&chunk.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+}
+
+/// A node sends its first message before it finds that it lacks the capacity or the history for a
+/// stream. Such a stream counts as served only if it has lasted.
+fn was_served(duration: Duration, error: &ClientError) -> bool {
+    duration >= IDLE_TIMEOUT
+        || !matches!(error.code(), ErrorCode::Overloaded | ErrorCode::StorageUnavailable)
 }
 
 pub(crate) fn parse_data<T: DeserializeOwned>(message: &Message) -> Result<T> {

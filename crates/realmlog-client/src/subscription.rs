@@ -75,12 +75,14 @@ impl Subscription {
         }
     }
 
-    /// Returns a progress item once for each stream that had opened and then broke.
+    /// Returns a progress item at the first failure since a stream was open, or since the start.
     fn report_reconnection(&mut self) -> Option<Progress> {
         let stale_reason = Some(StaleReason::Reconnecting);
-        let last = self.progress.filter(|progress| progress.stale_reason != stale_reason)?;
-        self.progress =
-            Some(Progress { cursor: self.query.after, skipped_count: 0, stale_reason, ..last });
+        if self.get_stale_reason() == stale_reason {
+            return None;
+        }
+        let (cursor, min_commit) = (self.query.after, self.query.min_commit.unwrap_or(0));
+        self.progress = Some(Progress { cursor, min_commit, skipped_count: 0, stale_reason });
         self.progress
     }
 
@@ -90,6 +92,7 @@ impl Subscription {
             b"event" => {
                 let event: Box<EventView> = parse_data(message)?;
                 self.query.after = Some(event.cursor);
+                self.stream.reset_backoff();
                 self.client.observe_streamed_commit(self.realm, event.cursor.commit_number);
                 Ok(Some(SubscriptionItem::Event(event)))
             }

@@ -1,7 +1,7 @@
 /** Adds a person to nested circles without opening the content of the circles above them. */
 
 import type { Circle } from "./circle.js";
-import { RealmlogError } from "./errors.js";
+import { RealmlogError, UnknownOutcomeError } from "./errors.js";
 import type { Identity, Role } from "./protocol.js";
 import type { CircleView, RealmSession } from "./session.js";
 
@@ -12,6 +12,11 @@ export interface InvitationOptions {
   role?: Role;
   /** The role in the circles above them. The default is `reader`. */
   ancestorRole?: Role;
+}
+
+interface Addition {
+  circle: Circle;
+  role: Role;
 }
 
 interface ActionPage {
@@ -39,6 +44,27 @@ function formatPath(views: CircleView[], view: CircleView): string {
   return (parent ? `${formatPath(views, parent)}/` : "") + (view.name ?? view.id);
 }
 
+/** Adds `member` in one commit, so that their streams pass over none of these circles. */
+async function commitAdditions(member: Identity, additions: Addition[]): Promise<string[]> {
+  const writes = additions.map(({ circle, role }) => circle.addMember(member, role));
+  const results = await Promise.allSettled(writes);
+  const errors = results.map((result) => (result.status === "rejected" ? result.reason : null));
+  const unknownOutcome = errors.find((error) => error instanceof UnknownOutcomeError);
+  if (unknownOutcome) throw unknownOutcome;
+  const addedIds = [];
+  for (const [index, error] of errors.entries()) {
+    if (error === null) {
+      addedIds.push(additions[index].circle.id);
+    } else if (index > 0 && error.code === "not_parent_member") {
+      // Other writes have filled the parent's batch, and this one has arrived first.
+      addedIds.push(...(await commitAdditions(member, [additions[index]])));
+    } else if (error.code !== "already_member") {
+      throw error;
+    }
+  }
+  return addedIds;
+}
+
 export async function inviteMember(
   session: RealmSession,
   getCircle: (circleId: string) => Circle,
@@ -53,7 +79,8 @@ export async function inviteMember(
     throw new RealmlogError("not_found", `circle ${unknownId} is not visible to this credential`);
   }
   const requiredIds = new Set<string | null>(listedIds);
-  const additions: { circle: Circle; role: Role }[] = [];
+  const additions: Addition[] = [];
+  const batches: Addition[][] = [];
   const exposedPaths: string[] = [];
   for (const view of [...views].reverse()) {
     if (!requiredIds.has(view.id)) continue;
@@ -66,7 +93,9 @@ export async function inviteMember(
       throw new RealmlogError(error.code, error.message);
     if (!isListed && (await mayHoldContent(session, view)))
       exposedPaths.unshift(formatPath(views, view));
-    additions.unshift({ circle, role });
+    // In a repeated batch, the refusal for an existing member would have another code.
+    if (error?.code === "already_member") batches.unshift([{ circle, role }]);
+    else additions.unshift({ circle, role });
   }
   if (exposedPaths.length > 0) {
     throw new RealmlogError(
@@ -76,13 +105,8 @@ export async function inviteMember(
     );
   }
   const addedIds = [];
-  for (const { circle, role } of additions) {
-    try {
-      await circle.addMember(member, role);
-      addedIds.push(circle.id);
-    } catch (error) {
-      if (!(error instanceof RealmlogError && error.code === "already_member")) throw error;
-    }
+  for (const batch of [...batches, additions]) {
+    addedIds.push(...(await commitAdditions(member, batch)));
   }
   return addedIds;
 }

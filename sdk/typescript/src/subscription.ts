@@ -55,22 +55,38 @@ async function* readMessages(connection: Connection, request: Request) {
   }
 }
 
+/**
+ * A node sends its first message before it finds that it lacks the capacity or the history for a
+ * stream. Such a stream counts as served only if it has lasted.
+ */
+function wasServed(durationMs: number, error: unknown): boolean {
+  const isRefusal =
+    error instanceof ApiError && ["overloaded", "storage_unavailable"].includes(error.code);
+  return durationMs >= IDLE_TIMEOUT_MS || !isRefusal;
+}
+
 /** Yields messages until access ends or `retryTimeoutMs` passes, and null before each retry. */
 export async function* followMessages(
   connection: Connection,
   signer: Signer,
   createRequest: () => Request,
   observeFailure?: (error: unknown) => Promise<void>,
+  { eventsResetBackoff = false } = {},
 ): AsyncGenerator<EventSourceMessage | null> {
   let backoff: Backoff | undefined;
   for (;;) {
     const request = createRequest();
+    let firstMessageTime: number | undefined;
     try {
       for await (const message of readMessages(connection, request)) {
-        backoff = undefined;
+        firstMessageTime ??= performance.now();
+        if (eventsResetBackoff && message.event === "event") backoff = undefined;
         yield message;
       }
     } catch (error) {
+      if (firstMessageTime && wasServed(performance.now() - firstMessageTime, error)) {
+        backoff = undefined;
+      }
       await observeFailure?.(error);
       // A token or grant that has been renewed since the stream opened gets a new attempt.
       if (!(await signer.waitForAuthorization(request.authorization, error))) {
@@ -96,6 +112,7 @@ export async function* followEvents(
     session.signer,
     () => ({ ...session.createRequest("/subscription", { circle, ...position }), signal }),
     (error) => session.observeFailure(error),
+    { eventsResetBackoff: true },
   );
   for await (const message of messages) {
     if (message === null) {

@@ -78,7 +78,7 @@ async fn get_event(
             entry = source.ledger.read_entry(&realm, entry.position)?.ok_or_else(create_error)?;
         }
         let header = entry.entry.event.clone();
-        let chain = state.build_chain_view(&*state.station.resolve_bundle(&header.evidence_id)?)?;
+        let chain = state.build_chain_view(&*state.resolve_signer(&header.evidence_id)?)?;
         Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })
     };
     let wait = BodyWait::start();

@@ -41,6 +41,8 @@ struct RealmEntry {
     position: StreamPosition,
     /// Whether the client knows of the realm, so that it is told why the realm does not open.
     is_followed: bool,
+    /// Whether the request lists the realm.
+    is_listed: bool,
     /// Whether the realm is queued, opening or open.
     is_active: bool,
     last_progress: Option<Progress>,
@@ -93,12 +95,14 @@ pub(crate) async fn open_all_realms(
         output: Vec::new(),
     });
     for (realm, position) in request.realms {
-        stream
-            .realms
-            .insert(realm, RealmEntry { position, is_followed: true, ..Default::default() });
+        stream.realms.insert(
+            realm,
+            RealmEntry { position, is_followed: true, is_listed: true, ..Default::default() },
+        );
         stream.queue_realm(realm);
     }
     stream.scan_realms();
+    stream.check_capacity().await?;
     Ok(Body::from_stream(futures::stream::unfold(Some(stream), produce_chunk)))
 }
 
@@ -115,6 +119,22 @@ async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>,
 }
 
 impl AllRealmsStream {
+    /// Fails with `overloaded` if the selected realms need more subscriptions than the reader has left.
+    async fn check_capacity(&mut self) -> Result<()> {
+        let (api, bundle) = (self.api.clone(), self.reader.bundle.clone());
+        if api.hub.check_capacity(&bundle.grant, self.due_realms.len()).is_ok() {
+            return Ok(());
+        }
+        let mut selected_count = 0;
+        for realms in Vec::from(self.due_realms.clone()).chunks(BATCH_REALMS) {
+            selected_count +=
+                realms.iter().filter(|realm| self.is_selected(**realm).unwrap_or(false)).count();
+            api.hub.check_capacity(&bundle.grant, selected_count)?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
     async fn fill_output(&mut self) -> Result<()> {
         while self.output.is_empty() {
             let may_open = !self.due_realms.is_empty() && self.opening.len() < BATCH_REALMS;
@@ -194,7 +214,8 @@ impl AllRealmsStream {
         }
     }
 
-    /// Fails if the reader may not read `realm`, and returns `false` for a pending invitation.
+    /// Fails if the reader may not read `realm`, and returns `false` for a pending invitation
+    /// that the client has neither listed nor been told of.
     fn is_selected(&self, realm: RealmId) -> Result<bool> {
         let (bundle, identity) = (&self.reader.bundle, self.reader.bundle.get_identity());
         // Most changes are in other people's realms, which need no gate and no current state.
@@ -207,7 +228,8 @@ impl AllRealmsStream {
         require!(is_member == Some(true), NotRealmMember, "the reader is not in realm {realm}");
         let source = RealmSource::open(&self.api, realm)?;
         source.read_state(|state| Ok(access::select_readable_circles(state, bundle, None)?))?;
-        Ok(!source.is_pending(bundle)?)
+        let entry = &self.realms[&realm];
+        Ok(entry.is_listed || entry.last_progress.is_some() || !source.is_pending(bundle)?)
     }
 
     /// Keeps a position, from which the realm continues if the reader returns to it.

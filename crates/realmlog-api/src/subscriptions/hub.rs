@@ -223,6 +223,11 @@ impl Hub {
         Ok((handle, releases))
     }
 
+    /// Fails with `overloaded` unless the subject of `grant` may open `count` more subscriptions.
+    pub(super) fn check_capacity(&self, grant: &Grant, count: usize) -> Result<()> {
+        Ok(self.state.lock().subscriptions.check_capacity(grant, count)?)
+    }
+
     /// Returns a receiver of each realm whose members or circles change from now on.
     pub fn watch_memberships(&self) -> broadcast::Receiver<RealmId> {
         self.membership_changes.subscribe()

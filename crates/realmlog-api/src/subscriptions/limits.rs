@@ -29,21 +29,22 @@ impl SubscriptionCounts {
 
     /// Counts a subscription of the subject of `grant`, or fails with `overloaded`.
     pub fn add_subscription(&mut self, grant: &Grant) -> Result<Reservation, Rejection> {
-        let limits = [
-            (Group::Signer(grant.person, grant.agent), MAX_PER_SIGNER, "for one signer"),
-            (Group::Person(grant.person), MAX_PER_PERSON, "for one person and their agents"),
-            (Group::Node, MAX_PER_NODE, "in total"),
-        ];
-        for (group, limit, description) in &limits {
+        self.check_capacity(grant, 1)?;
+        let groups = list_limits(grant).map(|(group, ..)| group);
+        groups.iter().for_each(|group| *self.0.entry(*group).or_default() += 1);
+        Ok(Reservation(groups))
+    }
+
+    /// Fails with `overloaded` unless the subject of `grant` may open `count` more subscriptions.
+    pub fn check_capacity(&self, grant: &Grant, count: usize) -> Result<(), Rejection> {
+        for (group, limit, description) in list_limits(grant) {
             require!(
-                self.get_count(group) < *limit,
+                self.get_count(&group) + count <= limit,
                 Overloaded,
                 "this node has reached its limit of {limit} subscriptions {description}"
             );
         }
-        let groups = limits.map(|(group, ..)| group);
-        groups.iter().for_each(|group| *self.0.entry(*group).or_default() += 1);
-        Ok(Reservation(groups))
+        Ok(())
     }
 
     pub fn remove_subscription(&mut self, Reservation(groups): Reservation) {
@@ -58,6 +59,14 @@ impl SubscriptionCounts {
     fn get_count(&self, group: &Group) -> usize {
         self.0.get(group).copied().unwrap_or(0)
     }
+}
+
+fn list_limits(grant: &Grant) -> [(Group, usize, &'static str); 3] {
+    [
+        (Group::Signer(grant.person, grant.agent), MAX_PER_SIGNER, "for one signer"),
+        (Group::Person(grant.person), MAX_PER_PERSON, "for one person and their agents"),
+        (Group::Node, MAX_PER_NODE, "in total"),
+    ]
 }
 
 #[cfg(test)]

@@ -1,12 +1,13 @@
 //! Adds names to ids: organizations from the directory, and this organization's own subjects.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_client::{Author, EffectiveScope, GrantView};
 use realmlog_core::VerifiedBundle;
 use realmlog_protocol::{
-    EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Timestamp,
+    ErrorCode, EvidenceId, Grant, GrantId, GrantKind, Identity, OrganizationId, Timestamp, reject,
 };
 
 use super::MAX_CACHE_ENTRIES;
@@ -24,6 +25,18 @@ pub(super) struct NameCache {
 }
 
 impl ApiState {
+    /// Returns the bundle of a committed event. A mirror can release the bundles of dropped commits
+    /// during a read, whose repetition fetches them again.
+    pub(crate) fn resolve_signer(&self, evidence_id: &EvidenceId) -> Result<Arc<VerifiedBundle>> {
+        Ok(self.station.resolve_bundle(evidence_id).map_err(|error| match error.code {
+            ErrorCode::UnknownEvidence => reject!(
+                StorageUnavailable,
+                "this node has released bundle {evidence_id}, which a committed event names"
+            ),
+            _ => error,
+        })?)
+    }
+
     /// Returns the signer whose bundle is `evidence_id`.
     pub(crate) fn get_author(&self, evidence_id: &EvidenceId) -> Result<Author> {
         if let Some(author) =
@@ -31,7 +44,7 @@ impl ApiState {
         {
             return Ok(author);
         }
-        let grant = &self.station.resolve_bundle(evidence_id)?.grant;
+        let grant = &self.resolve_signer(evidence_id)?.grant;
         let mut author = self.build_person_view(grant.get_identity())?;
         if grant.kind == GrantKind::Agent {
             (author.agent, author.agent_name) = (Some(grant.agent), self.find_subject_name(grant)?);

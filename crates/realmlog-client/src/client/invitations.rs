@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use realmlog_protocol::{Action, CircleId, ErrorCode, Identity, RealmId, Role};
 
-use crate::{CircleView, Client, ClientError, EventQuery, Result};
+use crate::{CircleView, Client, ClientError, Draft, EventQuery, Result};
 
 impl Client {
     /// Adds `member` to `circles` as `role`, and as `ancestor_role` to the circles above them,
     /// which a member must also be in. Returns the memberships that were added, parents first.
+    /// They share one commit, so that the member's streams pass over none of these circles.
     ///
     /// A member reads a circle's whole history. This therefore fails, and adds nothing, if it would
     /// open a circle that holds messages or records and is not in `circles`.
@@ -28,7 +29,7 @@ impl Client {
             )));
         }
         let mut required = BTreeSet::from_iter(circles.iter().copied());
-        let (mut additions, mut exposed_paths) = (Vec::new(), Vec::new());
+        let (mut additions, mut batches, mut exposed_paths) = (Vec::new(), Vec::new(), Vec::new());
         for view in views.iter().rev() {
             if !required.contains(&view.id) {
                 continue;
@@ -36,7 +37,10 @@ impl Client {
             let is_listed = circles.contains(&view.id);
             let role = if is_listed { role } else { ancestor_role };
             let action = Action::MemberAdd { member, role };
-            match self.explain(realm, view.id, Some(action)).await?.error {
+            let error = self.explain(realm, view.id, Some(action)).await?.error;
+            let is_member =
+                error.as_ref().is_some_and(|error| error.code == ErrorCode::AlreadyMember);
+            match error {
                 Some(error) if error.code == ErrorCode::NotParentMember => {
                     required.extend(view.parent)
                 }
@@ -48,7 +52,11 @@ impl Client {
             if !is_listed && self.may_hold_content(realm, view).await? {
                 exposed_paths.insert(0, format_path(&views, view));
             }
-            additions.insert(0, (view.id, role));
+            match is_member {
+                // In a repeated batch, its refusal would have another code.
+                true => batches.insert(0, vec![(view.id, role)]),
+                false => additions.insert(0, (view.id, role)),
+            }
         }
         if !exposed_paths.is_empty() {
             return Err(ClientError::InvalidInput(format!(
@@ -57,10 +65,21 @@ impl Client {
             )));
         }
         let mut added = Vec::new();
-        for (circle, role) in additions {
-            match self.add_member(realm, circle, member, role).await {
-                Err(error) if error.code() == ErrorCode::AlreadyMember => {}
-                result => added.push(result.map(|_| (circle, role))?),
+        batches.extend((!additions.is_empty()).then_some(additions));
+        for batch in batches {
+            let create_draft =
+                |&(circle, role)| Draft::new(circle, Action::MemberAdd { member, role }, "");
+            let mut results =
+                self.send_all(realm, batch.iter().map(create_draft).collect()).await?;
+            let is_unknown = |result: &_| matches!(result, Err(ClientError::Unknown { .. }));
+            if let Some(index) = results.iter().position(is_unknown) {
+                results.swap_remove(index)?;
+            }
+            for (addition, result) in batch.iter().zip(results) {
+                match result {
+                    Err(error) if error.code() == ErrorCode::AlreadyMember => {}
+                    result => added.push(result.map(|_| *addition)?),
+                }
             }
         }
         Ok(added)

@@ -8,9 +8,8 @@ use clap::Args;
 use jiff::tz::TimeZone;
 use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::{
-    AllRealmsItem, AllRealmsSubscription, Client, ClientError, DEFAULT_PAGE_ITEMS, EventOrder,
-    EventQuery, EventView, InRealm, StaleReason, SubscriptionItem, get_current_time,
-    select_by_name,
+    AllRealmsItem, Client, ClientError, DEFAULT_PAGE_ITEMS, EventOrder, EventQuery, EventView,
+    InRealm, StaleReason, SubscriptionItem, get_current_time, select_by_name,
 };
 use realmlog_protocol::{Action, Cursor, EventId, Identity, Permission, RealmId, Timestamp};
 use serde_json::json;
@@ -216,7 +215,8 @@ async fn follow_all_realms(
         _ if arguments.from_start => BTreeMap::new(),
         _ => client.get_current_cursors().await?,
     };
-    let mut subscription = client.subscribe_to_all_realms(cursors);
+    let mut subscription = client.subscribe_to_all_realms(cursors.clone());
+    let mut cursor_file = CursorFile { path, cursors, has_changed: true };
     let (mut remaining_count, mut reasons) =
         (arguments.count.unwrap_or(u64::MAX), StaleReasons::default());
     while remaining_count > 0 {
@@ -228,18 +228,20 @@ async fn follow_all_realms(
                     format_columns(&event.item).join("  ")
                 );
                 session.output.print(&event, escape_text(&text))?;
+                cursor_file.set_cursor(event.realm, Some(event.item.cursor));
                 remaining_count -= 1;
             }
             AllRealmsItem::Progress(InRealm { realm, item }) => {
+                cursor_file.set_cursor(realm, item.cursor);
                 reasons.report_change(Some(realm), item.stale_reason, session)
             }
             AllRealmsItem::Heartbeat(reason) => {
                 reasons.report_change(None, reason, session);
-                save_cursors(path, &subscription)?;
+                cursor_file.save_cursors()?;
             }
         }
     }
-    save_cursors(path, &subscription)
+    cursor_file.save_cursors()
 }
 
 fn load_cursors(path: &Path) -> Result<BTreeMap<RealmId, Cursor>> {
@@ -247,10 +249,37 @@ fn load_cursors(path: &Path) -> Result<BTreeMap<RealmId, Cursor>> {
     texts.into_iter().map(|(realm, text)| Ok((realm, text.parse()?))).collect()
 }
 
-fn save_cursors(path: Option<&Path>, subscription: &AllRealmsSubscription) -> Result<()> {
-    let cursors = subscription.get_cursors().into_iter();
-    let texts = BTreeMap::from_iter(cursors.map(|(realm, cursor)| (realm, cursor.to_string())));
-    Ok(path.map_or(Ok(()), |path| write_json_file(path, &texts))?)
+/// The cursors through which all events have been printed. It also saves them when an error or a
+/// signal drops it.
+struct CursorFile<'a> {
+    path: Option<&'a Path>,
+    cursors: BTreeMap<RealmId, Cursor>,
+    /// Whether `cursors` differs from the last attempt to save it.
+    has_changed: bool,
+}
+
+impl CursorFile<'_> {
+    fn set_cursor(&mut self, realm: RealmId, cursor: Option<Cursor>) {
+        self.cursors.extend(cursor.map(|cursor| (realm, cursor)));
+        self.has_changed = true;
+    }
+
+    fn save_cursors(&mut self) -> Result<()> {
+        self.has_changed = false;
+        let Some(path) = self.path else { return Ok(()) };
+        let texts = self.cursors.iter().map(|(realm, cursor)| (realm, cursor.to_string()));
+        Ok(write_json_file(path, &BTreeMap::from_iter(texts))?)
+    }
+}
+
+impl Drop for CursorFile<'_> {
+    fn drop(&mut self) {
+        if self.has_changed
+            && let Err(error) = self.save_cursors()
+        {
+            eprintln!("warning: cannot save --cursor-file: {}", escape_text(&error.to_string()));
+        }
+    }
 }
 
 /// The last stale reason of each realm, and under `None` that of the whole stream.

@@ -1,9 +1,10 @@
 """Adds a person to nested circles without opening the content of the circles above them."""
 
+import asyncio
 from collections.abc import Callable, Collection
 
 from .circle import Circle
-from .errors import RealmlogError
+from .errors import RealmlogError, UnknownOutcomeError
 from .protocol import Fields
 from .session import RealmSession
 from .types import Identity, Role
@@ -29,6 +30,29 @@ def format_path(views: dict[str, Fields], view: Fields) -> str:
     return f"{format_path(views, views[view['parent']])}/{name}" if view["parent"] else name
 
 
+def has_error_code(result: object, code: str) -> bool:
+    return isinstance(result, RealmlogError) and result.code == code
+
+
+async def commit_additions(member: Identity, additions: list[tuple[Circle, Role]]) -> list[str]:
+    """Add `member` in one commit, so that their streams pass over none of these circles."""
+    writes = (circle.add_member(member, role) for circle, role in additions)
+    results = await asyncio.gather(*writes, return_exceptions=True)
+    for result in results:
+        if isinstance(result, UnknownOutcomeError):
+            raise result
+    added_ids: list[str] = []
+    for index, result in enumerate(results):
+        if not isinstance(result, BaseException):
+            added_ids.append(additions[index][0].id)
+        elif index > 0 and has_error_code(result, "not_parent_member"):
+            # Other writes have filled the parent's batch, and this one has arrived first.
+            added_ids += await commit_additions(member, [additions[index]])
+        elif not has_error_code(result, "already_member"):
+            raise result
+    return added_ids
+
+
 async def invite_member(
     session: RealmSession,
     get_circle: Callable[[str], Circle],
@@ -44,6 +68,7 @@ async def invite_member(
         message = f"circle {min(unknown_ids)} is not visible to this credential"
         raise RealmlogError("not_found", message)
     additions: list[tuple[Circle, Role]] = []
+    batches: list[list[tuple[Circle, Role]]] = []
     exposed_paths: list[str] = []
     for circle_id, view in reversed(views.items()):
         if circle_id not in required_ids:
@@ -58,7 +83,11 @@ async def invite_member(
             raise RealmlogError(error["code"], error["message"])
         if not is_listed and await may_hold_content(session, view):
             exposed_paths.insert(0, format_path(views, view))
-        additions.insert(0, (circle, role))
+        if error and error["code"] == "already_member":
+            # In a repeated batch, its refusal would have another code.
+            batches.insert(0, [(circle, role)])
+        else:
+            additions.insert(0, (circle, role))
     if exposed_paths:
         raise RealmlogError(
             "invalid_request",
@@ -66,11 +95,6 @@ async def invite_member(
             "list those circles too, or first invite the person to them as a reader",
         )
     added_ids = []
-    for circle, role in additions:
-        try:
-            await circle.add_member(member, role)
-            added_ids.append(circle.id)
-        except RealmlogError as failure:
-            if failure.code != "already_member":
-                raise
+    for batch in [*batches, additions]:
+        added_ids += await commit_additions(member, batch)
     return added_ids

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
 
@@ -71,22 +72,36 @@ async def read_messages(
                 yield message
 
 
+def was_served(seconds: float, error: RealmlogError) -> bool:
+    """A node sends its first message before it finds that it lacks the capacity or the history for
+    a stream. Such a stream counts as served only if it has lasted.
+    """
+    is_refusal = error.code in ("overloaded", "storage_unavailable")
+    return seconds >= IDLE_TIMEOUT_SECONDS or not is_refusal
+
+
 async def follow_messages(
     connection: Connection,
     signer: Signer,
     create_request: Callable[[], Request],
     observe_failure: Callable[[RealmlogError], Awaitable[None]] | None = None,
+    *,
+    events_reset_backoff: bool = False,
 ) -> AsyncGenerator[tuple[bytes | None, bytes], None]:
     """Yield messages until access ends or `retry_timeout` passes. A name of `None` is a retry."""
     backoff = None
     while True:
-        request = create_request()
+        request, first_message_time = create_request(), None
         try:
             async with aclosing(read_messages(connection, request)) as messages:
                 async for message in messages:
-                    backoff = None
+                    first_message_time = first_message_time or time.monotonic()
+                    if events_reset_backoff and message[0] == b"event":
+                        backoff = None
                     yield message
         except RealmlogError as error:
+            if first_message_time and was_served(time.monotonic() - first_message_time, error):
+                backoff = None
             if observe_failure:
                 await observe_failure(error)
             # A token or grant that has been renewed since the stream opened gets a new attempt.
@@ -108,7 +123,11 @@ async def follow_events(
         return session.create_request(path, circle=circle, after=after, min_commit=min_commit)
 
     messages = follow_messages(
-        session.connection, session.signer, create_request, session.observe_failure
+        session.connection,
+        session.signer,
+        create_request,
+        session.observe_failure,
+        events_reset_backoff=True,
     )
     async with aclosing(messages):
         async for name, data in messages:

@@ -2,6 +2,7 @@
 
 mod indexer;
 mod key_index;
+mod token;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,13 +10,12 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use realmlog_client::{BodyStatus, Head, RecordPage};
 use realmlog_core::VerifiedBundle;
-use realmlog_ledger::{LogId, SizedCache, StoredEntry};
-use realmlog_protocol::{
-    Action, CircleId, CircleSecret, Cursor, EventId, Record, RecordKey, reject, require,
-};
+use realmlog_ledger::{LogId, SizedCache};
+use realmlog_protocol::{CircleId, CircleSecret, Cursor, EventId, Record, RecordKey, require};
 
 use self::indexer::{IndexStatus, Indexer, MAX_KEY_BYTES};
 use self::key_index::{KeyIndex, NextKey, SortKey, select_first_text};
+use self::token::PageStart;
 use crate::error::{ApiError, Result};
 use crate::extract::MAX_PAGE_BYTES;
 use crate::read_pool::INDEXING_TIMEOUT;
@@ -39,7 +39,7 @@ pub(crate) struct RecordPageRequest {
     pub bundle: Arc<VerifiedBundle>,
     pub circle: CircleId,
     pub prefix: String,
-    /// The put of the previous page's last record. The realm's genesis stands for the start.
+    /// The `next` value of the previous page. The realm's genesis stands for the start.
     pub after: Option<EventId>,
     pub max_records: usize,
 }
@@ -49,6 +49,8 @@ struct Selection {
     head: Head,
     records: Vec<(SortKey, RecordKey, Record)>,
     has_more: bool,
+    /// The next record, if the selection has reached it.
+    successor: Option<Box<(SortKey, RecordKey, Record)>>,
 }
 
 enum Attempt {
@@ -67,7 +69,8 @@ impl RealmSource<'_> {
             Err(BodyStatus::Unavailable) => return Ok(None),
             descriptor => descriptor.ok().map(|descriptor| descriptor.secret),
         };
-        let after = self.resolve_token(request)?;
+        let token = request.after.filter(|token| token.0 != self.realm.0);
+        let start = token.map(|token| self.resolve_token(circle, token)).transpose()?;
         let log_id = self.ledger.get_log_id(&self.realm);
         let cache_key = (log_id.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?, circle);
         let cache = &self.api.views.record_indexes.0;
@@ -77,7 +80,7 @@ impl RealmSource<'_> {
             && let Some(mut guard) = indexer.try_lock_until(deadline)
         {
             let attempt =
-                self.attempt_selection(&mut guard, request, secret, after.as_ref(), deadline);
+                self.attempt_selection(&mut guard, request, secret, start.as_ref(), deadline);
             cache.insert(cache_key, indexer.clone(), guard.count_bytes());
             drop(guard);
             match attempt? {
@@ -100,44 +103,12 @@ impl RealmSource<'_> {
         Ok(Some(RecordPage { head, records: Vec::new(), next: Some(next) }))
     }
 
-    /// A token names a put and not its key, which can be too long for a URL.
-    fn resolve_token(&self, request: &RecordPageRequest) -> Result<Option<SortKey>> {
-        let Some(id) = request.after.filter(|id| id.0 != self.realm.0) else { return Ok(None) };
-        let entry = self.ledger.read_event(&self.realm, &id)?;
-        // A mirror can lag behind the node that issued the token.
-        require!(
-            entry.is_some() || self.api.get_own_head_number(self.realm).is_some(),
-            ReplicaBehind,
-            "`after` is {id}, an event that this node has not received"
-        );
-        let entry = entry.filter(|entry| entry.entry.event.circle == request.circle);
-        let is_put =
-            |entry: &StoredEntry| matches!(entry.entry.event.action, Action::RecordPut { .. });
-        let entry = entry.filter(is_put).ok_or_else(|| {
-            reject!(
-                InvalidCursor,
-                "`after` is {id}, expected the `next` value of a page of this circle"
-            )
-        })?;
-        // Only the current values of a closed realm are listed without their erased keys.
-        require!(
-            entry.body != realmlog_ledger::BodyStatus::Redacted
-                || self.read_state(|state| Ok(state.is_closed()))?,
-            InvalidCursor,
-            "`after` is {id}, whose key has been erased since; list the records from the start"
-        );
-        let key = self.decode_sort_key(&entry)?;
-        Ok(Some(key.ok_or_else(|| {
-            reject!(ReplicaBehind, "this node is still fetching the body of event {id}")
-        })?))
-    }
-
     fn attempt_selection(
         &self,
         indexer: &mut Indexer,
         request: &RecordPageRequest,
         secret: Option<CircleSecret>,
-        after: Option<&SortKey>,
+        start: Option<&PageStart>,
         deadline: Instant,
     ) -> Result<Attempt> {
         indexer.restart_if_outdated(self)?;
@@ -146,6 +117,7 @@ impl RealmSource<'_> {
             IndexStatus::Incomplete => return Ok(Attempt::Incomplete),
             IndexStatus::WaitingForBody => return Ok(Attempt::WaitingForBody),
         };
+        let after = start.map(|start| &start.key);
         if indexer.keys.find_next_key(&request.prefix, after) == NextKey::Uncovered {
             *indexer =
                 Indexer::new(self, request.circle, select_first_text(&request.prefix, after))?;
@@ -164,21 +136,21 @@ impl RealmSource<'_> {
                 };
                 Some((hashed_key, circle.records.get(&hashed_key)?.clone()))
             };
-            Ok(select_records(&mut indexer.keys, request, after, head, find_record))
+            Ok(select_records(&mut indexer.keys, request, start, head, find_record))
         })
     }
 
     /// Returns `None` after correcting the index, if a record has gained or lost its key.
     fn build_record_page(
         &self,
-        Selection { head, records, has_more }: Selection,
+        Selection { head, records, has_more, successor }: Selection,
         indexer: &Mutex<Indexer>,
     ) -> Result<Option<RecordPage>> {
         let get_position = |record: &Record| Cursor::from_record_version(record.version);
         let mut positions = Vec::from_iter(records.iter().map(|(.., record)| get_position(record)));
         positions.sort_unstable();
         let entries = self.ledger.read_entries(&self.realm, &positions, usize::MAX)?;
-        let (mut views, mut is_valid) = (Vec::new(), true);
+        let (mut views, mut is_valid, mut last_put) = (Vec::new(), true, None);
         for (indexed_key, hashed_key, record) in records {
             let entry =
                 &entries[positions.partition_point(|position| *position < get_position(&record))];
@@ -196,37 +168,44 @@ impl RealmSource<'_> {
                 keys.insert_key(key);
                 is_valid = false;
             }
+            last_put = Some((entry, view.key.is_some()));
             views.push(view);
         }
-        let last_put = views.last().and_then(|view| view.event_id);
-        Ok(is_valid.then(|| RecordPage {
-            head,
-            records: views,
-            next: last_put.filter(|_| has_more),
-        }))
+        let create_token = |(put, has_key)| self.create_token(put, has_key, successor.as_deref());
+        let next = last_put.filter(|_| has_more).map(create_token).transpose()?;
+        Ok(is_valid.then_some(RecordPage { head, records: views, next }))
     }
 }
 
-/// Looks up the keys after `after`, and removes those of deleted records from the index.
+/// Looks up the keys from `start`, and removes those of deleted records from the index.
 fn select_records(
     keys: &mut KeyIndex,
     request: &RecordPageRequest,
-    after: Option<&SortKey>,
+    start: Option<&PageStart>,
     head: Head,
     find_record: impl Fn(&SortKey) -> Option<(RecordKey, Record)>,
 ) -> Attempt {
     let (mut records, mut byte_count) = (Vec::<(SortKey, _, _)>::new(), 0);
+    let (after, mut successor) = (start.map(|start| &start.key), None);
+    let mut included_key = start.filter(|start| start.is_included).map(|start| start.key.clone());
+    included_key
+        .take_if(|key| matches!(key, SortKey::Text(text) if !text.starts_with(&request.prefix)));
     for _ in 0..MAX_LOOKUPS {
-        let key = match keys
-            .find_next_key(&request.prefix, records.last().map(|(key, ..)| key).or(after))
-        {
+        let last_key = records.last().map(|(key, ..)| key).or(after);
+        let find_next_key = || keys.find_next_key(&request.prefix, last_key);
+        let key = match included_key.take().map_or_else(find_next_key, NextKey::Key) {
             NextKey::Key(key) => key,
             NextKey::Uncovered => break,
-            NextKey::End => return Attempt::Selected(Selection { head, records, has_more: false }),
+            NextKey::End => {
+                return Attempt::Selected(Selection { head, records, has_more: false, successor });
+            }
         };
         match find_record(&key) {
             None => keys.remove_key(&key),
-            Some(_) if records.len() == request.max_records || byte_count >= MAX_PAGE_BYTES => {
+            Some((hashed_key, record))
+                if records.len() == request.max_records || byte_count >= MAX_PAGE_BYTES =>
+            {
+                successor = Some(Box::new((key, hashed_key, record)));
                 break;
             }
             Some((hashed_key, record)) => {
@@ -237,6 +216,6 @@ fn select_records(
     }
     match records.is_empty() {
         true => Attempt::Incomplete,
-        false => Attempt::Selected(Selection { head, records, has_more: true }),
+        false => Attempt::Selected(Selection { head, records, has_more: true, successor }),
     }
 }

@@ -6,6 +6,7 @@ mod input;
 mod lenient;
 mod listings;
 mod parameters;
+mod waiting;
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use self::cancellation::RecentReads;
 use self::lenient::Lenient;
 use self::listings::{select_content, select_value};
 use self::parameters::*;
+use self::waiting::{WaitResult, wait_for_next_event};
 use super::events::{parse_time, resolve_author, resolve_query};
 use super::record::describe_put;
 use super::record_access::{ClaimOptions, RecordAccess, WriteOptions};
@@ -163,12 +165,11 @@ impl AgentTools {
                 Some(cursor) => cursor.parse()?,
                 None => self.client.get_head(realm).await?.get_cursor(),
             };
-            let mut subscription = self.client.subscribe(realm, EventQuery { after: Some(after), ..query });
             let timeout = Duration::from_secs(input.timeout_seconds.unwrap_or(DEFAULT_WAIT_SECONDS).min(MAX_WAIT_SECONDS));
-            let event = tokio::time::timeout(timeout, subscription.next_event()).await.ok().transpose()?;
+            let WaitResult { event, cursor, stale_reason } = wait_for_next_event(&self.client, realm, query, after, timeout).await?;
             self.access_records(realm, realm.get_root_circle()).observe_events(event.as_slice())?;
             let event = event.map(|event| self.budget.render_item(&event, select_content(&event), 0)).transpose()?;
-            Ok(json!({ "events": Vec::from_iter(event), "cursor": subscription.get_cursor().unwrap_or(after).to_string(), "stale_reason": subscription.get_stale_reason() }))
+            Ok(json!({ "events": Vec::from_iter(event), "cursor": cursor.to_string(), "stale_reason": stale_reason }))
         })
         .await
     }

@@ -38,10 +38,9 @@ async fn old_values_and_the_bodies_of_a_closed_realm_leave_every_ledger() {
     wait_for_status(alice, *realm, replaced, BodyStatus::Redacted).await;
     wait_for_status(bob, *realm, last, BodyStatus::Available).await;
     let query = RecordListQuery { after: Some(replaced), ..RecordListQuery::default() };
-    assert_eq!(
-        get_error_code(alice.collect_records(*realm, *tasks, &query, 9).await),
-        ErrorCode::InvalidCursor
-    );
+    alice.put_record(*realm, *tasks, "later", "public", ExpectedVersion::Any).await.unwrap();
+    let records = alice.collect_records(*realm, *tasks, &query, 9).await.unwrap().records;
+    assert_eq!(Vec::from_iter(records.iter().map(|view| view.key.as_deref())), [Some("later")]);
 
     alice.send(*realm, realm.get_root_circle(), Action::RealmClose, "").await.unwrap();
     let absent_node = project.federation.organization(1).node(2).clone();

@@ -1,0 +1,162 @@
+//! The `next` value of a page of records. It names puts and not keys, which can be too long for a URL.
+//!
+//! A put's key is in its body, which can be erased between two pages. So a token names the page's
+//! last record and also the one after it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::StoredEntry;
+use realmlog_protocol::{
+    Action, CircleId, Cursor, EventId, Hash, Record, RecordKey, decode, encode, reject, require,
+};
+
+use super::key_index::SortKey;
+use crate::error::Result;
+use crate::reader::RealmSource;
+
+/// Tells a [`PageToken`] from the id of a put, which earlier releases issue.
+const MARKER: [u8; 7] = [0; 7];
+
+/// Its encoding has the size of an event id.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PageToken {
+    marker: [u8; 7],
+    boundary: Boundary,
+    last_version: u64,
+    /// After lost history, another event can have that version.
+    last_id_prefix: [u8; 4],
+    /// The version of the record after the last one, or 0.
+    successor_version: u64,
+    successor_key_prefix: [u8; 4],
+}
+
+/// Where a page ends. The records without a key come last.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Boundary {
+    BetweenKeys,
+    AfterLastKey,
+    AfterKeylessRecord,
+}
+
+/// Where a listing continues.
+pub(super) struct PageStart {
+    pub key: SortKey,
+    /// Whether the record of `key` is still to be listed.
+    pub is_included: bool,
+}
+
+fn get_prefix(hash: Hash) -> [u8; 4] {
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Returns the hashed key, if `entry` is a put in `circle`.
+fn find_put_key(entry: &StoredEntry, circle: CircleId) -> Option<RecordKey> {
+    match entry.entry.event.action {
+        Action::RecordPut { key, .. } if entry.entry.event.circle == circle => Some(key),
+        _ => None,
+    }
+}
+
+impl RealmSource<'_> {
+    /// `successor` is the record after that of `last_put`, which was listed with its key if `has_key`.
+    pub(super) fn create_token(
+        &self,
+        last_put: &StoredEntry,
+        has_key: bool,
+        successor: Option<&(SortKey, RecordKey, Record)>,
+    ) -> Result<EventId> {
+        if has_key && !self.api.station.has_integrity_version()? {
+            return Ok(last_put.event_id);
+        }
+        let (successor_key, successor_version) =
+            successor.map_or((RecordKey::ZERO, 0), |(_, key, record)| (*key, record.version));
+        let bytes = encode(&PageToken {
+            marker: MARKER,
+            boundary: match successor {
+                _ if !has_key => Boundary::AfterKeylessRecord,
+                Some((SortKey::Unknown(_), ..)) => Boundary::AfterLastKey,
+                _ => Boundary::BetweenKeys,
+            },
+            last_version: last_put.position.to_record_version(),
+            last_id_prefix: get_prefix(last_put.event_id.0),
+            successor_version,
+            successor_key_prefix: get_prefix(successor_key.0),
+        });
+        Ok(EventId(Hash(bytes.try_into().expect("a page token has 32 bytes"))))
+    }
+
+    /// Fails with `invalid_cursor` if every key that `after` leads to has been erased.
+    pub(super) fn resolve_token(&self, circle: CircleId, after: EventId) -> Result<PageStart> {
+        let token = decode::<PageToken>(after.as_bytes()).ok();
+        let token = token.filter(|token| token.marker == MARKER);
+        let entry = match &token {
+            Some(token) => self.read_version(token.last_version)?,
+            None => self.ledger.read_event(&self.realm, &after)?,
+        };
+        // A mirror can lag behind the node that issued the token.
+        require!(
+            entry.is_some() || self.api.get_own_head_number(self.realm).is_some(),
+            ReplicaBehind,
+            "`after` is {after}, which names an event that this node has not received"
+        );
+        let is_named = |entry: &StoredEntry| {
+            token.as_ref().is_none_or(|token| token.last_id_prefix == get_prefix(entry.event_id.0))
+        };
+        let put = entry.filter(is_named).and_then(|put| Some((find_put_key(&put, circle)?, put)));
+        let (hashed_key, put) = put.ok_or_else(|| {
+            reject!(
+                InvalidCursor,
+                "`after` is {after}, expected the `next` value of a page of this circle"
+            )
+        })?;
+        let boundary = token.as_ref().map_or(Boundary::BetweenKeys, |token| token.boundary);
+        if boundary == Boundary::AfterKeylessRecord {
+            return Ok(PageStart { key: SortKey::Unknown(hashed_key), is_included: false });
+        }
+        if let Some(key) = self.recover_key(circle, &put)? {
+            return Ok(PageStart { key, is_included: false });
+        }
+        if boundary == Boundary::AfterLastKey {
+            return Ok(PageStart { key: SortKey::Unknown(RecordKey::ZERO), is_included: true });
+        }
+        if let Some(token) = token
+            && let Some(successor) = self.read_version(token.successor_version)?
+            && find_put_key(&successor, circle).map(|key| get_prefix(key.0))
+                == Some(token.successor_key_prefix)
+            && let Some(key) = self.recover_key(circle, &successor)?
+        {
+            return Ok(PageStart { key, is_included: true });
+        }
+        Err(reject!(
+            InvalidCursor,
+            "`after` is {after}, whose key has been erased since; list the records from the start"
+        )
+        .into())
+    }
+
+    fn read_version(&self, version: u64) -> Result<Option<StoredEntry>> {
+        Ok(self.ledger.read_entry(&self.realm, Cursor::from_record_version(version))?)
+    }
+
+    /// Returns the key that `put` had before any erasure, from its body or the record's current one.
+    fn recover_key(&self, circle: CircleId, put: &StoredEntry) -> Result<Option<SortKey>> {
+        let hashed_key = match self.require_sort_key(put)? {
+            SortKey::Unknown(key) if put.body.get_present().is_none() => key,
+            key => return Ok(Some(key)),
+        };
+        let version = self.read_state(|state| {
+            let record =
+                state.get_circle(&circle).and_then(|circle| circle.records.get(&hashed_key));
+            Ok(record.map(|record| record.version))
+        })?;
+        let Some(current) = version.map_or(Ok(None), |version| self.read_version(version))? else {
+            return Ok(None);
+        };
+        Ok(Some(self.require_sort_key(&current)?).filter(|key| matches!(key, SortKey::Text(_))))
+    }
+
+    fn require_sort_key(&self, put: &StoredEntry) -> Result<SortKey> {
+        Ok(self.decode_sort_key(put)?.ok_or_else(|| {
+            reject!(ReplicaBehind, "this node is still fetching the body of event {}", put.event_id)
+        })?)
+    }
+}
