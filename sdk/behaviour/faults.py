@@ -20,6 +20,7 @@ FORBIDDEN_PROBLEM = {
 }
 
 OVERLOADED_PROBLEM = FORBIDDEN_PROBLEM | {"status": 429, "code": "overloaded", "retryable": True}
+UNAVAILABLE_PROBLEM = OVERLOADED_PROBLEM | {"status": 503, "code": "authority_unavailable"}
 OVERLOADED_STREAM = (
     f"event: heartbeat\ndata: {{}}\n\nevent: close\ndata: {json.dumps(OVERLOADED_PROBLEM)}\n\n"
 )
@@ -45,6 +46,7 @@ def run_fault_proxy(
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
+        is_partitioned = False
 
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("content-length", 0)))
@@ -54,7 +56,10 @@ def run_fault_proxy(
             names = ("authorization", "content-type")
             headers = {name: self.headers[name] for name in names if name in self.headers}
             request = (self.command, self.path, body, headers)
-            if fault == "forbid":
+            self.is_partitioned |= fault == "partition"
+            if self.is_partitioned:
+                self.send_body(503, json.dumps(UNAVAILABLE_PROBLEM).encode())
+            elif fault == "forbid":
                 self.send_body(403, json.dumps(FORBIDDEN_PROBLEM).encode())
             elif fault == "close_stream":
                 self.send_body(200, OVERLOADED_STREAM.encode())
@@ -86,6 +91,8 @@ def run_fault_proxy(
 
         def send_body(self, status: int, body: bytes) -> None:
             self.send_response_only(status)
+            if self.headers.get("connection") == "close":
+                self.send_header("connection", "close")
             self.send_header("content-length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)

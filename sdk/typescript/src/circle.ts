@@ -304,8 +304,14 @@ export class Circle {
     }
     const { connection, signer, minCommit } = this.#session;
     const body = { realm: this.realmId, circle: this.id, action: fields, min_commit: minCommit };
-    const authorization = signer.getAuthorization();
-    return connection.fetchJson({ path: "/v1/explain", body, authorization });
+    const request = { path: "/v1/explain", body };
+    for (;;) {
+      const credential = signer.getCredential();
+      const explanation = await signer.fetchJson<Explanation>(connection, request);
+      const { error } = explanation;
+      const reason = error && new RealmlogError(error.code, error.message);
+      if (!(await signer.waitForRenewal(credential, reason))) return explanation;
+    }
   }
 
   /** Puts `value`, or deletes the record if it is null. */

@@ -158,7 +158,17 @@ export class Client {
 
   /** Creates a realm at the signer's organization and returns its root circle. */
   async createRealm(name: string): Promise<Circle> {
-    const { credential } = this;
+    for (;;) {
+      const { credential } = this;
+      try {
+        return await this.#submitGenesis(credential, name);
+      } catch (error) {
+        if (!(await this.#signer.waitForRenewal(credential, error))) throw error;
+      }
+    }
+  }
+
+  async #submitGenesis(credential: Credential, name: string): Promise<Circle> {
     const station = credential.identity.organization;
     const action: Action = {
       type: "realm.create",

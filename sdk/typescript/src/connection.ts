@@ -19,6 +19,7 @@ import { parseJson } from "./types.js";
 import { UploadRate } from "./upload.js";
 
 const FAILED_NODE_AVOIDANCE_MS = 10_000;
+const RECONNECT_INTERVAL_MS = 1000;
 const MAX_RESPONSE_BYTES = 256 * 1024 * 1024;
 const MAX_CACHED_STATIONS = 4096;
 const SIZE_LIMIT_STATUSES = [413, 414, 431];
@@ -88,6 +89,9 @@ export class Connection {
   readonly #uploadRate = new UploadRate();
   readonly #flows = new Map<string, StationFlow>();
   readonly #avoidedUntil: number[];
+  /** The endpoints whose next request closes its socket, which a load balancer keeps on one node. */
+  readonly #reconnectingIndexes = new Set<number>();
+  readonly #nextReconnectTimes: number[];
   readonly #stations = new Map<string, Station>();
   #isClosed = false;
 
@@ -96,6 +100,7 @@ export class Connection {
     if (endpoints.length === 0) throw new RealmlogError("invalid_request", "endpoints is empty");
     this.endpoints = endpoints.map(parseEndpoint);
     this.#avoidedUntil = endpoints.map(() => 0);
+    this.#nextReconnectTimes = endpoints.map(() => 0);
     this.#requestTimeoutMs = timeout;
     this.#retryTimeoutMs = retryTimeoutMs;
     const probes = this.endpoints.map(
@@ -132,6 +137,10 @@ export class Connection {
    * request has already moved on from `failedIndex`.
    */
   preferNextNode(failedIndex: number): void {
+    if (performance.now() >= this.#nextReconnectTimes[failedIndex]) {
+      this.#nextReconnectTimes[failedIndex] = performance.now() + RECONNECT_INTERVAL_MS;
+      this.#reconnectingIndexes.add(failedIndex);
+    }
     if (this.preferredIndex !== failedIndex) return;
     const indexes = this.endpoints.map(
       (_, offset) => (failedIndex + offset + 1) % this.endpoints.length,
@@ -214,6 +223,7 @@ export class Connection {
       signal: controller.signal,
       headersTimeout: uploadMs + this.#requestTimeoutMs,
       bodyTimeout,
+      reset: this.#reconnectingIndexes.delete(index) || undefined,
       method: body ? "POST" : "GET",
       query: Object.fromEntries(Object.entries(query).filter(([, value]) => value != null)),
       headers: { authorization, "content-type": isJson ? "application/json" : undefined },

@@ -50,7 +50,11 @@ export class NodeHealth {
       if (!this.#isChecking) void this.#runChecks();
     }, uploadMs + delayMs);
     try {
-      const result = await response;
+      // undici applies an abort only once the request has a connection.
+      const result = await new Promise<T>((resolve, reject) => {
+        controller.signal.onabort = () => reject(controller.signal.reason);
+        response.then(resolve, reject);
+      });
       this.#lastResponseTime = performance.now();
       this.#hungCount = 0;
       return result;

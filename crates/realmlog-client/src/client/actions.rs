@@ -190,9 +190,15 @@ impl Client {
             create_descriptor(name)?,
         );
         let position = RealmPosition::create_initial(station);
-        let committed =
-            self.sign_and_submit(RealmId::ZERO, position, vec![draft]).await.swap_remove(0)?;
-        Ok(RealmId(committed.event_id.0))
+        loop {
+            let credential = self.credential();
+            let mut results =
+                self.sign_and_submit(RealmId::ZERO, position, vec![draft.clone()]).await;
+            match results.swap_remove(0) {
+                Err(error) if self.wait_for_renewal(&credential, error.code()).await => {}
+                result => return Ok(RealmId(result?.event_id.0)),
+            }
+        }
     }
 }
 

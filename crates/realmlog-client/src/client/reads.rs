@@ -122,7 +122,15 @@ impl Client {
     ) -> Result<Explanation> {
         let request =
             ExplainRequest { realm, circle, action, min_commit: self.get_min_commit(realm) };
-        self.fetch_json(Request::post_json("/v1/explain", &request)).await
+        loop {
+            let credential = self.credential();
+            let explanation: Explanation =
+                self.fetch_json(Request::post_json("/v1/explain", &request)).await?;
+            match &explanation.error {
+                Some(error) if self.wait_for_renewal(&credential, error.code).await => {}
+                _ => return Ok(explanation),
+            }
+        }
     }
 
     /// Returns the recent denials of requests under this client's grant, newest first.

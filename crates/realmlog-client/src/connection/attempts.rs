@@ -17,6 +17,7 @@ use crate::{ClientError, Connection};
 /// when to stop. [`Connection::submit`] is built on the same steps.
 pub struct Attempts<'a> {
     connection: &'a Connection,
+    station: Option<OrganizationId>,
     flow: Arc<StationFlow>,
     /// The station's success count when the last attempt failed.
     failed_at: Option<u64>,
@@ -30,6 +31,7 @@ impl Connection {
     pub fn start_attempts(&self, station: Option<OrganizationId>) -> Attempts<'_> {
         Attempts {
             connection: self,
+            station,
             flow: self.get_flow(station),
             failed_at: None,
             backoff: None,
@@ -74,7 +76,7 @@ impl Attempts<'_> {
         reservation: Reservation<'_>,
         submissions: &[impl Borrow<Submission> + BorshSerialize],
     ) -> Vec<Outcome> {
-        let outcomes = match self.connection.send_batch(submissions).await {
+        let outcomes = match self.connection.send_batch(self.station, submissions).await {
             Ok(outcomes) => outcomes.into_iter().map(mark_unsent).collect(),
             Err(error) => vec![convert_error(&error); submissions.len()],
         };

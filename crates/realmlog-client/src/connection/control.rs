@@ -144,7 +144,7 @@ impl Connection {
                     }
                     let is_undecided = outcomes.iter().any(is_unknown);
                     if is_undecided {
-                        self.transport().prefer_next_node(node_index);
+                        self.transport().report_node_fault(node_index);
                     }
                     is_undecided
                 }

@@ -29,16 +29,17 @@ pub(crate) enum Order {
 impl Connection {
     /// Sends exactly one request and returns one outcome per submission. Verifies no receipt.
     pub async fn submit_once(&self, submissions: &[Submission]) -> Result<Vec<Outcome>> {
-        self.send_batch(submissions).await
+        self.send_batch(None, submissions).await
     }
 
     pub(super) async fn send_batch(
         &self,
+        station: Option<OrganizationId>,
         submissions: &[impl BorshSerialize],
     ) -> Result<Vec<Outcome>> {
         let node_index = self.transport().get_preferred_index();
         let success_count = self.0.success_count.load(Ordering::Relaxed);
-        let response = self.transport().submit_once(encode(&submissions)).await?;
+        let response = self.transport().submit_once(station, encode(&submissions)).await?;
         let outcomes: Vec<Outcome> = decode(&response).map_err(ClientError::from_response)?;
         if outcomes.len() != submissions.len() {
             let message =
@@ -51,7 +52,7 @@ impl Connection {
         } else if outcomes.iter().any(may_be_node_fault)
             && self.0.success_count.load(Ordering::Relaxed) == success_count
         {
-            self.transport().prefer_next_node(node_index);
+            self.transport().report_node_fault(node_index);
         }
         Ok(outcomes)
     }

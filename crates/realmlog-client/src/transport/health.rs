@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::Traffic;
 use super::node::Node;
 
 /// How long a node may be silent before it is checked, and may then lag the fastest other node.
@@ -30,20 +31,30 @@ pub(super) struct Verdict {
     is_hung: bool,
 }
 
+/// Returns for how long the node that gets `traffic` for `nodes[index]` is known to be silent. A
+/// single endpoint may be a load balancer, whose other responses come from other nodes.
+pub(super) fn measure_silence(nodes: &[Node], index: usize, traffic: Traffic) -> Duration {
+    match nodes {
+        [only] => only.get_activity(traffic).measure_silence(),
+        _ => nodes[index].measure_silence(),
+    }
+}
+
 /// Returns an error once `nodes[index]`, which has a request since `start_time`, is found hung.
 pub(super) async fn wait_until_hung(
     nodes: &[Node],
     index: usize,
+    traffic: Traffic,
     start_time: Instant,
 ) -> io::Error {
-    let node = &nodes[index];
+    let activity = nodes[index].get_activity(traffic);
     // Behind a balancer the hung node may not be this request's, so each repetition gets longer.
     if nodes.len() == 1 {
-        sleep(SUSPICION_DELAY * node.count_unanswered_attempts().pow(2)).await;
+        sleep(SUSPICION_DELAY * activity.count_unanswered_attempts().pow(2)).await;
     }
     loop {
         // Requests share one check, and sleep while they hold the lock.
-        let mut verdict = node.verdict.lock().await;
+        let mut verdict = activity.verdict.lock().await;
         match *verdict {
             Some(Verdict { time, is_hung: true }) if time > start_time => {
                 return io::Error::new(
@@ -54,19 +65,22 @@ pub(super) async fn wait_until_hung(
             Some(Verdict { time, is_hung: false }) if time.elapsed() < CHECK_INTERVAL => {
                 sleep(CHECK_INTERVAL.saturating_sub(time.elapsed())).await
             }
-            _ if node.measure_silence() < SUSPICION_DELAY => sleep(SUSPICION_DELAY).await,
+            _ if measure_silence(nodes, index, traffic) < SUSPICION_DELAY => {
+                sleep(SUSPICION_DELAY).await
+            }
             _ => {
                 // A check that ends with its request must not start again for each of the others.
                 *verdict = Some(Verdict { time: Instant::now(), is_hung: false });
-                let is_hung = timeout(CHECK_TIMEOUT, is_hung(nodes, index)).await.unwrap_or(false);
+                let is_hung =
+                    timeout(CHECK_TIMEOUT, is_hung(nodes, index, traffic)).await.unwrap_or(false);
                 *verdict = Some(Verdict { time: Instant::now(), is_hung });
             }
         }
     }
 }
 
-async fn is_hung(nodes: &[Node], index: usize) -> bool {
-    let (node, start_time, is_single) = (&nodes[index], Instant::now(), nodes.len() == 1);
+async fn is_hung(nodes: &[Node], index: usize, traffic: Traffic) -> bool {
+    let (start_time, is_single) = (Instant::now(), nodes.len() == 1);
     let indexes =
         if is_single { vec![index; BALANCER_PROBE_COUNT] } else { (0..nodes.len()).collect() };
     let mut own_count = indexes.iter().filter(|other_index| **other_index == index).count();
@@ -80,7 +94,7 @@ async fn is_hung(nodes: &[Node], index: usize) -> bool {
             None => probes.next().await,
         };
         let Some((is_own, result)) = result else {
-            return node.measure_silence() > start_time.elapsed();
+            return measure_silence(nodes, index, traffic) > start_time.elapsed();
         };
         // A refused connection says nothing about the open ones, which end by themselves.
         own_count -= usize::from(is_own);

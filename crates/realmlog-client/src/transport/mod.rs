@@ -19,13 +19,13 @@ use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderValue, Method, StatusCode};
-use realmlog_protocol::reject;
+use realmlog_protocol::{ErrorCode, OrganizationId, reject};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::address::Address;
 pub(crate) use self::event_stream::{Message, MessageDecoder};
-use self::health::{SUSPICION_DELAY, wait_until_hung};
+use self::health::{SUSPICION_DELAY, measure_silence, wait_until_hung};
 use self::node::Node;
 pub(crate) use self::pool::read_chunk;
 use self::pool::{ResponseBody, read_body};
@@ -91,6 +91,14 @@ impl Request {
     }
 }
 
+/// Requests that can stall while others succeed.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Traffic {
+    /// With the station of the events' realms, if it is known.
+    Submission(Option<OrganizationId>),
+    Other,
+}
+
 /// A node's answer, with a successful body of type `T`.
 struct Response<T> {
     leader_url: Option<HeaderValue>,
@@ -131,10 +139,15 @@ impl Transport {
     }
 
     /// Makes one attempt to submit the encoded batch `body`, and returns the response body.
-    pub async fn submit_once(&self, body: Vec<u8>) -> Result<Bytes> {
+    pub async fn submit_once(
+        &self,
+        station: Option<OrganizationId>,
+        body: Vec<u8>,
+    ) -> Result<Bytes> {
+        let traffic = Traffic::Submission(station);
         let (index, byte_count) = (self.get_preferred_index(), body.len());
-        let exchange = self.nodes[index].submit_batch(body.into(), self.may_pipeline);
-        self.run_attempt(index, byte_count, exchange).await
+        let exchange = self.nodes[index].submit_batch(body.into(), self.may_pipeline, traffic);
+        self.run_attempt(index, traffic, byte_count, exchange).await
     }
 
     /// Makes one attempt and returns the whole response body.
@@ -147,8 +160,9 @@ impl Transport {
     /// Makes one attempt and returns once the response's headers have arrived.
     pub async fn open_stream(&self, request: &Request) -> Result<OpenStream> {
         let node_index = self.get_preferred_index();
-        let exchange = self.nodes[node_index].open_response(request);
-        let body = self.run_attempt(node_index, request.body.len(), exchange).await?;
+        let exchange = self.nodes[node_index].open_response(request, Traffic::Other);
+        let body =
+            self.run_attempt(node_index, Traffic::Other, request.body.len(), exchange).await?;
         Ok(OpenStream { body, node_index })
     }
 
@@ -176,6 +190,7 @@ impl Transport {
     async fn run_attempt<T>(
         &self,
         node_index: usize,
+        traffic: Traffic,
         byte_count: usize,
         exchange: impl Future<Output = io::Result<Response<T>>>,
     ) -> Result<T> {
@@ -184,7 +199,7 @@ impl Transport {
         let wait_for_failure = async {
             let suspicion_delay = SUSPICION_DELAY.min(self.request_timeout);
             sleep(upload_duration + suspicion_delay).await;
-            let check = Box::pin(wait_until_hung(&self.nodes, node_index, start_time));
+            let check = Box::pin(wait_until_hung(&self.nodes, node_index, traffic, start_time));
             timeout(self.request_timeout - suspicion_delay, check).await.unwrap_or_else(|_| {
                 self.upload_rate.record_request(byte_count, start_time.elapsed());
                 let message = format!("no response within {:.1?}", start_time.elapsed());
@@ -194,15 +209,15 @@ impl Transport {
         let response = tokio::select! {
             biased;
             response = exchange => response.inspect(|_| {
-                node.record_response();
+                node.get_activity(traffic).record_response();
                 self.upload_rate.record_request(byte_count, start_time.elapsed());
             }),
             error = wait_for_failure => {
+                node.reconnect_if_silent(traffic, start_time);
                 // A node that answers other requests is busy, and another would only forward to it.
-                if node.measure_silence() < SUSPICION_DELAY.min(start_time.elapsed()) {
+                if measure_silence(&self.nodes, node_index, traffic) < SUSPICION_DELAY.min(start_time.elapsed()) {
                     return Err(ClientError::Transport { url: node.address.url.clone(), cause: error });
                 }
-                node.reconnect_if_silent(start_time);
                 Err(error)
             }
         };
@@ -224,14 +239,22 @@ impl Transport {
             }
         };
         let problem = parse_problem(status, &body).map_err(report_failure)?;
-        if problem.retryable {
+        if problem.code == ErrorCode::Overloaded {
             self.prefer_next_node(node_index);
+        } else if problem.retryable {
+            self.report_node_fault(node_index);
         }
         Err(ClientError::Api(problem))
     }
 
     pub fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Ordering::Relaxed)
+    }
+
+    /// Moves away from a node that has answered with a failure that another node may not have.
+    pub fn report_node_fault(&self, index: usize) {
+        self.nodes[index].record_fault();
+        self.prefer_next_node(index);
     }
 
     /// Moves away from a node that did not answer, and ignores leader hints for it for a time.

@@ -51,6 +51,11 @@ impl PipelineSlot {
     /// Makes later requests connect again.
     pub fn discard_connection(&self) {
         self.connector.abandon_attempt();
+        self.discard_open_connection();
+    }
+
+    /// Like [`Self::discard_connection`], but an attempt to connect continues.
+    pub fn discard_open_connection(&self) {
         self.open.lock().take();
     }
 

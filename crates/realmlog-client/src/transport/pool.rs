@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use h2::RecvStream;
 use http::{Request, Response};
 use hyper::body::Incoming;
@@ -16,15 +17,19 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::MAX_RESPONSE_BYTES;
 use super::address::{Address, HTTP1_ALPN, HTTP2_ALPN};
 use super::http1::{self, Http1};
 use super::http2::{self, Http2};
 use super::shared_connect::SharedConnect;
+use super::{MAX_RESPONSE_BYTES, Traffic};
 
 /// HTTP/1.1 requests that wait for their response's headers, and idle HTTP/1.1 connections. Open
 /// subscriptions do not count. A default nginx worker has 512 connections, two for each request.
 const MAX_HTTP1_REQUESTS: usize = 64;
+/// Further such requests of each [`Traffic`], which a stalled station's submissions cannot displace.
+const RESERVED_HTTP1_REQUESTS: usize = 8;
+/// The limit on both together, however many stations there are.
+const MAX_TOTAL_HTTP1_REQUESTS: usize = 160;
 
 type IdleConnections = Arc<Mutex<Vec<Http1>>>;
 
@@ -35,6 +40,8 @@ pub(super) struct Pool {
     lacks_http2: AtomicBool,
     idle_http1_connections: IdleConnections,
     http1_permits: Semaphore,
+    total_http1_permits: Semaphore,
+    reserved_http1_permits: Mutex<HashMap<Traffic, Arc<Semaphore>>>,
 }
 
 /// The body of a response that is still arriving.
@@ -53,6 +60,8 @@ impl Pool {
             lacks_http2: AtomicBool::new(false),
             idle_http1_connections: IdleConnections::default(),
             http1_permits: Semaphore::new(MAX_HTTP1_REQUESTS),
+            total_http1_permits: Semaphore::new(MAX_TOTAL_HTTP1_REQUESTS),
+            reserved_http1_permits: Mutex::default(),
         }
     }
 
@@ -61,13 +70,14 @@ impl Pool {
         &self,
         address: &Address,
         request: Request<Bytes>,
+        traffic: Traffic,
     ) -> io::Result<Response<ResponseBody>> {
         let connection = match self.find_http2_connection() {
             None => Box::pin(self.connect_http2(address)).await?,
             connection => connection,
         };
         let Some(connection) = connection else {
-            let result = Box::pin(self.send_over_http1(address, request)).await;
+            let result = Box::pin(self.send_over_http1(address, request, traffic)).await;
             // A node that was stopping can have failed the HTTP/2 handshake.
             return result.inspect_err(|_| self.lacks_http2.store(false, Ordering::Relaxed));
         };
@@ -78,6 +88,11 @@ impl Pool {
     /// Makes later requests connect again. Open responses continue.
     pub fn discard_connections(&self) {
         self.connector.abandon_attempt();
+        self.discard_open_connections();
+    }
+
+    /// Like [`Self::discard_connections`], but an attempt to connect continues.
+    pub fn discard_open_connections(&self) {
         self.http2_connections.lock().clear();
         self.idle_http1_connections.lock().clear();
     }
@@ -119,8 +134,22 @@ impl Pool {
         &self,
         address: &Address,
         request: Request<Bytes>,
+        traffic: Traffic,
     ) -> io::Result<Response<ResponseBody>> {
-        let _permit = self.http1_permits.acquire().await.expect("the semaphore is never closed");
+        let create_permits = || Arc::new(Semaphore::new(RESERVED_HTTP1_REQUESTS));
+        let reserved_permits = self
+            .reserved_http1_permits
+            .lock()
+            .entry(traffic)
+            .or_insert_with(create_permits)
+            .clone();
+        let permit = tokio::select! {
+            biased;
+            permit = self.http1_permits.acquire() => permit,
+            permit = reserved_permits.acquire() => permit,
+        };
+        let _permit = permit.expect("the semaphores are never closed");
+        let _total_permit = self.total_http1_permits.acquire().await;
         let mut connection = self.take_http1_connection(address).await?;
         let response = connection.send_request(request).await?;
         let (connection, idle_connections) =

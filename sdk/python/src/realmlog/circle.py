@@ -293,9 +293,13 @@ class Circle:
             "action": None if action == "read" else fields,
             "min_commit": session.min_commit,
         }
-        request = Request("/v1/explain", {}, body, session.signer.get_authorization())
-        explanation: Explanation = await session.connection.fetch_json(request)
-        return explanation
+        signer, request = session.signer, Request("/v1/explain", {}, body)
+        while True:
+            credential = signer.get_credential()
+            explanation: Explanation = await signer.fetch_json(session.connection, request)
+            error = explanation["error"]
+            if not (error and await signer.wait_for_renewal(credential, error["code"])):
+                return explanation
 
     async def _write_record(
         self,

@@ -152,7 +152,15 @@ class Client:
 
     async def create_realm(self, name: str) -> Circle:
         """Create a realm at the signer's organization and return its root circle."""
-        credential = self.credential
+        while True:
+            credential = self.credential
+            try:
+                return await self._submit_genesis(credential, name)
+            except RealmlogError as error:
+                if not await self._signer.wait_for_renewal(credential, error.code):
+                    raise
+
+    async def _submit_genesis(self, credential: Credential, name: str) -> Circle:
         station = credential.identity["organization"]
         action = {
             "type": "realm.create",

@@ -32,6 +32,7 @@ from .sockets import SocketPool
 from .upload import UploadRate
 
 FAILED_NODE_AVOIDANCE_SECONDS = 10
+RECONNECT_INTERVAL_SECONDS = 1
 MAX_RESPONSE_BYTES = 256 * 1024 * 1024
 MAX_CACHED_STATIONS = 4096
 SIZE_LIMIT_STATUSES = (413, 414, 431)
@@ -102,6 +103,9 @@ class Connection:
         self.retry_timeout = retry_timeout
         self.preferred_index = 0
         self._avoided_until = dict.fromkeys(self.endpoints, 0.0)
+        # The next request to these closes its socket, which a load balancer keeps on one node.
+        self._reconnecting_urls: set[str] = set()
+        self._next_reconnect_times = dict.fromkeys(self.endpoints, 0.0)
         self.flows: defaultdict[str, StationFlow] = defaultdict(StationFlow)
         self._health = {url: self._create_health(url) for url in self.endpoints}
         self._upload_rate = UploadRate()
@@ -129,6 +133,10 @@ class Connection:
         """Prefer the next node that has not failed lately, or else simply the next, unless another
         request has already moved on from `failed_index`.
         """
+        url = self.endpoints[failed_index]
+        if time.monotonic() >= self._next_reconnect_times[url]:
+            self._next_reconnect_times[url] = time.monotonic() + RECONNECT_INTERVAL_SECONDS
+            self._reconnecting_urls.add(url)
         if self.preferred_index == failed_index:
             count, now = len(self.endpoints), time.monotonic()
             indexes = [(failed_index + offset) % count for offset in range(1, count)]
@@ -184,6 +192,9 @@ class Connection:
     async def open_response(self, url: str, request: Request) -> aiohttp.ClientResponse:
         """Return once a successful response's headers arrive, unless the node is hung or slow."""
         headers = {"authorization": request.authorization} if request.authorization else {}
+        if url in self._reconnecting_urls:
+            self._reconnecting_urls.remove(url)
+            headers["connection"] = "close"
         body = request.body
         if body is not None and not isinstance(body, bytes):
             body, headers["content-type"] = json.dumps(body).encode(), "application/json"
