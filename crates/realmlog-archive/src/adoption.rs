@@ -334,7 +334,7 @@ impl Session {
         let Some(blocks) = recoverer.tolerate(blocks)?.flatten().filter(|_| is_next) else {
             return Ok((later, None));
         };
-        match self.verify_run(&volume).await {
+        match self.repair_run(&volume, &index_seed).await {
             Err(error) if error.is_transient() => Err(error),
             result => Ok((later, result.ok().map(|()| Listing { volume, index_seed, blocks }))),
         }

@@ -1,5 +1,6 @@
 //! The handle of an archive on one node, and its threads.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use crate::manifest::ArchivedEvidence;
 use crate::objects::{ArchiveLocation, Objects};
 use crate::reading::ReadAhead;
 use crate::release_check::ReleaseCheck;
+use crate::unlisted_erasure::UnlistedGroups;
 use crate::volume::{Volume, VolumeId};
 
 pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 16;
@@ -46,11 +48,17 @@ pub struct Archive {
     pub(crate) evidence: Mutex<ArchivedEvidence>,
     pub(crate) organization: OrganizationId,
     pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
+    /// A volume that this node has begun to write and has not returned for a proposal.
+    pub(crate) unproposed_upload: Mutex<Option<VolumeId>>,
+    pub(crate) unlisted_groups: Mutex<UnlistedGroups>,
+    /// By number, the volumes in which this node has met damage: when to check each again, and the error.
+    pub(crate) damaged_volumes: Mutex<BTreeMap<u64, (Instant, String)>>,
     /// The cutoff time of the last round in which this node has archived all commits, or zero.
     pub(crate) archived_time: AtomicU64,
     /// The control commits before this number have their grants in a volume that this node has written.
     pub archived_grant_end: AtomicU64,
     write_error: Mutex<Option<String>>,
+    unlisted_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
     governed: Weak<Ledger>,
@@ -92,9 +100,13 @@ impl Archive {
             evidence: Mutex::default(),
             organization,
             last_cleanup_time: Mutex::default(),
+            unproposed_upload: Mutex::default(),
+            unlisted_groups: Mutex::default(),
+            damaged_volumes: Mutex::default(),
             archived_time: AtomicU64::default(),
             archived_grant_end: AtomicU64::default(),
             write_error: Mutex::default(),
+            unlisted_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
             governed: Arc::downgrade(governed),
             handle: runtime.handle().clone(),
@@ -112,7 +124,17 @@ impl Archive {
     /// Returns why this node's last attempt to check or extend the archive failed.
     pub fn get_error(&self) -> Option<String> {
         let check_error = self.check_progress.lock().error.clone();
-        check_error.or(self.release_check.get_error()).or(self.write_error.lock().clone())
+        let damage = self.damaged_volumes.lock().values().next().map(|(_, error)| error.clone());
+        check_error
+            .or(self.release_check.get_error())
+            .or(self.write_error.lock().clone())
+            .or(damage)
+            .or(self.unlisted_error.lock().clone())
+    }
+
+    /// Records the outcome of [`Self::erase_unlisted_bodies`].
+    pub fn set_unlisted_error(&self, error: Option<String>) {
+        *self.unlisted_error.lock() = error;
     }
 
     /// Records the outcome of the last round.

@@ -201,7 +201,7 @@ impl BlockDescriptor {
     }
 
     /// `handle_damage` replaces the result of [`Self::decode_body`] for a damaged body.
-    fn decode_with_handler(
+    pub fn decode_with_handler(
         &self,
         volume: &Volume,
         bytes: &BlockBytes,

@@ -7,7 +7,7 @@ use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{Domain, Hash, KeyEpoch, RealmId, decode, encode};
 
 use crate::error::{ArchiveError, Result};
-use crate::volume::Volume;
+use crate::volume::{Part, Volume};
 
 /// The metadata of [`RealmId::ZERO`] that holds the [`Catalog`].
 const METADATA_NAME: &str = "archive";
@@ -98,6 +98,12 @@ impl Catalog {
 }
 
 impl CatalogUpdate {
+    /// Returns the name of the manifest if the update lists the archive's first volume.
+    pub fn get_first_manifest_name(&self) -> Option<String> {
+        let Self::AddVolume { volume, .. } = self else { return None };
+        (volume.id.number == 0).then(|| volume.get_name(Part::Manifest))
+    }
+
     /// Returns `false`, having changed nothing, if the update was prepared from another state or in
     /// another key epoch. It reads nothing from the archive.
     pub fn apply(

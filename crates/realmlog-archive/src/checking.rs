@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_ledger::{BodyStatus, PrefixMark};
+use realmlog_ledger::{BodyStatus, PrefixMark, RemoteCommit};
 use realmlog_protocol::{KeyEpoch, RealmId};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Session};
-use crate::block::{BlockBytes, BlockDescriptor};
+use crate::block::{BlockBytes, BlockDescriptor, BodyRange};
 use crate::error::{ArchiveError, Result};
 use crate::volume::{Part, TAG_BYTES, Volume};
 
@@ -23,6 +23,17 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CLOCK_OFFSET_MS: u64 = 3_600_000;
 const MAX_CONCURRENT_CHECKS: usize = 4;
 const MAX_REPORTED_ERRORS: usize = 100;
+/// A replacement fails if the leader writes in the same volume meanwhile.
+const MAX_ERASURE_RETRIES: usize = 2;
+
+/// A block that has passed all checks.
+pub(crate) struct VerifiedBlock {
+    pub descriptor: BlockDescriptor,
+    pub bytes: BlockBytes,
+    pub commits: Vec<RemoteCommit>,
+    /// Those that are present in `commits`, in order.
+    pub bodies: Vec<BodyRange>,
+}
 
 #[derive(Default)]
 pub(crate) struct CheckProgress {
@@ -38,6 +49,12 @@ pub struct ArchiveReport {
     pub volume_count: u64,
     /// The events in the intact ones.
     pub event_count: u64,
+    /// The objects from which the verification has erased redacted, expired or transferred bodies.
+    #[serde(default)]
+    pub erased_object_count: u64,
+    /// Why an unlisted volume still holds such a body.
+    #[serde(default)]
+    pub erasure_error: Option<String>,
     /// The number of damaged volumes.
     pub damaged_volume_count: u64,
     /// What is wrong with the first of them.
@@ -52,7 +69,7 @@ pub struct ArchiveReport {
 }
 
 impl Archive {
-    /// Lets the ledger release what the catalog lists, if this node finds all those objects. Call it
+    /// Lets the ledger release what the catalog lists, if this node's location is the archive. Call it
     /// often: it makes requests only for new volumes, and every few seconds. Returns whether it did.
     pub async fn confirm_volumes(self: &Arc<Self>) -> bool {
         self.read_ahead.lock().evict_fetches();
@@ -66,7 +83,32 @@ impl Archive {
         error.is_none()
     }
 
-    /// Reads and verifies every object. With `removes_unlisted`, it then deletes the objects that
+    /// Makes this node report `error` until [`Self::recheck_damaged_volume`] finds volume `number` intact.
+    pub(crate) fn record_damage(&self, number: u64, error: &ArchiveError) {
+        let mut volumes = self.damaged_volumes.lock();
+        if volumes.is_empty() {
+            tracing::warn!(%error, "a volume of the archive is damaged");
+        }
+        if volumes.len() < MAX_REPORTED_ERRORS {
+            volumes.entry(number).or_insert_with(|| (Instant::now(), error.to_string()));
+        }
+    }
+
+    /// Verifies one of the volumes in which this node has met damage, which also rebuilds its index.
+    pub async fn recheck_damaged_volume(self: &Arc<Self>) {
+        let next =
+            self.damaged_volumes.lock().iter().map(|(number, (time, _))| (*time, *number)).min();
+        let Some((_, number)) = next.filter(|(time, _)| *time <= Instant::now()) else { return };
+        let verify = async move |session: Session| {
+            session.verify_volume(&session.read_volume(number)?, |_| Ok(())).await
+        };
+        if let Err(error) = self.run_job(verify).await {
+            let entry = (Instant::now() + RECHECK_INTERVAL, error.to_string());
+            self.damaged_volumes.lock().insert(number, entry);
+        }
+    }
+
+    /// Reads and verifies every object, and erases the bodies that are overdue. With `removes_unlisted`, it then deletes the objects that
     /// the catalog does not list, if no volume is damaged and they are not being written now.
     /// `key_epoch` is the one that the station has committed. `moved_realms` has the last known
     /// commit number of each realm that another station governs.
@@ -81,9 +123,21 @@ impl Archive {
                 volume_count: session.catalog.volume_count,
                 ..ArchiveReport::default()
             };
+            let start_mark = session.governed.mark_remote_prefixes();
             for number in 0..report.volume_count {
-                match session.verify_volume(&session.read_volume(number)?).await {
-                    Ok(event_count) => report.event_count += event_count,
+                let volume = session.read_volume(number)?;
+                let verify = || session.verify_erasures(&volume, &moved_realms, &start_mark);
+                let mut result = verify().await;
+                for _ in 0..MAX_ERASURE_RETRIES {
+                    if matches!(result, Err(ArchiveError::Unreachable(_))) {
+                        result = verify().await;
+                    }
+                }
+                match result {
+                    Ok((event_count, erased_object_count)) => {
+                        report.event_count += event_count;
+                        report.erased_object_count += erased_object_count;
+                    }
                     Err(error @ ArchiveError::Damaged { .. }) => {
                         session.archive.release_check.forget_results();
                         report.damaged_volume_count += 1;
@@ -121,11 +175,15 @@ impl Session {
             None => session.find_first_unreleased_volume()?,
         };
         let numbers = first_number.min(volume_count.saturating_sub(1))..volume_count;
-        let checks = stream::iter(numbers).map(|number| session.check_lengths(number));
+        session.check_location().await?;
+        // A release verifies the volumes of its own commits, so damage in others does not hold it up.
+        let checks = stream::iter(numbers).map(async |number| {
+            if let Err(error) = session.check_lengths(&session.read_volume(number)?).await {
+                self.archive.record_damage(number, &session.isolate_failure(error).await?);
+            }
+            Result::<_>::Ok(())
+        });
         checks.buffer_unordered(MAX_CONCURRENT_CHECKS).try_collect::<()>().await?;
-        if volume_count == 0 {
-            self.archive.objects.check_access().await?;
-        }
         self.archive.check_progress.lock().last_success =
             Some((mark, Instant::now(), volume_count));
         self.governed.confirm_remote_prefixes(mark);
@@ -146,14 +204,9 @@ impl Session {
         Ok(numbers.start)
     }
 
-    fn list_parts(&self, volume: &Volume) -> impl Iterator<Item = Part> {
+    async fn check_lengths(&self, volume: &Volume) -> Result<()> {
         let has_object =
             |part: &Part| volume.lengths[*part as usize] > 0 && !self.is_expired(volume, *part);
-        Part::ALL.into_iter().filter(has_object)
-    }
-
-    async fn check_lengths(&self, number: u64) -> Result<()> {
-        let volume = self.read_volume(number)?;
         let check_length = async |part: Part| {
             let (name, expected) = (volume.get_name(part), volume.lengths[part as usize]);
             let result = match self.archive.objects.read_length(&name).await? {
@@ -163,25 +216,42 @@ impl Session {
                     format!("has {length} bytes, expected {expected}"),
                 )),
             };
-            self.accept_tombstone(&volume, part, result).await
+            self.accept_tombstone(volume, part, result).await
         };
-        try_join_all(self.list_parts(&volume).map(check_length)).await.map(drop)
+        try_join_all(Part::ALL.into_iter().filter(has_object).map(check_length)).await.map(drop)
     }
 
-    /// Returns the number of events.
-    pub async fn verify_volume(&self, volume: &Volume) -> Result<u64> {
-        self.check_lengths(volume.id.number).await?;
-        self.read_manifest(volume.id).await?;
-        let event_count = self.verify_blocks(volume, None).await?;
-        self.verify_run(volume).await.map(|()| event_count)
+    /// Calls `visit` with each block. Rebuilds a damaged index, and records other damage.
+    pub async fn verify_volume(
+        &self,
+        volume: &Volume,
+        visit: impl FnMut(VerifiedBlock) -> Result<()>,
+    ) -> Result<()> {
+        let verify = async {
+            // Lookups in other volumes need the index, whatever else is damaged.
+            self.repair_run(volume, &self.catalog.index_seed).await?;
+            self.check_lengths(volume).await?;
+            self.read_manifest(volume.id).await?;
+            self.verify_blocks(volume, None, visit).await
+        };
+        let result = verify.await;
+        match &result {
+            Ok(()) => drop(self.archive.damaged_volumes.lock().remove(&volume.id.number)),
+            Err(error) if !error.is_transient() => {
+                self.archive.record_damage(volume.id.number, error)
+            }
+            Err(_) => {}
+        }
+        result
     }
 
-    /// Returns the number of events. `own_copy` is verified instead of that object in the store.
+    /// Calls `visit` with each block. `own_copy` is verified instead of that object in the store.
     pub async fn verify_blocks(
         &self,
         volume: &Volume,
         own_copy: Option<(Part, &[u8])>,
-    ) -> Result<u64> {
+        mut visit: impl FnMut(VerifiedBlock) -> Result<()>,
+    ) -> Result<()> {
         let mut objects = BlockBytes::default();
         for part in Part::OF_BLOCKS {
             objects[part as usize] = match own_copy {
@@ -189,13 +259,15 @@ impl Session {
                 _ => self.read_part(volume, part).await?,
             };
         }
-        let mut event_count = 0;
-        for block in BlockDescriptor::decode_all(volume, &objects)? {
-            let bytes = block.select_bytes(&objects);
-            let commits = block.decode_commits(volume, &bytes, &BodyStatus::Gone, |_, _| ())?;
-            event_count += commits.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
+        for descriptor in BlockDescriptor::decode_all(volume, &objects)? {
+            let (bytes, mut bodies) = (descriptor.select_bytes(&objects), Vec::new());
+            let commits =
+                descriptor.decode_commits(volume, &bytes, &BodyStatus::Gone, |_, body| {
+                    bodies.push(body)
+                })?;
+            visit(VerifiedBlock { descriptor, bytes, commits, bodies })?;
         }
-        Ok(event_count)
+        Ok(())
     }
 
     /// Reads a whole object. Returns `None` for expired messages.

@@ -6,14 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, stream};
-use realmlog_ledger::{BodyStatus, RemoteKey};
+use realmlog_ledger::{BodyStatus, PrefixMark, RemoteKey};
 use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId, Timestamp};
 
 use crate::archive::Session;
 use crate::block::{BlockDescriptor, BodyRange, erase_body};
 use crate::catalog::{CatalogUpdate, Sweep, count_finished_closed_redactions};
-use crate::error::{ArchiveError, Result};
+use crate::error::{ArchiveError, FirstDamage, Result};
 use crate::index::IndexKey;
+use crate::manifest::VolumeSigner;
 use crate::reading::ExtentKey;
 use crate::volume::{Part, Volume};
 
@@ -24,6 +25,9 @@ const MAX_EXPIRED_VOLUMES_PER_UPDATE: u64 = 256;
 /// The extents to search for bodies, each with its realm and the commits that matter.
 type Targets = BTreeMap<(ExtentKey, RealmId), Vec<Range<u64>>>;
 
+/// The start and the end of each body to erase in a volume.
+type BodyOffsets = BTreeMap<Part, BTreeSet<(u64, u64)>>;
+
 /// A step of erasure that is independent of the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ErasureTask {
@@ -31,26 +35,6 @@ pub(crate) enum ErasureTask {
     Deferred(u64),
     Sweep(Sweep),
     ClosedRealm(RealmId),
-}
-
-/// Remembers the first damage, so that an erasure goes on in the intact volumes.
-#[derive(Default)]
-struct FirstDamage(Option<ArchiveError>);
-
-impl FirstDamage {
-    fn tolerate<T: Default>(&mut self, result: Result<T>) -> Result<T> {
-        match result {
-            Err(error @ ArchiveError::Damaged { .. }) => {
-                self.0.get_or_insert(error);
-                Ok(T::default())
-            }
-            result => result,
-        }
-    }
-
-    fn into_result(self) -> Result<()> {
-        self.0.map_or(Ok(()), Err)
-    }
 }
 
 /// What a `message.redact` names.
@@ -69,6 +53,22 @@ impl Redaction {
 }
 
 impl Session {
+    /// Returns `error` as a value if it concerns single objects, and fails if the whole store does.
+    pub async fn isolate_failure(&self, error: ArchiveError) -> Result<ArchiveError> {
+        match error.is_transient() && self.archive.objects.check_access().await.is_err() {
+            true => Err(error),
+            false => Ok(error),
+        }
+    }
+
+    /// Records a failure of single objects in `damage`.
+    pub async fn tolerate_failure(&self, damage: &FirstDamage, result: Result<()>) -> Result<()> {
+        if let Err(error) = result {
+            damage.record_error(self.isolate_failure(error).await?);
+        }
+        Ok(())
+    }
+
     pub fn list_erasure_tasks(&self) -> Vec<ErasureTask> {
         let mut closed_lists = self.governed.list_closed_redactions();
         closed_lists.retain(|list| {
@@ -82,23 +82,28 @@ impl Session {
     }
 
     /// Erases all that it can, also if it then reports damage.
-    pub async fn run_erasure_task(&self, task: ErasureTask) -> Result<CatalogUpdate> {
+    pub async fn run_erasure_task(
+        &self,
+        task: ErasureTask,
+        signer: &VolumeSigner,
+    ) -> Result<CatalogUpdate> {
         match task {
             ErasureTask::Deferred(number) => self.repeat_redactions(number).await,
-            ErasureTask::Sweep(sweep) => self.sweep_realm(sweep).await,
+            ErasureTask::Sweep(sweep) => self.sweep_realm(sweep, signer).await,
             ErasureTask::ClosedRealm(realm) => self.erase_in_closed_realm(realm).await,
         }
     }
 
     /// Erases every archived copy of the bodies that `redactions`, which the ledger has applied, cover.
     pub async fn erase_messages(&self, redactions: &[Redaction]) -> Result<()> {
-        let (mut damage, mut targets) = (FirstDamage::default(), Targets::new());
+        let (damage, mut targets) = (FirstDamage::default(), Targets::new());
         let find_extents = async |redaction: Redaction| {
             let mut extents = Vec::new();
-            for (realm, number) in self.find_message(redaction).await? {
+            for (realm, number) in self.find_message(redaction, &damage).await? {
                 let numbers = number..number + 1;
-                let keys =
-                    self.find_all_extents(&realm, &numbers, self.catalog.volume_count).await?;
+                let keys = self
+                    .find_all_extents(&realm, &numbers, self.catalog.volume_count, &damage)
+                    .await?;
                 extents.extend(keys.into_iter().map(|key| ((key, realm), numbers.clone())));
             }
             Ok(extents)
@@ -110,6 +115,7 @@ impl Session {
                 targets.entry(key).or_default().push(numbers);
             }
         }
+        drop(lookups);
         let is_redacted =
             |realm: &RealmId, event: &Event| Ok(self.governed.is_redacted(realm, event)?);
         self.erase_targets(targets, is_redacted).await?;
@@ -138,6 +144,7 @@ impl Session {
     async fn find_message(
         &self,
         Redaction { realm, circle, message }: Redaction,
+        damage: &FirstDamage,
     ) -> Result<Vec<(RealmId, u64)>> {
         let archived_count = self.governed.count_remote_commits(&realm);
         // Every event of a message follows the basis of its post.
@@ -147,7 +154,7 @@ impl Session {
             let message_id = message.compute_message_id(realm, circle);
             for key in [RemoteKey::Event(message.post), RemoteKey::Message(message_id)] {
                 let numbers = self
-                    .find_values(&realm, IndexKey::Commit(key), self.catalog.volume_count)
+                    .find_values(&realm, IndexKey::Commit(key), self.catalog.volume_count, damage)
                     .await?;
                 commits.extend(
                     numbers
@@ -162,7 +169,7 @@ impl Session {
 
     /// Carries out the new redactions of a closed realm, which are in no commit.
     async fn erase_in_closed_realm(&self, realm: RealmId) -> Result<CatalogUpdate> {
-        let (mut count, mut damage) =
+        let (mut count, damage) =
             (count_finished_closed_redactions(&self.governed, &realm), FirstDamage::default());
         loop {
             let entries = self.governed.read_closed_redactions(
@@ -182,12 +189,14 @@ impl Session {
     }
 
     /// Erases every body of `sweep`.
-    async fn sweep_realm(&self, sweep: Sweep) -> Result<CatalogUpdate> {
-        let numbers = 0..sweep.commit_count;
-        let keys = self.find_all_extents(&sweep.realm, &numbers, sweep.volume_count).await?;
+    async fn sweep_realm(&self, sweep: Sweep, signer: &VolumeSigner) -> Result<CatalogUpdate> {
+        let (numbers, damage) = (0..sweep.commit_count, FirstDamage::default());
+        self.tolerate_failure(&damage, self.sweep_unlisted_volumes(sweep, signer).await).await?;
+        let keys =
+            self.find_all_extents(&sweep.realm, &numbers, sweep.volume_count, &damage).await?;
         let targets = keys.into_iter().map(|key| ((key, sweep.realm), vec![numbers.clone()]));
         self.erase_targets(targets.collect(), |_, _| Ok(true)).await?;
-        Ok(CatalogUpdate::FinishSweep(sweep))
+        damage.into_result().map(|()| CatalogUpdate::FinishSweep(sweep))
     }
 
     /// Erases the bodies in `targets` for which `is_selected` holds, with one write per object.
@@ -196,11 +205,10 @@ impl Session {
         targets: Targets,
         is_selected: impl Fn(&RealmId, &Event) -> Result<bool>,
     ) -> Result<()> {
-        let (targets, mut damage) = (Vec::from_iter(targets), FirstDamage::default());
+        let (targets, damage) = (Vec::from_iter(targets), FirstDamage::default());
         for targets in targets.chunk_by(|((left, _), _), ((right, _), _)| left.0 == right.0) {
             let erase_in_volume = async {
-                let ((((number, _), _), _), mut bodies) =
-                    (&targets[0], BTreeMap::<_, BTreeSet<_>>::new());
+                let ((((number, _), _), _), mut bodies) = (&targets[0], BodyOffsets::new());
                 let volume = self.read_volume(*number)?;
                 for ((key, realm), ranges) in targets {
                     let mut blocks = self.read_extent(realm, *key).await?.blocks;
@@ -229,7 +237,7 @@ impl Session {
                 }
                 Ok(())
             };
-            damage.tolerate(erase_in_volume.await)?;
+            self.tolerate_failure(&damage, erase_in_volume.await).await?;
         }
         damage.into_result()
     }
@@ -249,7 +257,7 @@ impl Session {
         if edit.bytes.len() as u64 != volume.lengths[part as usize] {
             return Err(volume.describe_damage(part, edit.bytes.len() as u64));
         }
-        self.verify_blocks(volume, Some((part, &edit.bytes))).await?;
+        self.verify_blocks(volume, Some((part, &edit.bytes)), |_| Ok(())).await?;
         objects.finish_edit(&name, edit).await
     }
 
@@ -260,26 +268,97 @@ impl Session {
         Ok(retention.map_or(0, |age| u128::from(time).saturating_sub(age.as_millis()) as Timestamp))
     }
 
-    /// Deletes the message bodies of the oldest volumes that are past retention at `time`.
-    pub async fn expire_messages(&self, time: Timestamp) -> Result<Option<CatalogUpdate>> {
-        let Some(retention) = self.archive.options.message_retention else { return Ok(None) };
+    /// Verifies `volume`, and erases the bodies that it should no longer hold, as after its objects were
+    /// copied or restored. Returns the number of events, and that of the objects which it has replaced.
+    /// `start_mark` precedes the reading of `volume` from the catalog.
+    pub async fn verify_erasures(
+        &self,
+        volume: &Volume,
+        moved_realms: &BTreeMap<RealmId, u64>,
+        start_mark: &PrefixMark,
+    ) -> Result<(u64, u64)> {
+        let (mut event_count, mut overdue) = (0, BodyOffsets::new());
+        self.verify_volume(volume, |block| {
+            let realm = &block.descriptor.realm;
+            let is_released =
+                moved_realms.contains_key(realm) && self.governed.get_head(realm).is_none();
+            let entries = block.commits.iter().flat_map(|commit| &commit.entries);
+            event_count += entries.clone().count() as u64;
+            let stored = entries.filter(|(_, status)| status.get_present().is_some());
+            for ((entry, _), BodyRange { part, offsets }) in stored.zip(block.bodies) {
+                if is_released || self.governed.is_redacted(realm, &entry.event)? {
+                    overdue.entry(part).or_default().insert((offsets.start, offsets.end));
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        // A ledger that has been emptied meanwhile lacks every realm.
+        if !self.governed.mark_remote_prefixes().continues(start_mark) {
+            return Err(ArchiveError::Catalog("the ledger has been replaced".to_owned()));
+        }
+        let mut replaced_count = overdue.len() as u64;
+        for (part, offsets) in overdue {
+            self.erase_bodies(volume, part, offsets).await?;
+        }
+        if self.is_expired(volume, Part::Messages) && self.needs_tombstone(volume).await? {
+            self.write_tombstone(volume).await?;
+            replaced_count += 1;
+        }
+        Ok((event_count, replaced_count))
+    }
+
+    pub fn is_past_retention(&self, volume: &Volume, time: Timestamp) -> bool {
+        let age_ms = u128::from(time.saturating_sub(volume.cutoff_time));
+        self.archive.options.message_retention.is_some_and(|limit| age_ms >= limit.as_millis())
+    }
+
+    async fn needs_tombstone(&self, volume: &Volume) -> Result<bool> {
+        if volume.lengths[Part::Messages as usize] == 0 {
+            return Ok(false);
+        }
+        let (name, tombstone) = (volume.get_name(Part::Messages), volume.compute_tombstone());
+        let start = self.archive.objects.read_range(&name, 0..tombstone.len() as u64).await;
+        Ok(FirstDamage::default().tolerate(start)? != tombstone[..])
+    }
+
+    /// Replaces the expired messages of `volume`.
+    pub async fn write_tombstone(&self, volume: &Volume) -> Result<()> {
+        let (name, objects) = (volume.get_name(Part::Messages), &self.archive.objects);
+        let replace_object = || objects.replace_object(&name, volume.compute_tombstone().to_vec());
+        if replace_object().await.is_err() {
+            // A full store has room for the tombstone only without the messages.
+            objects.delete_object(&name).await?;
+            replace_object().await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the message bodies of the oldest volumes that are past retention at `time`. The update
+    /// ends before the first volume whose failure it records in `damage`.
+    pub async fn expire_messages(
+        &self,
+        time: Timestamp,
+        damage: &FirstDamage,
+    ) -> Result<Option<CatalogUpdate>> {
         let first_number = self.catalog.expired_volume_count;
         let (mut numbers, mut byte_count) = (first_number..first_number, 0);
-        while numbers.end
-            < self.catalog.volume_count.min(first_number + MAX_EXPIRED_VOLUMES_PER_UPDATE)
-        {
-            let volume = self.read_volume(numbers.end)?;
-            if u128::from(time.saturating_sub(volume.cutoff_time)) < retention.as_millis() {
+        for number in first_number..self.catalog.volume_count {
+            let volume = self.read_volume(number)?;
+            if !self.is_past_retention(&volume, time)
+                || numbers.end - first_number == MAX_EXPIRED_VOLUMES_PER_UPDATE
+            {
                 break;
             }
-            let (name, length) =
-                (volume.get_name(Part::Messages), volume.lengths[Part::Messages as usize]);
-            if length > 0 {
-                let tombstone = volume.compute_tombstone().to_vec();
-                self.archive.objects.replace_object(&name, tombstone).await?;
+            let result = match self.needs_tombstone(&volume).await {
+                Ok(false) => Ok(()),
+                _ => self.write_tombstone(&volume).await,
+            };
+            if result.is_ok() && numbers.end == number {
+                byte_count += volume.lengths[Part::Messages as usize];
+                numbers.end += 1;
             }
-            byte_count += length;
-            numbers.end += 1;
+            self.tolerate_failure(damage, result).await?;
         }
         Ok((!numbers.is_empty()).then_some(CatalogUpdate::ExpireMessages { numbers, byte_count }))
     }

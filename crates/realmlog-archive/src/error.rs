@@ -1,5 +1,7 @@
 //! Archive errors.
 
+use std::sync::OnceLock;
+
 use realmlog_ledger::LedgerError;
 
 /// The result of an archive operation.
@@ -44,5 +46,29 @@ impl ArchiveError {
 impl From<LedgerError> for ArchiveError {
     fn from(error: LedgerError) -> Self {
         Self::Catalog(error.to_string())
+    }
+}
+
+/// Remembers the first damage, so that an operation goes on in the intact objects.
+#[derive(Default)]
+pub(crate) struct FirstDamage(OnceLock<ArchiveError>);
+
+impl FirstDamage {
+    pub fn tolerate<T: Default>(&self, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error @ ArchiveError::Damaged { .. }) => {
+                self.record_error(error);
+                Ok(T::default())
+            }
+            result => result,
+        }
+    }
+
+    pub fn record_error(&self, error: ArchiveError) {
+        self.0.get_or_init(|| error);
+    }
+
+    pub fn into_result(self) -> Result<()> {
+        self.0.into_inner().map_or(Ok(()), Err)
     }
 }

@@ -3,6 +3,7 @@
 //! Each volume has one run. It covers that volume, or every 16th time the last 16, every 256th time
 //! the last 256, and so on. No run is deleted, so the catalog in a backup of any age stays valid.
 //! Keys are uniform, so a lookup computes its page and makes one request per run.
+//! A run names the damaged runs that it could not merge, and a lookup reads those too.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,12 +11,14 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use realmlog_ledger::RemoteKey;
+use realmlog_ledger::{RemoteCommit, RemoteKey};
 use realmlog_protocol::{Domain, Hash, RealmId};
 
 use crate::archive::{MAX_CONCURRENT_REQUESTS, Session};
-use crate::error::Result;
+use crate::block::BlockDescriptor;
+use crate::error::{ArchiveError, FirstDamage, Result};
 use crate::objects::Upload;
+use crate::reading::DESCRIPTORS_PER_READ;
 use crate::volume::{Part, TAG_BYTES, Volume};
 
 const FANOUT: u64 = 16;
@@ -29,6 +32,8 @@ const PAGES_PER_SCAN_REQUEST: u64 = 128;
 const UPLOAD_PART_BYTES: usize = 8 << 20;
 /// Consecutive commits of a realm that share a key.
 pub(crate) const GROUP_COMMITS: u64 = 1024;
+/// Its values are the numbers of the volumes whose runs a merge has omitted.
+pub(crate) const OMITTED_RUN_KEY: u64 = 0;
 
 /// A key and its value.
 pub(crate) type IndexEntry = (u64, u64);
@@ -94,6 +99,47 @@ fn list_runs(volume_count: u64) -> impl Iterator<Item = u64> {
     std::iter::successors(volume_count.checked_sub(1), find_previous)
 }
 
+/// Lists the volumes whose runs the run of volume `number` merges.
+pub(crate) fn list_input_runs(number: u64) -> impl Iterator<Item = u64> {
+    let first_number = number + 1 - count_run_volumes(number);
+    list_runs(number).take_while(move |input| *input >= first_number)
+}
+
+pub(crate) fn list_commit_entries(
+    seed: &Hash,
+    realm: RealmId,
+    commit: &RemoteCommit,
+) -> impl Iterator<Item = IndexEntry> {
+    let keys = commit.list_keys(realm);
+    keys.map(move |key| (IndexKey::Commit(key).compute_hash(seed, &realm), commit.number))
+}
+
+/// Points to each extent of one realm's `blocks`, whose descriptors begin at `first_index` in `volume`.
+pub(crate) fn list_extent_entries(
+    seed: &Hash,
+    volume: u64,
+    blocks: &[BlockDescriptor],
+    first_index: usize,
+) -> Vec<IndexEntry> {
+    let (extents, mut entries) = (blocks.chunks(DESCRIPTORS_PER_READ as usize), Vec::new());
+    let descriptor_indexes = (first_index as u64..).step_by(DESCRIPTORS_PER_READ as usize);
+    for (blocks, descriptor_index) in extents.zip(descriptor_indexes) {
+        let (first, last) = (blocks[0].numbers.start, blocks[blocks.len() - 1].numbers.end - 1);
+        for group in first / GROUP_COMMITS..=last / GROUP_COMMITS {
+            let start = group * GROUP_COMMITS;
+            let pointer = ExtentPointer {
+                volume,
+                first_offset: first.saturating_sub(start),
+                last_offset: (last - start).min(GROUP_COMMITS - 1),
+                descriptor_index,
+            };
+            let key = IndexKey::Group(group).compute_hash(seed, &blocks[0].realm);
+            entries.push((key, pointer.encode()));
+        }
+    }
+    entries
+}
+
 impl Volume {
     fn find_home_page(&self, key: u64) -> u64 {
         ((u128::from(key) * u128::from(self.count_home_pages())) >> u64::BITS) as u64
@@ -115,17 +161,51 @@ impl Volume {
 }
 
 impl Session {
-    /// Returns the values of `key` in the first `volume_count` volumes.
+    /// Returns the values of `key` in the first `volume_count` volumes. Some may be missing if it
+    /// records an error in `damage`.
     pub async fn find_values(
         &self,
         realm: &RealmId,
         key: IndexKey,
         volume_count: u64,
+        damage: &FirstDamage,
     ) -> Result<Vec<u64>> {
         let key = key.compute_hash(&self.catalog.index_seed, realm);
-        let lookups = stream::iter(Vec::from_iter(list_runs(volume_count)))
-            .map(|number| async move { self.find_in_run(&self.read_volume(number)?, key).await });
-        lookups.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_concat().await
+        let (mut numbers, mut values) = (Vec::from_iter(list_runs(volume_count)), Vec::new());
+        while !numbers.is_empty() {
+            let mut lookups = stream::iter(std::mem::take(&mut numbers))
+                .map(|number| self.search_run(number, key, damage))
+                .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+            while let Some((run_values, further_runs)) = lookups.try_next().await? {
+                values.extend(run_values);
+                numbers.extend(further_runs);
+            }
+        }
+        Ok(values)
+    }
+
+    /// Returns the values of `key` in the run of volume `number`, and the earlier runs with further ones.
+    async fn search_run(
+        &self,
+        number: u64,
+        key: u64,
+        damage: &FirstDamage,
+    ) -> Result<(Vec<u64>, Vec<u64>)> {
+        let volume = self.read_volume(number)?;
+        let list_omitted_runs = async {
+            match count_run_volumes(number) {
+                1 => Ok(Vec::new()),
+                _ => self.find_in_run(&volume, OMITTED_RUN_KEY).await,
+            }
+        };
+        match futures::future::try_join(self.find_in_run(&volume, key), list_omitted_runs).await {
+            Err(error @ ArchiveError::Damaged { .. }) => {
+                self.archive.record_damage(number, &error);
+                damage.record_error(error);
+                Ok((Vec::new(), list_input_runs(number).collect()))
+            }
+            result => result,
+        }
     }
 
     async fn find_in_run(&self, volume: &Volume, key: u64) -> Result<Vec<u64>> {
@@ -185,13 +265,38 @@ impl Session {
 
     /// Writes and verifies the run of the next `volume`, from its own `entries` and the runs that
     /// it replaces, and records the run's size in `volume`.
-    pub async fn write_run(&self, volume: &mut Volume, mut entries: Vec<IndexEntry>) -> Result<()> {
+    /// With `omits_damaged_runs`, it succeeds although one of those runs cannot be repaired.
+    pub async fn write_run(
+        &self,
+        volume: &mut Volume,
+        mut entries: Vec<IndexEntry>,
+        omits_damaged_runs: bool,
+    ) -> Result<()> {
+        let inputs = list_input_runs(volume.id.number).map(|number| self.read_volume(number));
+        let inputs = inputs.collect::<Result<_>>()?;
+        let error = match self.write_merged_run(volume, entries.clone(), inputs).await {
+            Err(error) if count_run_volumes(volume.id.number) > 1 => error,
+            result => return result,
+        };
+        let (inputs, omissions) = self.repair_input_runs(volume.id.number).await?;
+        if !omissions.is_empty() && !omits_damaged_runs {
+            return Err(error);
+        }
+        entries.extend(omissions);
+        self.write_merged_run(volume, entries, inputs).await
+    }
+
+    /// Like [`Self::write_run`], from `entries` and the runs of `input_volumes`.
+    pub async fn write_merged_run(
+        &self,
+        volume: &mut Volume,
+        mut entries: Vec<IndexEntry>,
+        input_volumes: Vec<Volume>,
+    ) -> Result<()> {
         entries.sort_unstable();
         volume.index_entry_count = entries.len() as u64;
         let mut inputs = vec![stream::iter(entries).map(Ok).boxed()];
-        let first_number = volume.id.number + 1 - count_run_volumes(volume.id.number);
-        for number in list_runs(volume.id.number).take_while(|number| *number >= first_number) {
-            let input = self.read_volume(number)?;
+        for input in input_volumes {
             volume.index_entry_count += input.index_entry_count;
             inputs.push(self.scan_run(input));
         }
@@ -291,7 +396,8 @@ mod tests {
                 (1..500_000u64).map(|index| (index.wrapping_mul(0x9e37_79b9_7f4a_7c15), index)),
             );
             let mut volume = Volume::default();
-            session.write_run(&mut volume, entries.clone()).await?;
+            session.prepare_location().await?;
+            session.write_run(&mut volume, entries.clone(), false).await?;
             assert!(volume.lengths[Part::Index as usize] > UPLOAD_PART_BYTES as u64);
 
             let mut values = session.find_in_run(&volume, hash_group(7)).await?;

@@ -12,16 +12,20 @@ mod checking;
 mod erasure;
 mod error;
 mod index;
+mod index_repair;
+mod location;
 mod lost_data;
 mod manifest;
 mod objects;
 mod reading;
 mod release_check;
 mod rollback;
+mod staged_file;
 mod supplement;
 #[cfg(test)]
 mod tests;
 mod unlisted;
+mod unlisted_erasure;
 mod volume;
 mod writing;
 
@@ -33,4 +37,5 @@ pub use error::{ArchiveError, Result};
 pub use manifest::{ArchivedGrant, VolumeSigner};
 pub use objects::{ArchiveLocation, S3Credentials, S3Location};
 pub use rollback::RollbackProof;
+pub use unlisted_erasure::ErasureContext;
 pub use writing::Round;

@@ -1,6 +1,5 @@
 //! The object store, with timeouts and the few operations that an archive needs.
 
-use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -19,13 +18,13 @@ use object_store::{
 };
 
 use crate::error::{ArchiveError, Result};
+use crate::staged_file::{StagedFile, create_directory, remove_staged_files};
 
 /// For the small requests that a client waits for.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Added to [`READ_TIMEOUT`] for a range.
 const MIN_READ_BYTES_PER_SECOND: u64 = 1 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
-const LOCK_FILE_NAME: &str = "erasure.lock";
 
 /// Where an archive is. All nodes of a station need the same one.
 #[derive(Clone, Debug)]
@@ -75,8 +74,12 @@ pub(crate) struct Objects {
 /// The content of an object, read in order to replace it.
 pub(crate) struct ObjectEdit {
     pub bytes: Vec<u8>,
-    mode: PutMode,
-    lock: Option<File>,
+    target: WriteTarget,
+}
+
+enum WriteTarget {
+    Bucket(PutMode),
+    File(StagedFile),
 }
 
 impl Objects {
@@ -113,11 +116,17 @@ impl Objects {
             return Ok(Bytes::new());
         }
         let timeout = READ_TIMEOUT + Duration::from_secs(length / MIN_READ_BYTES_PER_SECOND);
-        let bytes = run_request(name, timeout, self.store.get_range(&name.into(), range)).await?;
-        match bytes.len() as u64 == length {
-            true => Ok(bytes),
-            false => Err(ArchiveError::damaged(name, "is truncated")),
-        }
+        let (path, end) = (name.into(), range.end);
+        let read = async {
+            match self.store.get_range(&path, range).await {
+                Ok(bytes) => Ok(Some(bytes).filter(|bytes| bytes.len() as u64 == length)),
+                // A store refuses a range that starts beyond the object's end.
+                Err(_) if self.store.head(&path).await?.size < end => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let bytes = run_request(name, timeout, read).await?;
+        bytes.ok_or_else(|| ArchiveError::damaged(name, "is truncated"))
     }
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes> {
@@ -129,40 +138,58 @@ impl Objects {
         Ok(run_request(name, READ_TIMEOUT, self.store.head(&name.into())).await?.size)
     }
 
+    pub async fn has_object(&self, name: &str) -> Result<bool> {
+        match self.read_length(name).await {
+            Err(ArchiveError::Damaged { .. }) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Creates the organization's directory, which every write needs.
+    pub async fn create_location(&self) -> Result<()> {
+        self.require_directory().await?;
+        self.run_in_directory(|directory| create_directory(&directory)).await.map(drop)
+    }
+
     /// Durably stores an object, and reads it back.
     pub async fn write_object(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.write_with_mode(name, bytes, PutMode::Overwrite, None).await
+        let target = self.stage_write(name, StagedFile::create).await?;
+        self.write_to_target(name, bytes, target).await
     }
 
     /// Like [`Self::write_object`], for an object that another node may be editing.
     pub async fn replace_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let lock = self.lock_directory().await?;
-        self.finish_edit(name, ObjectEdit { bytes, mode: PutMode::Overwrite, lock }).await
+        let target = self.stage_write(name, StagedFile::create_replacement).await?;
+        self.write_to_target(name, bytes.into(), target).await
     }
 
     /// [`Self::finish_edit`] fails if another node replaces the object meanwhile.
     pub async fn begin_edit(&self, name: &str) -> Result<ObjectEdit> {
-        let lock = self.lock_directory().await?;
+        let mut target = self.stage_write(name, StagedFile::create_replacement).await?;
         let read = async {
             let response = self.store.get(&name.into()).await?;
             let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
             Ok((version, response.bytes().await?))
         };
         let (version, bytes) = run_request(name, TRANSFER_TIMEOUT, read).await?;
-        let mode = if lock.is_some() { PutMode::Overwrite } else { PutMode::Update(version) };
-        Ok(ObjectEdit { bytes: bytes.into(), mode, lock })
+        if let WriteTarget::Bucket(mode) = &mut target {
+            *mode = PutMode::Update(version);
+        }
+        Ok(ObjectEdit { bytes: bytes.into(), target })
     }
 
     pub async fn finish_edit(&self, name: &str, edit: ObjectEdit) -> Result<()> {
-        self.remove_partial_files(name).await?;
-        self.write_with_mode(name, edit.bytes.into(), edit.mode, edit.lock).await
+        self.write_to_target(name, edit.bytes.into(), edit.target).await
     }
 
     /// Starts an object that is written in parts of at least 5 MiB.
     pub async fn begin_upload(&self, name: &str) -> Result<Upload> {
-        self.require_directory().await?;
-        let parts =
-            run_request(name, TRANSFER_TIMEOUT, self.store.put_multipart(&name.into())).await?;
+        let parts = match self.stage_write(name, StagedFile::create).await? {
+            WriteTarget::File(file) => UploadParts::File(Arc::new(file)),
+            WriteTarget::Bucket(_) => UploadParts::Bucket(
+                run_request(name, TRANSFER_TIMEOUT, self.store.put_multipart(&name.into())).await?,
+            ),
+        };
         Ok(Upload { name: name.to_owned(), parts })
     }
 
@@ -188,45 +215,38 @@ impl Objects {
     /// directory durable, which the library does not.
     pub async fn remove_partial_files(&self, name: &str) -> Result<()> {
         let name = name.to_owned();
-        let remove_files = move |directory: PathBuf| {
-            let parent = directory.join(name).with_file_name("");
-            for entry in fs::read_dir(&parent)? {
-                let entry = entry?;
-                if entry.file_name().as_encoded_bytes().contains(&b'#') {
-                    fs::remove_file(entry.path())?;
-                }
-            }
-            File::open(parent)?.sync_all()
-        };
-        self.run_in_directory(remove_files).await.map(drop)
+        self.run_in_directory(|directory| remove_staged_files(&directory.join(name)))
+            .await
+            .map(drop)
     }
 
-    /// Excludes other nodes' edits of a directory, which has no conditional write.
-    async fn lock_directory(&self) -> Result<Option<File>> {
-        self.run_in_directory(|directory| {
-            let file = File::create(directory.join(LOCK_FILE_NAME))?;
-            file.try_lock().map_err(|_| io::Error::other("another node is erasing bodies"))?;
-            Ok(file)
-        })
-        .await
-    }
-
-    async fn write_with_mode(
+    async fn stage_write(
         &self,
         name: &str,
-        bytes: Bytes,
-        mode: PutMode,
-        lock: Option<File>,
-    ) -> Result<()> {
-        self.require_directory().await?;
-        let (store, path, payload) = (self.store.clone(), name.into(), bytes.clone().into());
-        // A write to a directory continues after its timeout, and then renames whichever file has the
-        // name of its temporary one. So a task keeps the lock until the write has really ended.
-        let write = tokio::spawn(async move {
-            let _lock = lock;
-            store.put_opts(&path, payload, mode.into()).await
-        });
-        run_request(name, TRANSFER_TIMEOUT, async { write.await? }).await?;
+        create_file: fn(&std::path::Path, &str) -> io::Result<StagedFile>,
+    ) -> Result<WriteTarget> {
+        let Some((_, directory)) = self.directories.clone() else {
+            return Ok(WriteTarget::Bucket(PutMode::Overwrite));
+        };
+        let file_name = name.to_owned();
+        run_file_operation(name, move || create_file(&directory, &file_name))
+            .await
+            .map(WriteTarget::File)
+    }
+
+    async fn write_to_target(&self, name: &str, bytes: Bytes, target: WriteTarget) -> Result<()> {
+        let (path, content) = (name.into(), bytes.clone());
+        match target {
+            WriteTarget::Bucket(mode) => {
+                let write = self.store.put_opts(&path, content.into(), mode.into());
+                run_request(name, TRANSFER_TIMEOUT, write).await?;
+            }
+            WriteTarget::File(file) => {
+                let write =
+                    move || file.append_bytes(&content).and_then(|()| file.publish_object());
+                run_file_operation(name, write).await?;
+            }
+        }
         match self.read_object(name).await? == bytes {
             true => Ok(()),
             false => Err(ArchiveError::damaged(name, "differs from what was just written")),
@@ -249,29 +269,49 @@ impl Objects {
         run: impl FnOnce(PathBuf) -> io::Result<T> + Send + 'static,
     ) -> Result<Option<T>> {
         let Some((_, directory)) = self.directories.clone() else { return Ok(None) };
-        let task =
-            tokio::time::timeout(TRANSFER_TIMEOUT, tokio::task::spawn_blocking(|| run(directory)));
-        let result = task.await.map_err(describe_failure)?.map_err(describe_failure)?;
-        result.map(Some).map_err(describe_failure)
+        run_file_operation(&directory.display().to_string(), || run(directory)).await.map(Some)
     }
 }
 
 pub(crate) struct Upload {
     name: String,
-    parts: Box<dyn MultipartUpload>,
+    parts: UploadParts,
+}
+
+enum UploadParts {
+    Bucket(Box<dyn MultipartUpload>),
+    File(Arc<StagedFile>),
 }
 
 impl Upload {
     pub async fn write_part(&mut self, bytes: Vec<u8>) -> Result<()> {
-        run_request(&self.name, TRANSFER_TIMEOUT, self.parts.put_part(bytes.into())).await
+        match &mut self.parts {
+            UploadParts::Bucket(parts) => {
+                run_request(&self.name, TRANSFER_TIMEOUT, parts.put_part(bytes.into())).await
+            }
+            UploadParts::File(file) => {
+                let file = file.clone();
+                run_file_operation(&self.name, move || file.append_bytes(&bytes)).await
+            }
+        }
     }
 
     pub async fn complete(&mut self) -> Result<()> {
-        run_request(&self.name, TRANSFER_TIMEOUT, self.parts.complete()).await.map(drop)
+        match &mut self.parts {
+            UploadParts::Bucket(parts) => {
+                run_request(&self.name, TRANSFER_TIMEOUT, parts.complete()).await.map(drop)
+            }
+            UploadParts::File(file) => {
+                let file = file.clone();
+                run_file_operation(&self.name, move || file.publish_object()).await
+            }
+        }
     }
 
     pub async fn abort(&mut self) {
-        drop(run_request(&self.name, READ_TIMEOUT, self.parts.abort()).await);
+        if let UploadParts::Bucket(parts) = &mut self.parts {
+            drop(run_request(&self.name, READ_TIMEOUT, parts.abort()).await);
+        }
     }
 }
 
@@ -316,14 +356,22 @@ async fn run_request<T>(
     }
 }
 
+/// `operation` continues after a timeout.
+async fn run_file_operation<T: Send + 'static>(
+    name: &str,
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let task = async { Ok(tokio::task::spawn_blocking(operation).await?) };
+    let result = run_request(name, TRANSFER_TIMEOUT, task).await?;
+    result.map_err(|error| describe_failure(format!("{name}: {error}")))
+}
+
 fn describe_failure(error: impl ToString) -> ArchiveError {
     ArchiveError::Unreachable(error.to_string())
 }
 
 #[cfg(test)]
 mod tests {
-    use object_store::throttle::{ThrottleConfig, ThrottledStore};
-
     use super::*;
 
     const NAME: &str = "volume/object";
@@ -332,23 +380,49 @@ mod tests {
         Objects::open(&ArchiveLocation::Directory(root.to_owned()), "organization").unwrap()
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn edit_that_times_out_excludes_other_writers_until_its_write_ends() {
+    #[tokio::test]
+    async fn stalled_edit_neither_blocks_nor_overwrites_a_later_one() {
         let root = tempfile::tempdir().unwrap();
-        let (mut slow_node, other_node) =
-            (open_directory(root.path()), open_directory(root.path()));
+        let (slow_node, other_node) = (open_directory(root.path()), open_directory(root.path()));
+        other_node.create_location().await.unwrap();
         other_node.write_object(NAME, "original".into()).await.unwrap();
-        let edit = slow_node.begin_edit(NAME).await.unwrap();
-        let config =
-            ThrottleConfig { wait_put_per_call: 2 * TRANSFER_TIMEOUT, ..Default::default() };
-        slow_node.store = Arc::new(ThrottledStore::new(slow_node.store, config));
 
-        slow_node.finish_edit(NAME, edit).await.unwrap_err();
-
-        assert!(other_node.begin_edit(NAME).await.is_err());
-        assert!(other_node.replace_object(NAME, "tombstone".into()).await.is_err());
-        tokio::time::sleep(2 * TRANSFER_TIMEOUT).await;
+        let stalled_edit = slow_node.begin_edit(NAME).await.unwrap();
+        let mut edit = other_node.begin_edit(NAME).await.unwrap();
+        edit.bytes = "edited".into();
+        slow_node.finish_edit(NAME, stalled_edit).await.unwrap_err();
+        other_node.finish_edit(NAME, edit).await.unwrap();
+        let stalled_edit = slow_node.begin_edit(NAME).await.unwrap();
+        assert_eq!(stalled_edit.bytes, b"edited");
         other_node.replace_object(NAME, "tombstone".into()).await.unwrap();
+        slow_node.finish_edit(NAME, stalled_edit).await.unwrap_err();
+
+        assert_eq!(other_node.read_object(NAME).await.unwrap(), "tombstone");
+    }
+
+    #[tokio::test]
+    async fn edit_and_the_exclusive_lock_of_version_0_2_exclude_each_other() {
+        let root = tempfile::tempdir().unwrap();
+        let objects = open_directory(root.path());
+        objects.create_location().await.unwrap();
+        objects.write_object(NAME, "original".into()).await.unwrap();
+        let lock = std::fs::File::create(root.path().join("organization/erasure.lock")).unwrap();
+
+        let edit = objects.begin_edit(NAME).await.unwrap();
+        lock.try_lock().unwrap_err();
+        objects.finish_edit(NAME, edit).await.unwrap();
+        lock.lock().unwrap();
+
+        assert!(objects.begin_edit(NAME).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn write_to_an_empty_mount_point_fails() {
+        let root = tempfile::tempdir().unwrap();
+
+        open_directory(root.path()).write_object(NAME, "content".into()).await.unwrap_err();
+
+        assert_eq!(root.path().read_dir().unwrap().count(), 0);
     }
 
     #[tokio::test]

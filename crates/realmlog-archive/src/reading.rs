@@ -14,8 +14,10 @@ use realmlog_ledger::{
 use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
 
 use crate::archive::{Archive, Session};
-use crate::block::{BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES, is_body_missing};
-use crate::error::{ArchiveError, Result};
+use crate::block::{
+    BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES, is_body_missing, select_body_part,
+};
+use crate::error::{ArchiveError, FirstDamage, Result};
 use crate::index::{ExtentPointer, GROUP_COMMITS, IndexKey};
 use crate::volume::{Part, Volume};
 
@@ -75,13 +77,14 @@ fn remember_item<T>(items: &mut VecDeque<T>, item: T) {
 }
 
 impl Session {
-    async fn list_pointers(
+    pub async fn list_pointers(
         &self,
         realm: &RealmId,
         group: u64,
         volume_count: u64,
+        damage: &FirstDamage,
     ) -> Result<Vec<ExtentPointer>> {
-        let values = self.find_values(realm, IndexKey::Group(group), volume_count).await?;
+        let values = self.find_values(realm, IndexKey::Group(group), volume_count, damage).await?;
         let mut pointers = Vec::from_iter(values.into_iter().map(ExtentPointer::decode));
         pointers.sort_unstable();
         Ok(pointers)
@@ -107,7 +110,8 @@ impl Session {
     /// Returns the newest extent that has commit `number`.
     async fn find_extent(&self, realm: &RealmId, number: u64) -> Result<Extent> {
         let (group, offset) = (number / GROUP_COMMITS, number % GROUP_COMMITS);
-        let pointers = self.list_pointers(realm, group, self.catalog.volume_count).await?;
+        let damage = FirstDamage::default();
+        let pointers = self.list_pointers(realm, group, self.catalog.volume_count, &damage).await?;
         for (index, pointer) in pointers.iter().enumerate().rev() {
             if (pointer.first_offset..=pointer.last_offset).contains(&offset) {
                 let extent =
@@ -120,6 +124,7 @@ impl Session {
                 }
             }
         }
+        damage.into_result()?;
         Err(ArchiveError::Catalog(format!("no volume has commit {number} of realm {realm}")))
     }
 
@@ -130,11 +135,12 @@ impl Session {
         realm: &RealmId,
         numbers: &Range<u64>,
         volume_count: u64,
+        damage: &FirstDamage,
     ) -> Result<BTreeSet<ExtentKey>> {
         let mut keys = BTreeSet::new();
         for group in numbers.start / GROUP_COMMITS..numbers.end.div_ceil(GROUP_COMMITS) {
             let start = group * GROUP_COMMITS;
-            for pointer in self.list_pointers(realm, group, volume_count).await? {
+            for pointer in self.list_pointers(realm, group, volume_count, damage).await? {
                 if start + pointer.first_offset < numbers.end
                     && start + pointer.last_offset >= numbers.start
                 {
@@ -151,29 +157,61 @@ impl Session {
         volume: &Volume,
         block: &BlockDescriptor,
         commits: &mut [RemoteCommit],
+        damage: &FirstDamage,
     ) -> Result<()> {
+        let volume_count = self.catalog.volume_count;
         let keys =
-            self.find_all_extents(&block.realm, &block.numbers, self.catalog.volume_count).await?;
+            self.find_all_extents(&block.realm, &block.numbers, volume_count, damage).await?;
         for key in keys.into_iter().rev().filter(|(number, _)| *number != volume.id.number) {
-            let Extent { volume, blocks, .. } = self.read_extent(&block.realm, key).await?;
-            for other in blocks.iter().filter(|other| other.overlaps(&block.numbers)) {
-                let bytes = self.read_block(&volume, other).await?;
-                for copy in other.decode_commits(&volume, &bytes, &BodyStatus::Gone, |_, _| ())? {
-                    let index = copy.number.checked_sub(block.numbers.start);
-                    let commit = index.and_then(|index| commits.get_mut(index as usize));
-                    let Some(commit) = commit.filter(|commit| commit.summary == copy.summary)
-                    else {
-                        continue;
-                    };
-                    for (entry, (_, body)) in commit.entries.iter_mut().zip(copy.entries) {
-                        if is_body_missing(entry) && body.get_present().is_some() {
-                            entry.1 = body;
-                        }
+            for copy in damage.tolerate(self.read_copies(key, block, &BodyStatus::Gone).await)? {
+                let index = copy.number.checked_sub(block.numbers.start);
+                let commit = index.and_then(|index| commits.get_mut(index as usize));
+                let Some(commit) = commit.filter(|commit| commit.summary == copy.summary) else {
+                    continue;
+                };
+                for (entry, (_, body)) in commit.entries.iter_mut().zip(copy.entries) {
+                    if is_body_missing(entry) && body.get_present().is_some() {
+                        entry.1 = body;
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns the commits of those blocks of the extent `key` that overlap `block`.
+    pub async fn read_copies(
+        &self,
+        key: ExtentKey,
+        block: &BlockDescriptor,
+        erased_status: &BodyStatus,
+    ) -> Result<Vec<RemoteCommit>> {
+        let Extent { volume, blocks, .. } = self.read_extent(&block.realm, key).await?;
+        let mut commits = Vec::new();
+        for other in blocks.iter().filter(|other| other.overlaps(&block.numbers)) {
+            let bytes = self.read_block(&volume, other).await?;
+            commits.extend(other.decode_commits(&volume, &bytes, erased_status, |_, _| ())?);
+        }
+        Ok(commits)
+    }
+
+    /// Returns whether `commits`, a block of `realm` with `bytes`, lack a body that is neither redacted
+    /// nor expired. Another copy may then have it.
+    pub fn needs_other_copy(
+        &self,
+        realm: &RealmId,
+        bytes: &BlockBytes,
+        commits: &[RemoteCommit],
+    ) -> Result<bool> {
+        let entries = commits.iter().flat_map(|commit| &commit.entries);
+        for (entry, _) in entries.filter(|entry| is_body_missing(entry)) {
+            if bytes[select_body_part(&entry.event) as usize].is_some()
+                && !self.governed.is_redacted(realm, &entry.event)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub async fn read_block(&self, volume: &Volume, block: &BlockDescriptor) -> Result<BlockBytes> {
@@ -257,7 +295,13 @@ impl Session {
         let mut commits =
             block.decode_commits(&extent.volume, &bytes, &erased_status, |_, _| ())?;
         if commits.iter().flat_map(|commit| &commit.entries).any(is_body_missing) {
-            self.merge_copies(&extent.volume, block, &mut commits).await?;
+            let damage = FirstDamage::default();
+            self.merge_copies(&extent.volume, block, &mut commits, &damage).await?;
+            if let Err(error) = damage.into_result()
+                && self.needs_other_copy(&realm, &bytes, &commits)?
+            {
+                return Err(error);
+            }
         }
         Ok(commits)
     }
@@ -320,7 +364,14 @@ impl RemoteHistory for ArchiveSource {
 
     fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String> {
         self.run_read(async |session| {
-            session.find_values(realm, IndexKey::Commit(key), session.catalog.volume_count).await
+            let (volume_count, damage) = (session.catalog.volume_count, FirstDamage::default());
+            let numbers =
+                session.find_values(realm, IndexKey::Commit(key), volume_count, &damage).await?;
+            // An event is in one commit, so no damaged run can add to one that was found.
+            if numbers.is_empty() || !matches!(key, RemoteKey::Event(_)) {
+                damage.into_result()?;
+            }
+            Ok(numbers)
         })
     }
 
@@ -330,6 +381,10 @@ impl RemoteHistory for ArchiveSource {
 
     fn verify_copies(&self, commits: &CommitRanges) -> bool {
         self.0.verify_copies(commits)
+    }
+
+    fn list_unverifiable_commits(&self) -> CommitRanges {
+        self.0.release_check.list_unverifiable_commits()
     }
 
     fn get_policy(&self, realm: &RealmId) -> ReleasePolicy {

@@ -15,8 +15,9 @@ use realmlog_protocol::RealmId;
 
 use crate::archive::{Archive, Session};
 use crate::block::BlockDescriptor;
-use crate::error::{ArchiveError, Result};
-use crate::volume::Part;
+use crate::checking::VerifiedBlock;
+use crate::error::{ArchiveError, FirstDamage, Result};
+use crate::index::GROUP_COMMITS;
 
 /// How long a verification counts. Consecutive spans of the ledger share volumes.
 const MAX_RESULT_AGE: Duration = Duration::from_secs(30);
@@ -34,6 +35,8 @@ pub(crate) struct ReleaseCheck {
 struct CheckState {
     /// By realm and end, the start of each verified range of commits, and when it was verified.
     verified_ranges: BTreeMap<(RealmId, u64), (u64, Instant)>,
+    /// The commits without an intact copy, and when that was found.
+    unverifiable_ranges: Vec<(RealmId, Range<u64>, Instant)>,
     is_running: bool,
     last_failure: Option<(Instant, String)>,
 }
@@ -65,11 +68,34 @@ impl CheckState {
             .all(|(realm, numbers)| self.find_unverified_commit(*realm, numbers).is_none())
     }
 
+    /// Returns whether damage has just kept the first unverified one of `commits` from being verified.
+    fn has_recent_damage(&self, commits: &CommitRanges) -> bool {
+        let mut unverified = commits.iter().filter_map(|(realm, numbers)| {
+            Some((realm, self.find_unverified_commit(*realm, numbers)?))
+        });
+        unverified.next().is_some_and(|(realm, number)| {
+            self.unverifiable_ranges.iter().any(|(other, numbers, time)| {
+                other == realm && numbers.contains(&number) && time.elapsed() < RETRY_DELAY
+            })
+        })
+    }
+
     /// A success renews all that it has used, which may have taken longer than [`MAX_RESULT_AGE`].
-    fn finish_job(&mut self, commits: &CommitRanges, result: Result<()>) {
+    fn finish_job(&mut self, commits: &CommitRanges, result: Result<CommitRanges>) {
         let now = Instant::now();
         match &result {
-            Ok(()) => {
+            Ok(unverifiable) => {
+                self.unverifiable_ranges.retain(|(realm, numbers, time)| {
+                    let is_checked = |(other, checked): &(RealmId, Range<u64>)| {
+                        other == realm
+                            && checked.start <= numbers.start
+                            && numbers.end <= checked.end
+                    };
+                    time.elapsed() < MAX_RESULT_AGE && !commits.iter().any(is_checked)
+                });
+                let ranges =
+                    unverifiable.iter().map(|(realm, numbers)| (*realm, numbers.clone(), now));
+                self.unverifiable_ranges.extend(ranges);
                 for (realm, numbers) in commits {
                     for key in self.list_covering_keys(*realm, numbers) {
                         self.verified_ranges.entry(key).and_modify(|(_, time)| *time = now);
@@ -91,6 +117,14 @@ impl ReleaseCheck {
     pub fn get_error(&self) -> Option<String> {
         let (time, error) = self.state.lock().last_failure.clone()?;
         (time.elapsed() < MAX_RESULT_AGE).then_some(error)
+    }
+
+    /// See [`realmlog_ledger::RemoteHistory::list_unverifiable_commits`].
+    pub fn list_unverifiable_commits(&self) -> CommitRanges {
+        let state = self.state.lock();
+        let ranges = state.unverifiable_ranges.iter();
+        let recent = ranges.filter(|(.., time)| time.elapsed() < MAX_RESULT_AGE);
+        recent.map(|(realm, numbers, _)| (*realm, numbers.clone())).collect()
     }
 
     pub fn forget_results(&self) {
@@ -115,6 +149,7 @@ impl Archive {
         }
         state.verified_ranges.retain(|_, (_, time)| time.elapsed() < MAX_RESULT_AGE);
         if !state.covers_commits(&commits)
+            && !state.has_recent_damage(&commits)
             && state.last_failure.as_ref().is_none_or(|(time, _)| time.elapsed() >= RETRY_DELAY)
         {
             state.is_running = true;
@@ -133,51 +168,81 @@ impl Archive {
 }
 
 impl Session {
-    /// Needs one lookup per volume, since a verified volume covers all its realms.
-    async fn verify_ranges(&self, commits: &CommitRanges) -> Result<()> {
+    /// Returns the commits that damage leaves without an intact copy. Needs one lookup per volume,
+    /// since a verified volume covers all its realms.
+    async fn verify_ranges(&self, commits: &CommitRanges) -> Result<CommitRanges> {
         let (state, mut volume_blocks) = (&self.archive.release_check.state, BTreeMap::new());
-        for (realm, numbers) in commits {
-            let find_next = || state.lock().find_unverified_commit(*realm, numbers);
-            while let Some(number) = find_next() {
-                let extents = self
-                    .find_all_extents(realm, &(number..number + 1), self.catalog.volume_count)
-                    .await?;
-                let mut volumes = Vec::from_iter(extents.into_iter().map(|(volume, _)| volume));
+        let mut unverifiable = CommitRanges::new();
+        for (realm, mut numbers) in commits.iter().cloned() {
+            let find_next = |numbers: &_| state.lock().find_unverified_commit(realm, numbers);
+            while let Some(number) = find_next(&numbers) {
+                let (group, offset) = (number / GROUP_COMMITS, number % GROUP_COMMITS);
+                let damage = FirstDamage::default();
+                let pointers =
+                    self.list_pointers(&realm, group, self.catalog.volume_count, &damage).await?;
+                let copies = pointers
+                    .iter()
+                    .filter(|it| (it.first_offset..=it.last_offset).contains(&offset));
+                let mut volumes = Vec::from_iter(copies.map(|pointer| pointer.volume));
                 volumes.dedup();
                 for volume in &volumes {
                     if let Entry::Vacant(entry) = volume_blocks.entry(*volume) {
-                        entry.insert(self.list_verified_blocks(*volume).await?);
+                        entry.insert(match self.list_verified_blocks(*volume).await {
+                            Err(error) => Err(self.isolate_failure(error).await?),
+                            blocks => blocks,
+                        });
+                    }
+                    if let Err(error) = &volume_blocks[volume] {
+                        self.archive.record_damage(*volume, error);
+                        damage.record_error(error.clone());
                     }
                 }
-                let blocks = volumes.iter().flat_map(|volume| &volume_blocks[volume]);
-                let has_commit = |block: &&BlockDescriptor| {
-                    block.realm == *realm && block.numbers.contains(&number)
+                let is_intact = damage.into_result().is_ok();
+                let blocks = volumes.iter().flat_map(|volume| &volume_blocks[volume]).flatten();
+                // Reads merge the copies of a commit, so a block that lacks a body needs all others.
+                let has_commit = |(block, is_complete): &&(BlockDescriptor, bool)| {
+                    block.realm == realm
+                        && block.numbers.contains(&number)
+                        && (is_intact || *is_complete)
                 };
-                let end = blocks.clone().filter(has_commit).map(|block| block.numbers.end).min();
-                let end = end.ok_or_else(|| {
-                    ArchiveError::Catalog(format!("no volume has commit {number} of realm {realm}"))
-                })?;
+                let end =
+                    blocks.clone().filter(has_commit).map(|(block, _)| block.numbers.end).min();
+                // Other copies begin or end here.
+                let boundaries =
+                    pointers.iter().flat_map(|it| [it.first_offset, it.last_offset + 1]);
+                let next_offset = boundaries.filter(|other| *other > offset).min();
+                let next_boundary = number - offset + next_offset.unwrap_or(GROUP_COMMITS);
+                let Some(end) = end.map(|end| end.min(next_boundary)) else {
+                    if is_intact {
+                        let reason = format!("no volume has commit {number} of realm {realm}");
+                        return Err(ArchiveError::Catalog(reason));
+                    }
+                    numbers.start = next_boundary.min(numbers.end);
+                    unverifiable.push((realm, number..numbers.start));
+                    continue;
+                };
                 let (ranges, now) = (&mut state.lock().verified_ranges, Instant::now());
-                // Reads merge the copies of a commit, so one of several proves nothing for its neighbours.
-                for block in blocks.filter(|_| volumes.len() == 1) {
+                for (block, _) in blocks.filter(|(_, is_complete)| *is_complete) {
                     ranges.insert((block.realm, block.numbers.end), (block.numbers.start, now));
                 }
                 // A range that ends within this one would hide it.
-                let hidden = ranges.range((*realm, number + 1)..(*realm, end)).map(|(key, _)| *key);
+                let hidden = ranges.range((realm, number + 1)..(realm, end)).map(|(key, _)| *key);
                 Vec::from_iter(hidden).iter().for_each(|key| _ = ranges.remove(key));
-                let (start, _) = ranges.entry((*realm, end)).or_insert((number, now));
+                let (start, _) = ranges.entry((realm, end)).or_insert((number, now));
                 *start = number.min(*start);
             }
         }
-        Ok(())
+        Ok(unverifiable)
     }
 
-    async fn list_verified_blocks(&self, number: u64) -> Result<Vec<BlockDescriptor>> {
-        let volume = self.read_volume(number)?;
-        self.verify_volume(&volume).await?;
-        let (name, offset) = (volume.get_name(Part::Commits), volume.descriptor_offset);
-        let range = offset..volume.lengths[Part::Commits as usize];
-        let bytes = self.archive.objects.read_range(&name, range).await?;
-        BlockDescriptor::decode_list(&volume, offset, &bytes)
+    /// Lists the blocks of volume `number`, each with whether it is complete without another copy.
+    async fn list_verified_blocks(&self, number: u64) -> Result<Vec<(BlockDescriptor, bool)>> {
+        let mut blocks = Vec::new();
+        let collect_block = |VerifiedBlock { descriptor, bytes, commits, .. }| {
+            let is_complete = !self.needs_other_copy(&descriptor.realm, &bytes, &commits)?;
+            blocks.push((descriptor, is_complete));
+            Ok(())
+        };
+        self.verify_volume(&self.read_volume(number)?, collect_block).await.map(|()| blocks)
     }
 }

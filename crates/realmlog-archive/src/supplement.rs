@@ -56,6 +56,7 @@ impl Archive {
         mut bodies: BTreeMap<Cursor, Body>,
     ) -> Result<CatalogUpdate> {
         self.run_job(async move |session| {
+            session.prepare_location().await?;
             let mut copies: Vec<RemoteCommit> = Vec::new();
             while let Some((first, _)) = bodies.first_key_value() {
                 for mut commit in session.read_commits(realm, first.commit_number).await? {

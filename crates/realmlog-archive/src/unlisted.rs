@@ -51,6 +51,17 @@ impl Session {
         Ok(())
     }
 
+    /// Deletes this node's last upload if it was never proposed, so that a failure which repeats leaves no
+    /// copies. The station has `key_epoch`. A recovery, which changes that, may have adopted the upload.
+    pub async fn remove_unproposed_upload(&self, key_epoch: KeyEpoch) -> Result<()> {
+        let upload = *self.archive.unproposed_upload.lock();
+        if let Some(id) = upload.filter(|id| id.key_epoch == key_epoch) {
+            self.delete_attempt(id, Part::ALL.into()).await?;
+        }
+        *self.archive.unproposed_upload.lock() = None;
+        Ok(())
+    }
+
     /// Deletes the objects of the attempts that never entered a catalog. A former leader can finish
     /// its upload at any time, so this sometimes covers the last two groups and not only one volume.
     pub async fn remove_failed_attempts(

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
+use rand::seq::SliceRandom;
 use realmlog_ledger::RemoteCommit;
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
 use realmlog_protocol::{EvidenceId, Hash, RealmId, Timestamp};
@@ -13,16 +14,17 @@ use crate::archive::{Archive, Session};
 use crate::block::{BlockDescriptor, BlockEncoder};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::erasure::{ErasureTask, Redaction};
-use crate::error::{ArchiveError, Result};
-use crate::index::{ExtentPointer, GROUP_COMMITS, IndexEntry, IndexKey};
+use crate::error::{ArchiveError, FirstDamage, Result};
+use crate::index::{IndexEntry, list_commit_entries, list_extent_entries};
 use crate::manifest::{ArchivedGrant, Manifest, VolumeSigner, hash_object};
-use crate::reading::DESCRIPTORS_PER_READ;
 use crate::volume::{Part, Volume, VolumeId};
 
 /// Bounds the leader's memory, and what the erasure of one body rewrites.
 const MAX_VOLUME_BYTES: u64 = 16 << 20;
 /// What reading one event fetches.
 const BLOCK_BYTES: u64 = 256 << 10;
+/// Bounds the time that a round spends on erasures which wait for a repair.
+const MAX_FAILED_TASKS: usize = 16;
 
 /// The progress of one round.
 #[derive(Clone)]
@@ -36,7 +38,11 @@ pub struct Round {
     /// The latest commit time of the current pass over the realms, if it leaves later commits for another.
     pass_end_time: Option<Timestamp>,
     /// The next round tries them again.
-    failed_tasks: Vec<(ErasureTask, ArchiveError)>,
+    failed_tasks: Vec<ErasureTask>,
+    erasure_error: Option<ArchiveError>,
+    /// The failure that has ended the round's volumes. The round goes on with its erasures.
+    write_error: Option<ArchiveError>,
+    omits_damaged_runs: bool,
 }
 
 impl Round {
@@ -51,6 +57,9 @@ impl Round {
             remaining_realms,
             pass_end_time: None,
             failed_tasks,
+            erasure_error: None,
+            write_error: None,
+            omits_damaged_runs: false,
         }
     }
 
@@ -66,7 +75,17 @@ impl Round {
 
     /// Returns the damage that has kept this round from erasing a body.
     pub fn get_erasure_error(&self) -> Option<&ArchiveError> {
-        self.failed_tasks.first().map(|(_, error)| error)
+        self.erasure_error.as_ref()
+    }
+
+    /// Lets an index leave out a run that cannot be repaired. Version 0.2.0 would not notice the omission.
+    pub fn allow_run_omission(&mut self) {
+        self.omits_damaged_runs = true;
+    }
+
+    /// Returns whether a volume could not be written. The round then fails at its end.
+    pub fn has_write_error(&self) -> bool {
+        self.write_error.is_some()
     }
 }
 
@@ -86,11 +105,39 @@ impl Archive {
         *round = next_round;
         Ok(update)
     }
+
+    /// Makes the next round delete the volume of `update`, which the caller will never propose.
+    pub fn discard_update(&self, update: &CatalogUpdate) {
+        if let CatalogUpdate::AddVolume { volume, .. } = update {
+            *self.unproposed_upload.lock() = Some(volume.id);
+        }
+    }
 }
 
 impl Session {
     async fn prepare_update(&self, round: &mut Round) -> Result<Option<CatalogUpdate>> {
-        self.remove_failed_attempts(&round.moved_realms).await?;
+        self.prepare_location().await?;
+        let damage = FirstDamage::default();
+        self.tolerate_failure(&damage, self.remove_failed_attempts(&round.moved_realms).await)
+            .await?;
+        let mut update = None;
+        if round.write_error.is_none() {
+            match self.write_next_volume(round).await {
+                Ok(listing) => update = listing,
+                Err(error) => round.write_error = Some(self.isolate_failure(error).await?),
+            }
+        }
+        if update.is_none() {
+            update = self.run_next_erasure(round, &damage).await?;
+        }
+        round.erasure_error = round.erasure_error.take().or(damage.into_result().err());
+        match &round.write_error {
+            Some(error) if update.is_none() => Err(error.clone()),
+            _ => Ok(update),
+        }
+    }
+
+    async fn write_next_volume(&self, round: &mut Round) -> Result<Option<CatalogUpdate>> {
         loop {
             let mut builder = self.fill_volume(round)?;
             builder.grants = std::mem::take(&mut round.grants);
@@ -102,21 +149,30 @@ impl Session {
                     return builder.write_volume().await.map(Some);
                 }
                 self.archive.archived_time.store(builder.volume.cutoff_time, Ordering::Relaxed);
-                break;
+                return Ok(None);
             }
             round.remaining_realms = None;
         }
-        for task in self.list_erasure_tasks() {
-            if round.failed_tasks.iter().all(|(failed, _)| *failed != task) {
-                match self.run_erasure_task(task).await {
-                    Err(error @ ArchiveError::Damaged { .. }) => {
-                        round.failed_tasks.push((task, error))
-                    }
-                    result => return result.map(Some),
-                }
+    }
+
+    async fn run_next_erasure(
+        &self,
+        round: &mut Round,
+        damage: &FirstDamage,
+    ) -> Result<Option<CatalogUpdate>> {
+        let mut tasks = self.list_erasure_tasks();
+        tasks.retain(|task| !round.failed_tasks.contains(task));
+        tasks.shuffle(&mut rand::rng());
+        // The stable sort leaves the order random among the tasks that have failed in earlier rounds.
+        tasks.sort_by_key(|task| matches!(task, ErasureTask::Deferred(_)));
+        for task in tasks.into_iter().take(MAX_FAILED_TASKS - round.failed_tasks.len()) {
+            match self.run_erasure_task(task, &round.signer).await {
+                Ok(update) => return Ok(Some(update)),
+                Err(error) => damage.record_error(self.isolate_failure(error).await?),
             }
+            round.failed_tasks.push(task);
         }
-        self.expire_messages(round.time).await
+        self.expire_messages(round.time, damage).await
     }
 
     /// Appends the commits of the current pass to a new volume, until it is full.
@@ -183,6 +239,7 @@ pub(crate) struct VolumeBuilder<'a> {
     last_commit_time: Timestamp,
     index_seed: Hash,
     keeps_basis_window: bool,
+    omits_damaged_runs: bool,
     objects: [Vec<u8>; 3],
     blocks: Vec<BlockDescriptor>,
     open_block: Option<BlockEncoder>,
@@ -212,6 +269,7 @@ impl<'a> VolumeBuilder<'a> {
         let (objects, blocks, index_entries, commits, redactions) = Default::default();
         Self {
             keeps_basis_window: session.governed.can_keep_basis_window(),
+            omits_damaged_runs: round.omits_damaged_runs,
             session,
             signer,
             last_commit_time: 0,
@@ -265,7 +323,7 @@ impl<'a> VolumeBuilder<'a> {
             }
             !self.is_full()
         })?;
-        self.finish_realm(realm, first_block);
+        self.finish_realm(first_block);
         if let Some(last) = self.blocks[first_block..].last() {
             self.commits.push(ArchivedCommits {
                 realm,
@@ -280,7 +338,7 @@ impl<'a> VolumeBuilder<'a> {
     pub fn append_copies(&mut self, realm: RealmId, commits: &[RemoteCommit]) {
         let first_block = self.blocks.len();
         commits.iter().for_each(|commit| self.append_commit(realm, commit));
-        self.finish_realm(realm, first_block);
+        self.finish_realm(first_block);
         self.copied_realms.push(realm);
     }
 
@@ -301,37 +359,48 @@ impl<'a> VolumeBuilder<'a> {
     }
 
     fn index_commit(&mut self, realm: RealmId, commit: &RemoteCommit) {
-        let hash_key = |key| IndexKey::Commit(key).compute_hash(&self.index_seed, &realm);
-        self.index_entries
-            .extend(commit.list_keys(realm).map(|key| (hash_key(key), commit.number)));
+        self.index_entries.extend(list_commit_entries(&self.index_seed, realm, commit));
         self.redactions.extend(
             commit.entries.iter().filter_map(|(entry, _)| Redaction::from_event(&entry.event)),
         );
     }
 
     /// Ends the open block, and points to each extent of the blocks from `first_block` on.
-    fn finish_realm(&mut self, realm: RealmId, first_block: usize) {
+    fn finish_realm(&mut self, first_block: usize) {
         let last_block = self.open_block.take();
         self.blocks.extend(last_block.map(|block| block.finish(&self.volume, &mut self.objects)));
-        let extents = self.blocks[first_block..].chunks(DESCRIPTORS_PER_READ as usize);
-        let descriptor_indexes = (first_block as u64..).step_by(DESCRIPTORS_PER_READ as usize);
-        for (blocks, descriptor_index) in extents.zip(descriptor_indexes) {
-            let (first, last) = (blocks[0].numbers.start, blocks[blocks.len() - 1].numbers.end - 1);
-            for group in first / GROUP_COMMITS..=last / GROUP_COMMITS {
-                let start = group * GROUP_COMMITS;
-                let pointer = ExtentPointer {
-                    volume: self.volume.id.number,
-                    first_offset: first.saturating_sub(start),
-                    last_offset: (last - start).min(GROUP_COMMITS - 1),
-                    descriptor_index,
-                };
-                let key = IndexKey::Group(group).compute_hash(&self.index_seed, &realm);
-                self.index_entries.push((key, pointer.encode()));
-            }
-        }
+        let (number, blocks) = (self.volume.id.number, &self.blocks[first_block..]);
+        self.index_entries.extend(list_extent_entries(
+            &self.index_seed,
+            number,
+            blocks,
+            first_block,
+        ));
     }
 
+    /// Deletes the volume's objects if it fails.
     pub async fn write_volume(self) -> Result<CatalogUpdate> {
+        let (session, id) = (self.session, self.volume.id);
+        // `remove_failed_attempts` deletes and reports what the store refuses to delete here.
+        if let Err(error) = session.remove_unproposed_upload(id.key_epoch).await {
+            session.isolate_failure(error).await?;
+        }
+        *session.archive.unproposed_upload.lock() = Some(id);
+        let result = self.upload_objects().await;
+        match &result {
+            Ok(_) => *session.archive.unproposed_upload.lock() = None,
+            // With a manifest, it stays until the next round has shown that no recovery has begun.
+            Err(_) => {
+                let name = id.get_name(Part::Manifest);
+                if matches!(session.archive.objects.has_object(&name).await, Ok(false)) {
+                    drop(session.remove_unproposed_upload(id.key_epoch).await);
+                }
+            }
+        }
+        result
+    }
+
+    async fn upload_objects(self) -> Result<CatalogUpdate> {
         let Self {
             session,
             signer,
@@ -345,10 +414,10 @@ impl<'a> VolumeBuilder<'a> {
         // Retention counts from this time.
         volume.cutoff_time = self.last_commit_time;
         // Once a redaction is in the catalog, only this flag repeats its erasure.
-        volume.has_deferred_erasure = match session.erase_messages(&self.redactions).await {
-            Err(ArchiveError::Damaged { .. }) => true,
-            result => result.map(|()| false)?,
-        };
+        if let Err(error) = session.erase_messages(&self.redactions).await {
+            session.isolate_failure(error).await?;
+            volume.has_deferred_erasure = true;
+        }
         let commit_bytes = &mut objects[Part::Commits as usize];
         volume.descriptor_offset = commit_bytes.len() as u64;
         self.blocks.iter().for_each(|block| block.append_to(&volume, commit_bytes));
@@ -363,8 +432,9 @@ impl<'a> VolumeBuilder<'a> {
                 async move { session.archive.objects.write_object(&name, bytes.into()).await },
             );
         }
-        try_join_all(writes).await?;
-        session.write_run(&mut volume, self.index_entries).await?;
+        // A write that is still in progress would follow the removal of a failed upload.
+        join_all(writes).await.into_iter().collect::<Result<()>>()?;
+        session.write_run(&mut volume, self.index_entries, self.omits_damaged_runs).await?;
 
         let roots = [signer.checkpoint.station_certificate, signer.checkpoint.revocation_hash];
         let roots = Vec::from_iter(

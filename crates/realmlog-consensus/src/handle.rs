@@ -238,6 +238,14 @@ impl Consensus {
         membership::transfer_leadership(&*self.get_running()?).await
     }
 
+    /// Like [`Self::transfer_leadership`], to one of `node_indexes` whose disk is writable.
+    pub async fn transfer_leadership_among(
+        &self,
+        node_indexes: &[NodeIndex],
+    ) -> Result<(), ConsensusError> {
+        membership::transfer_leadership_among(&*self.get_running()?, node_indexes).await
+    }
+
     /// Restarts a station that may have lost commits, from the longest log among `voters`, which
     /// must all be running. `first_payload` is applied before any new proposal.
     pub async fn force_recovery(

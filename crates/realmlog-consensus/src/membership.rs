@@ -182,14 +182,35 @@ pub(crate) async fn transfer_leadership(running: &RunningReplica) -> Result<(), 
     }
 }
 
+/// Like [`transfer_leadership`], to a writable replica of one of `node_indexes`.
+pub(crate) async fn transfer_leadership_among(
+    running: &RunningReplica,
+    node_indexes: &[NodeIndex],
+) -> Result<(), ConsensusError> {
+    let (replica, membership) = (&running.replica, running.replica.get_membership());
+    let ids = node_indexes.iter().flat_map(|index| membership.list_ids_of_node(*index));
+    let ids = BTreeSet::from_iter(ids.filter(|id| replica.peers.is_writable(*id)));
+    match replica.node.get_health().is_leader() {
+        true => hand_over_to_candidate(running, |id| ids.contains(&id)).await,
+        false => Ok(()),
+    }
+}
+
 /// Hands leadership to the most current other voter, and waits until that voter leads. It also
 /// works for an elected replica that cannot commit its first entry.
 pub(crate) async fn hand_over_term(running: &RunningReplica) -> Result<(), ConsensusError> {
+    hand_over_to_candidate(running, |_| true).await
+}
+
+async fn hand_over_to_candidate(
+    running: &RunningReplica,
+    is_candidate: impl Fn(RaftId) -> bool,
+) -> Result<(), ConsensusError> {
     let (replica, node) = (&running.replica, &running.replica.node);
     let membership = replica.get_membership();
     let candidates = membership.voter_sets.last().into_iter().flatten().copied();
     let successor = candidates
-        .filter(|id| replica.peers.is_reachable(*id))
+        .filter(|id| is_candidate(*id) && replica.peers.is_reachable(*id))
         .max_by_key(|id| (replica.peers.is_writable(*id), get_matched_index(&running.raft, *id)))
         .ok_or_else(|| {
             ConsensusError::InvalidOperation("no other voter is reachable".to_owned())

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use realmlog_archive::{Archive, Round, VolumeSigner};
+use realmlog_archive::{Archive, ErasureContext, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{Hash, RealmId, Rejection, decode, reject};
+use realmlog_protocol::{ErrorCode, Hash, RealmId, Rejection, decode, reject};
 use realmlog_transport::Link;
 
 use crate::Station;
 use crate::errors::{convert_archive_error, convert_consensus_error, convert_ledger_error};
-use crate::machine::{Command, RecordKey, read_generation};
+use crate::machine::{Command, RecordKey, StationState, read_generation};
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -25,6 +25,10 @@ const URGENT_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 const REVOCATION_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// The same while a writer waits for room.
 const AWAITED_ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// The pause after a check of damaged or unlisted volumes, in multiples of its duration.
+const CHECK_PAUSE_FACTOR: u32 = 10;
+/// The longest time between two erasures in unlisted volumes while they fail, besides that pause.
+const UNLISTED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Station {
     /// Gives the station its archive. Call it before [`Self::set_peer_services`], which lets a recovery begin.
@@ -34,7 +38,67 @@ impl Station {
 
     /// Keeps the archive current, for as long as the returned future is polled.
     pub async fn run_archiving(self, archive: Arc<Archive>) {
-        tokio::join!(confirm_volumes(&self.node, &archive), write_rounds(&self.node, &archive));
+        tokio::join!(
+            confirm_volumes(&self.node, &archive),
+            write_rounds(&self.node, &archive),
+            recheck_damaged_volumes(&archive),
+            self.repeat_unlisted_erasure(&archive),
+        );
+    }
+
+    /// Returns the last commit number of each realm that the station has released after a transfer,
+    /// and that has not begun to return.
+    pub fn list_released_realms(&self) -> BTreeMap<RealmId, u64> {
+        let mut realms = self.node.list_moved_realms();
+        realms.retain(|realm, _| self.node.ledgers.governed.get_head(realm).is_none());
+        realms
+    }
+
+    /// See [`Archive::erase_unlisted_bodies`].
+    pub async fn erase_unlisted_bodies(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
+        let barrier = self.node.consensus.wait_for_read_barrier().await;
+        let time = barrier.map_err(convert_consensus_error)?.time_ms;
+        // A recovery has yet to list the later volumes.
+        let secret = self.node.require_adopted_archive().and(self.node.read_archive_secret());
+        let Ok(secret) = secret else { return Ok(()) };
+        let key_epoch = self.node.read_state().get_key_epoch().unwrap_or_default();
+        let context = ErasureContext {
+            key_epoch,
+            secret,
+            time,
+            released_realms: self.list_released_realms(),
+        };
+        archive.erase_unlisted_bodies(context).await.map_err(convert_archive_error)
+    }
+
+    async fn repeat_unlisted_erasure(&self, archive: &Arc<Archive>) {
+        loop {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            if !self.node.is_leader() || self.node.require_adopted_archive().is_err() {
+                archive.set_unlisted_error(None);
+                continue;
+            }
+            let (start_time, mut interval) = (Instant::now(), archive.get_options().interval);
+            let result = self.erase_unlisted_bodies(archive).await;
+            let failure = result.err().filter(|it| it.code == ErrorCode::StorageUnavailable);
+            if failure.is_some() {
+                interval = interval.min(UNLISTED_RETRY_INTERVAL);
+            }
+            // The other checks report a store that is unreachable, and notice its return sooner.
+            let is_reachable = failure.is_none() || archive.check_location().await.is_ok();
+            archive.set_unlisted_error(failure.filter(|_| is_reachable).map(|it| it.message));
+            if is_reachable {
+                tokio::time::sleep(interval.max(start_time.elapsed() * CHECK_PAUSE_FACTOR)).await;
+            }
+        }
+    }
+}
+
+async fn recheck_damaged_volumes(archive: &Arc<Archive>) {
+    loop {
+        let start_time = Instant::now();
+        archive.recheck_damaged_volume().await;
+        tokio::time::sleep(POLL_INTERVAL.max(start_time.elapsed() * CHECK_PAUSE_FACTOR)).await;
     }
 }
 
@@ -80,6 +144,8 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
             continue;
         }
         let result = node.write_round(archive).await;
+        let has_failed = result.as_ref().is_err_and(|it| it.code == ErrorCode::StorageUnavailable);
+        node.maintenance.round_failures.record_round(has_failed);
         let failure = result.clone().unwrap_or_else(|rejection| Some(rejection.message));
         if let (None, Some(error)) = (&last_failure, &failure) {
             tracing::warn!(error, "archiving failed and will be retried");
@@ -122,10 +188,12 @@ impl Node {
             )
         };
         self.require_adopted_archive()?;
-        Ok(Round::new(
-            barrier.time_ms,
-            VolumeSigner { signing_key, identity, checkpoint, secret, read_generation },
-        ))
+        let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
+        let mut round = Round::new(barrier.time_ms, signer);
+        if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
+            round.allow_run_omission();
+        }
+        Ok(round)
     }
 
     /// Returns the damage that has kept the round from erasing a body.
@@ -146,10 +214,13 @@ impl Node {
                     .get_erasure_error()
                     .map(|error| format!("an erasure waits for a repair: {error}")));
             };
+            self.require_shared_archive(&update)
+                .await
+                .inspect_err(|_| archive.discard_update(&update))?;
             // It must pass on a full disk, which it relieves.
             self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                 .await?;
-            if let Some(end) = grant_end.take() {
+            if let Some(end) = grant_end.take().filter(|_| !round.has_write_error()) {
                 archive.archived_grant_end.store(end, Ordering::Relaxed);
             }
         }

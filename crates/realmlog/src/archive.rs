@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::Subcommand;
 use realmlog_server::operator::{ArchiveReport, VerificationRequest};
 
@@ -20,15 +20,22 @@ pub enum Command {
         /// lacks. Backups that are newer than the one it was restored from need them
         #[arg(long)]
         remove_unlisted: bool,
+        /// Continue archiving in this node's location although it has none of the station's volumes,
+        /// because they are lost
+        #[arg(long)]
+        accept_empty_location: bool,
         #[command(flatten)]
         config: ConfigArgument,
     },
 }
 
-pub async fn run(Command::Verify { remove_unlisted, config }: Command, json: bool) -> Result<()> {
-    let (operator, request) =
-        (config.connect()?, VerificationRequest { removes_unlisted: remove_unlisted });
-    let operator = operator.with_timeout(VERIFICATION_TIMEOUT);
+pub async fn run(command: Command, json: bool) -> Result<()> {
+    let Command::Verify { remove_unlisted, accept_empty_location, config } = command;
+    let request = VerificationRequest {
+        removes_unlisted: remove_unlisted,
+        accepts_empty_location: accept_empty_location,
+    };
+    let operator = config.connect()?.with_timeout(VERIFICATION_TIMEOUT);
     let report: ArchiveReport = operator.post("/operator/archive/verification", &request).await?;
     let is_intact = report.damaged_volume_count == 0;
     let unlisted_name =
@@ -36,6 +43,7 @@ pub async fn run(Command::Verify { remove_unlisted, config }: Command, json: boo
     let fields = format_fields([
         ("volumes", report.volume_count.to_string()),
         ("verified events", report.event_count.to_string()),
+        ("objects with overdue erasures", report.erased_object_count.to_string()),
         ("damaged volumes", report.damaged_volume_count.to_string()),
         (unlisted_name, report.unlisted_object_count.to_string()),
         ("preserved objects", report.preserved_object_count.to_string()),
@@ -46,5 +54,5 @@ pub async fn run(Command::Verify { remove_unlisted, config }: Command, json: boo
     let lines = Vec::from_iter([fields].into_iter().chain(losses).chain(report.errors.clone()));
     Output { json }.print(&report, lines.join("\n"))?;
     ensure!(is_intact, "the archive is damaged; see \"Damage\" in archive.md");
-    Ok(())
+    report.erasure_error.map_or(Ok(()), |error| Err(anyhow!(error)))
 }

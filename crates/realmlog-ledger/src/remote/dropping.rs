@@ -227,6 +227,7 @@ impl Shared {
             realm.policy = ReleasePolicy::Keep;
         }
         plan.keeps_blocking_commits = true;
+        plan.keep_unverifiable_commits();
         plan.scan_span(span)?;
         let freed_bytes = span.stored_bytes.saturating_sub(plan.kept.count_bytes());
         if freed_bytes > span.stored_bytes / MIN_GAIN_DIVISOR {

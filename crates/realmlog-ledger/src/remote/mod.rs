@@ -11,7 +11,6 @@ mod reading;
 mod release;
 mod stubs;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -72,7 +71,7 @@ pub enum RemoteKey {
 }
 
 /// Per realm, a range of commit numbers.
-pub type CommitRanges = BTreeMap<RealmId, Range<u64>>;
+pub type CommitRanges = Vec<(RealmId, Range<u64>)>;
 
 /// When a ledger releases the commits of a realm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +119,11 @@ pub trait RemoteHistory: Send + Sync {
     /// governed ledger is about to release. The ledger asks again after `false`.
     fn verify_copies(&self, _commits: &CommitRanges) -> bool {
         true
+    }
+
+    /// Lists the commits of which [`Self::verify_copies`] has recently found no intact copy. It must not block.
+    fn list_unverifiable_commits(&self) -> CommitRanges {
+        CommitRanges::new()
     }
 }
 

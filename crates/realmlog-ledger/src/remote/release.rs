@@ -2,6 +2,8 @@
 //!
 //! It keeps whatever applying a later commit can read, so that no commit waits for remote history.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
@@ -71,8 +73,11 @@ pub(super) struct SpanPlan<'a> {
     /// Whether a mirror keeps what rules V6 and V7 need of the commits in the basis window.
     pub keeps_basis_window: bool,
     pub kept: KeptItems,
-    /// The commits of which a governed ledger releases a part.
-    released_commits: CommitRanges,
+    /// The commits of which a governed ledger releases a part, by realm and by the number of
+    /// unverifiable ranges before them.
+    released_commits: BTreeMap<(RealmId, usize), Range<u64>>,
+    /// The commits that a governed ledger keeps because their archived copies are damaged.
+    unverifiable_commits: HashMap<RealmId, Vec<Range<u64>>>,
 }
 
 impl Shared {
@@ -121,8 +126,13 @@ impl Shared {
         let spans = content.store.list_spans();
         let Some(span) = spans.iter().find(|span| !span.is_compacted()) else { return Ok(false) };
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
+        // Until then the span waits for a repair, after which it leaves a smaller pack.
+        if self.disk.get_budget().get_level() >= BudgetLevel::Warning {
+            plan.keep_unverifiable_commits();
+        }
         if progress.blocking_commit.is_some_and(|header| plan.is_blocked_by(&header))
-            || !content.verify_copies(&progress.unverified_commits)
+            || (plan.unverifiable_commits.is_empty()
+                && !content.verify_copies(&progress.unverified_commits))
         {
             return Ok(false);
         }
@@ -130,7 +140,7 @@ impl Shared {
         if progress.blocking_commit.is_some() {
             return Ok(false);
         }
-        progress.unverified_commits.clone_from(&plan.released_commits);
+        progress.unverified_commits = plan.list_released_commits();
         let is_compacted = self.compact_span(plan, span)?;
         if is_compacted {
             progress.unverified_commits.clear();
@@ -157,7 +167,8 @@ impl Shared {
             keeps_blocking_commits: false,
             keeps_basis_window: self.can_keep_basis_window(content),
             kept: KeptItems::default(),
-            released_commits: CommitRanges::new(),
+            released_commits: BTreeMap::new(),
+            unverifiable_commits: HashMap::default(),
         };
         // After the plan has read the saved prefixes.
         let is_confirmed =
@@ -168,7 +179,7 @@ impl Shared {
     /// Returns `false`, having changed nothing, unless the source has verified what `plan` releases.
     pub(super) fn compact_span(&self, plan: SpanPlan, span: &Span) -> Result<bool> {
         let content = plan.content;
-        if !content.verify_copies(&plan.released_commits) {
+        if !content.verify_copies(&plan.list_released_commits()) {
             return Ok(false);
         }
         if self.kind == LedgerKind::Mirror {
@@ -304,6 +315,7 @@ impl SpanPlan<'_> {
         }
         let is_in_window = header.commit_number >= realm.saved_first_ids;
         if header.commit_number >= realm.saved_commit_count
+            || self.is_unverifiable(&id, header.commit_number)
             || self.has_late_body(header, records)?
         {
             return self.keep_commit(id, records);
@@ -330,8 +342,30 @@ impl SpanPlan<'_> {
         Ok(())
     }
 
+    /// Makes the scan keep the commits whose archived copies are damaged, so that the others can go.
+    pub fn keep_unverifiable_commits(&mut self) {
+        let source = self.content.remote.source.get();
+        for (realm, numbers) in source.iter().flat_map(|it| it.list_unverifiable_commits()) {
+            self.unverifiable_commits.entry(realm).or_default().push(numbers);
+        }
+    }
+
+    fn is_unverifiable(&self, realm: &RealmId, number: u64) -> bool {
+        let mut ranges = self.unverifiable_commits.get(realm).into_iter().flatten();
+        ranges.any(|numbers| numbers.contains(&number))
+    }
+
+    fn list_released_commits(&self) -> CommitRanges {
+        self.released_commits
+            .iter()
+            .map(|((realm, _), numbers)| (*realm, numbers.clone()))
+            .collect()
+    }
+
     fn record_release(&mut self, realm: RealmId, number: u64) {
-        let numbers = self.released_commits.entry(realm).or_insert(number..number);
+        let ranges = self.unverifiable_commits.get(&realm).into_iter().flatten();
+        let key = (realm, ranges.filter(|numbers| numbers.end <= number).count());
+        let numbers = self.released_commits.entry(key).or_insert(number..number);
         *numbers = numbers.start.min(number)..numbers.end.max(number + 1);
     }
 
@@ -484,6 +518,7 @@ impl SpanPlan<'_> {
         Ok(match self.content.kind {
             LedgerKind::Governed => {
                 position.commit_number >= realm.saved_commit_count
+                    || self.is_unverifiable(&realm.view.head.realm, position.commit_number)
                     || is_circle_creation(&entry.stored.entry.event.action)
             }
             LedgerKind::Mirror => {

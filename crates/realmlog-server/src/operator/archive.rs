@@ -15,6 +15,9 @@ use crate::node::Node;
 pub struct VerificationRequest {
     /// Whether to delete the objects that the catalog does not list.
     pub removes_unlisted: bool,
+    /// Whether the station may continue its archive in this node's location without any of its volumes.
+    #[serde(default)]
+    pub accepts_empty_location: bool,
 }
 
 pub(super) async fn verify_archive(
@@ -32,11 +35,19 @@ pub(super) async fn verify_archive(
     let (organization, mut heads) =
         (node.transport.local_node().organization, node.ledgers.mirror.list_heads());
     heads.retain(|head| head.station != organization);
-    let moved_realms = heads.iter().map(|head| (head.realm, head.number)).collect();
-    let report = archive
+    let mut moved_realms = node.station.list_released_realms();
+    moved_realms.extend(heads.iter().map(|head| (head.realm, head.number)));
+    let convert_error = |error| reject!(StorageUnavailable, "{error}");
+    if request.accepts_empty_location {
+        archive.accept_location().await.map_err(convert_error)?;
+    }
+    let mut report = archive
         .verify_volumes(key_epoch.unwrap_or_default(), request.removes_unlisted, moved_realms)
-        .await;
-    Ok(Json(report.map_err(|error| reject!(StorageUnavailable, "{error}"))?))
+        .await
+        .map_err(convert_error)?;
+    let erasure = node.station.erase_unlisted_bodies(archive).await;
+    report.erasure_error = erasure.err().map(|rejection| rejection.message);
+    Ok(Json(report))
 }
 
 /// Reports nothing for a station without an archive.

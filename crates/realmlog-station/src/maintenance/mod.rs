@@ -1,5 +1,6 @@
 //! Rare work that runs in the background: key epochs, versions, transfers and recovery.
 
+mod archive_access;
 mod archive_adoption;
 mod archived_bodies;
 mod archived_grants;
@@ -39,6 +40,7 @@ pub(crate) struct Maintenance {
     pub archive: OnceLock<Arc<Archive>>,
     /// Held from the reading of a volume's commits until the catalog lists it.
     pub archive_lock: Mutex<()>,
+    pub round_failures: archive_access::RoundFailures,
     adoption: archive_adoption::AdoptionProgress,
     archive_gaps: archived_bodies::ArchiveGaps,
     /// Why the last attempt to take over each transferred realm failed.
@@ -54,6 +56,7 @@ impl Default for Maintenance {
             import_lock: Mutex::default(),
             archive: OnceLock::new(),
             archive_lock: Mutex::default(),
+            round_failures: Default::default(),
             adoption: Default::default(),
             archive_gaps: Default::default(),
             transfer_failures: Default::default(),
@@ -74,6 +77,8 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
     import_room::register_room_handler(node);
+    archive_access::register_access_handler(node);
+    tasks.spawn(archive_access::poll_archive_access(node.clone()));
     tasks.spawn(repeat_on_change(node.clone(), "key epoch", key_epochs::reconcile_keys));
     tasks.spawn(repeat_on_change(node.clone(), "rules version", versions::enable_rules_version));
     tasks.spawn(repeat_on_change(
