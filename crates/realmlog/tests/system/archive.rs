@@ -293,7 +293,7 @@ async fn damaged_or_absent_directory_fails_old_reads_and_releases_nothing_more()
     wait_for_release(std::slice::from_ref(node), "an old post").await;
     let path = find_files_with_text(directory.path(), "an old post").remove(0);
 
-    for extension in ["messages", "commits", "index"] {
+    for extension in ["messages", "commits"] {
         let path: PathBuf = path.with_extension(extension);
         let original = fs::read(&path).unwrap();
         fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
@@ -301,6 +301,17 @@ async fn damaged_or_absent_directory_fails_old_reads_and_releases_nothing_more()
         partners.cli.assert_failure(&format_verification(node, ""), extension).await;
         fs::write(&path, original).unwrap();
     }
+    // An index stays damaged only while the commits from which it is rebuilt are.
+    let paths = ["commits", "index"].map(|extension| path.with_extension(extension));
+    let originals = paths.each_ref().map(|path| fs::read(path).unwrap());
+    for (path, original) in paths.iter().zip(&originals) {
+        fs::write(path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
+    }
+    assert_only_old_reads_fail(&partners, post, "is damaged").await;
+    fs::write(&paths[0], &originals[0]).unwrap();
+    assert_eq!(read_text(owner, realm, post).await.unwrap(), "an old post");
+    partners.cli.run_json(&format_verification(node, "")).await;
+    assert!(fs::read(&paths[1]).unwrap() == originals[1]);
     wait_for_release(std::slice::from_ref(node), "during the failure").await;
     let moved_directory = partners.cli.directory().join("moved");
     fs::rename(directory.path(), &moved_directory).unwrap();
