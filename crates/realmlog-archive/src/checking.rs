@@ -19,6 +19,7 @@ use crate::volume::{Part, TAG_BYTES, Volume};
 
 /// Without new volumes, the newest one is checked this often.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
+const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Covers the difference between a node's clock and station time.
 const MAX_CLOCK_OFFSET_MS: u64 = 3_600_000;
 const MAX_CONCURRENT_CHECKS: usize = 4;
@@ -103,7 +104,7 @@ impl Archive {
             session.verify_volume(&session.read_volume(number)?, |_| Ok(())).await
         };
         if let Err(error) = self.run_job(verify).await {
-            let entry = (Instant::now() + RECHECK_INTERVAL, error.to_string());
+            let entry = (Instant::now() + DAMAGE_RECHECK_INTERVAL, error.to_string());
             self.damaged_volumes.lock().insert(number, entry);
         }
     }

@@ -1,5 +1,6 @@
 //! Archives the log of one realm in a directory, and compares what the archive returns with it.
 
+mod damaged_volumes;
 mod unlisted_volumes;
 
 use std::sync::Arc;
@@ -63,12 +64,13 @@ impl Fixture {
 
     fn commit_entry(&mut self, entry: Entry, body: Body) {
         self.realm.commit_entries(vec![entry.clone()]).remove(0).unwrap();
+        let body = entry.event.body.map(|_| body);
         let verified = Verifier::new(&self.cache, SignaturePolicy::Trusted)
             .verify_entries(vec![entry])
             .remove(0)
             .unwrap();
         let mut batch = self.ledger.begin_batch();
-        let entries = vec![(verified, Some(body))];
+        let entries = vec![(verified, body)];
         batch
             .build_commit(&self.realm.id, &self.station.id, self.realm.time, None, entries)
             .unwrap();
@@ -108,6 +110,7 @@ impl Fixture {
 
     async fn write_round(&self) {
         let mut round = self.begin_round();
+        round.allow_run_omission();
         while let Some(update) = self.archive.prepare_update(&mut round).await.unwrap() {
             assert!(self.apply_update(&update, KEY_EPOCH));
         }

@@ -112,8 +112,13 @@ impl Context {
                         matches!(header, Ok(Some(header)) if header.compute_hash() != head.commit_hash)
                     }
                 };
+                // The governed ledger never gets ahead in a closed realm.
+                let is_final = || {
+                    head.number == mirrored.number
+                        && self.ledgers.governed.read_state(&head.realm, |state| state.is_closed()) == Some(true)
+                };
                 head.station == self.organization
-                    && (head.number > mirrored.number || has_conflict())
+                    && (head.number > mirrored.number || is_final() || has_conflict())
             }) {
                 let mut batch = self.ledgers.mirror.begin_batch();
                 batch.drop_realm(&mirrored.realm)?;
