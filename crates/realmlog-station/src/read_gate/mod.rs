@@ -3,7 +3,8 @@
 //!
 //! Raft keeps the realms that the station governs from going back. For every other realm the node
 //! keeps a **floor**, the number of commits in the newest state that it has served. The floor is
-//! durable before the answer leaves, and a state below it is not served.
+//! durable before the answer leaves, and a state below it is not served. Each redaction of a closed
+//! realm counts as a commit.
 
 mod floor_file;
 mod floors;
@@ -138,7 +139,7 @@ impl Node {
     fn check_floor(&self, realm: &RealmId) -> Result<Option<ReadableState<'_>>, Rejection> {
         let ledger = self.ledgers.select_ledger(realm);
         let head = ledger.and_then(|ledger| ledger.get_head(realm));
-        let commit_count = head.map_or(0, |head| head.number + 1);
+        let commit_count = head.map_or(0, |head| self.compute_floor(&head));
         let is_own = head.is_some_and(|head| head.station == self.organization);
         // Read after the head, because a release sets its floor before it drops the realm.
         let state = self.read_state();
@@ -195,6 +196,12 @@ impl Node {
         })
     }
 
+    /// Returns the floor that this node's state of the realm of `head` reaches.
+    fn compute_floor(&self, head: &RealmHead) -> u64 {
+        let ledger = self.ledgers.select_ledger(&head.realm);
+        head.number + 1 + ledger.map_or(0, |ledger| ledger.get_closed_redactions(&head.realm).count)
+    }
+
     /// Makes the current state of `realm` its floor. Returns the sync that makes it durable.
     fn raise_floor(&self, realm: &RealmId) -> Result<u64, Rejection> {
         let Some(ReadableState { head, needs_floor, .. }) = self.check_readable(realm)? else {
@@ -205,7 +212,8 @@ impl Node {
             self.generations.head_log.raise_counts([(*realm, head.number + 1)]);
             return Ok(0);
         }
-        Ok(self.read_gate.state.write().floors.raise_floor(*realm, head.number + 1))
+        let floor = self.compute_floor(&head);
+        Ok(self.read_gate.state.write().floors.raise_floor(*realm, floor))
     }
 
     /// Raises the floors of those of `realms` that pass the gate, and does not wait for the sync.
@@ -229,7 +237,7 @@ impl Node {
     }
 
     fn has_reached_floor(&self, (realm, commit_count): FloorRecord) -> bool {
-        self.ledgers.get_head(&realm).is_some_and(|head| head.number + 1 >= commit_count)
+        self.ledgers.get_head(&realm).is_some_and(|head| self.compute_floor(&head) >= commit_count)
     }
 
     /// Fails while a list of realms could lack one that is being fetched again.
@@ -307,7 +315,8 @@ impl Station {
         let head = node.ledgers.get_head(&realm);
         let head =
             head.ok_or_else(|| reject!(UnknownRealm, "this node has no commit of realm {realm}"))?;
-        let sync_number = node.read_gate.state.write().floors.replace_floor(realm, head.number + 1);
+        let floor = node.compute_floor(&head);
+        let sync_number = node.read_gate.state.write().floors.replace_floor(realm, floor);
         node.wait_for_floor_sync(sync_number).await?;
         node.check_readable(&realm).map(|_| head.number)
     }

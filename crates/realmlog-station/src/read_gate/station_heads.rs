@@ -13,6 +13,8 @@ use crate::node::Node;
 
 /// An empty request to any node of a station. The response is an `Option<StationHeads>`.
 const HEADS_CHANNEL: Channel = Channel::new(26, Priority::Normal);
+/// Like [`HEADS_CHANNEL`], but each redaction of a closed realm counts as a commit.
+const FLOORS_CHANNEL: Channel = Channel::new(47, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Covers the handshake of a new bulk connection on a slow link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -33,36 +35,56 @@ pub struct StationHeads {
 }
 
 pub(super) fn register_heads_handler(node: &Arc<Node>) {
-    let handler = create_call_handler(node, |node, session, (), responder| {
+    register_channel(node, HEADS_CHANNEL, false);
+    register_channel(node, FLOORS_CHANNEL, true);
+}
+
+fn register_channel(node: &Arc<Node>, channel: Channel, counts_redactions: bool) {
+    let handler = create_call_handler(node, move |node, session, (), responder| {
         let (node, caller) = (node.clone(), session.peer().organization);
         // One call per organization at a time bounds the work that a peer can cause.
         if !node.read_gate.callers.lock().insert(caller) {
             return responder.respond(&encode(&None::<StationHeads>));
         }
         tokio::spawn(async move {
-            responder.respond(&encode(&read_own_heads(node.clone(), caller).await));
+            responder
+                .respond(&encode(&read_own_heads(node.clone(), caller, counts_redactions).await));
             node.read_gate.callers.lock().remove(&caller);
         });
     });
-    node.transport.register(HEADS_CHANNEL, handler);
+    node.transport.register(channel, handler);
 }
 
-async fn read_own_heads(node: Arc<Node>, caller: OrganizationId) -> Option<StationHeads> {
+async fn read_own_heads(
+    node: Arc<Node>,
+    caller: OrganizationId,
+    counts_redactions: bool,
+) -> Option<StationHeads> {
     node.wait_for_authority().await.ok()?;
-    tokio::task::spawn_blocking(move || node.list_own_heads(&caller)).await.ok()?
+    tokio::task::spawn_blocking(move || node.list_own_heads(&caller, counts_redactions))
+        .await
+        .ok()?
 }
 
 impl Node {
-    fn list_own_heads(&self, caller: &OrganizationId) -> Option<StationHeads> {
+    fn list_own_heads(
+        &self,
+        caller: &OrganizationId,
+        counts_redactions: bool,
+    ) -> Option<StationHeads> {
         let governed = &self.ledgers.governed;
         let is_complete = self.read_state().recovery.is_none();
         let count_commits = |realm: RealmId| {
             self.read_state().check_realm_complete(governed, &realm).ok()?;
             let head = governed.get_head(&realm)?;
             let last_number = governed.get_last_visible_commit(&realm, caller)?;
+            // A former member receives none of them.
+            let redaction_count = Some(governed.get_closed_redactions(&realm).count)
+                .filter(|count| counts_redactions && *count > 0)
+                .filter(|_| governed.list_current_organizations(&realm).contains(caller));
             // After a transfer, only the next station knows whether a former member has rejoined.
             (head.station == self.organization || last_number >= head.number)
-                .then_some((realm, last_number + 1))
+                .then_some((realm, last_number + 1 + redaction_count.unwrap_or(0)))
         };
         let realms = governed.list_realms_of_organization(caller);
         let commit_counts = realms.into_iter().filter_map(count_commits).collect();
@@ -96,12 +118,15 @@ impl Node {
     ) -> Option<StationHeads> {
         let mut is_older_build = false;
         for node in self.list_nodes_to_call(&station) {
-            let link = Link::Bulk(node);
-            match self
-                .transport
-                .call_with_idle_timeout(link, HEADS_CHANNEL, &[], CALL_TIMEOUT)
-                .await
-            {
+            let Ok(session) = self.transport.connect(Link::Bulk(node), CALL_TIMEOUT).await else {
+                continue;
+            };
+            let mut result =
+                session.call_with_idle_timeout(FLOORS_CHANNEL, &[], CALL_TIMEOUT).await;
+            if matches!(result, Err(TransportError::NoResponse)) {
+                result = session.call_with_idle_timeout(HEADS_CHANNEL, &[], CALL_TIMEOUT).await;
+            }
+            match result {
                 Ok(response) => {
                     if let Ok(Some(heads)) = decode(&response) {
                         return Some(heads);
