@@ -11,7 +11,7 @@
 | Failed uploads were deleted only once their number was listed | The leader deletes its own unproposed upload |
 | `erasure.lock` had no lease | A replacement removes the staged files of earlier ones, whose rename then fails. The lock is shared, and excludes only version 0.2.0 |
 | The library recreated an unmounted directory, and a volume was listed on the leader's word | No write creates the organization's directory. A majority must read the first volume |
-| A leader without the store stayed the leader | It hands over to a sibling whose test write succeeds |
+| A leader without the store stayed the leader | It hands over to a sibling whose test write succeeds. `node join` copies `[archive]` and its key |
 | One unverifiable volume stopped all releases | The node keeps that volume's commits, and releases the others |
 
 **Tests.** `archive/damaged_index_stops_archiving`, `review/damaged_index_fills_archive`, `review/truncated_object_stops_archiving`, `archive/paused_node_blocks_archiving`,

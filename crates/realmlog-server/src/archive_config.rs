@@ -12,6 +12,7 @@ use realmlog_protocol::OrganizationId;
 use serde::Deserialize;
 
 use crate::config::{NodeConfig, Period};
+use crate::operator::ArchiveSetup;
 
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -62,6 +63,33 @@ impl ArchiveConfig {
             )?)
         };
         open().context("invalid [archive] table")
+    }
+
+    /// Returns what a joining node needs to use the same archive.
+    pub(crate) fn export_setup(&self) -> Result<ArchiveSetup> {
+        let directory = self.directory.as_deref().map(resolve_parent_components).transpose()?;
+        let secret_access_key = self.secret_access_key_file.as_ref().map(fs::read_to_string);
+        let secret_access_key =
+            secret_access_key.transpose().context("cannot read secret_access_key_file")?;
+        let texts = [
+            ("directory", directory.map(|path| path.display().to_string())),
+            ("url", self.url.clone()),
+            ("endpoint", self.endpoint.clone()),
+            ("region", self.region.clone()),
+            ("access_key_id", self.access_key_id.clone()),
+            (
+                "secret_access_key_file",
+                secret_access_key.as_ref().map(|_| ArchiveSetup::SECRET_PATH.to_owned()),
+            ),
+            ("interval", self.interval.map(|period| format!("{}ms", period.0.as_millis().max(1)))),
+        ];
+        let entries =
+            texts.into_iter().filter_map(|(key, text)| Some((key.to_owned(), text?.into())));
+        let mut table = toml::Table::from_iter(entries);
+        if self.use_platform_credentials {
+            table.insert("use_platform_credentials".to_owned(), true.into());
+        }
+        Ok(ArchiveSetup { config_table: format!("\n[archive]\n{table}"), secret_access_key })
     }
 
     fn load_location(&self, data_directory: &Path) -> Result<ArchiveLocation> {

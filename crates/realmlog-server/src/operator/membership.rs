@@ -107,6 +107,7 @@ pub(super) async fn redeem_invitation(
 
     let node_index = select_index(&node, *request)?;
     let secrets = node.config.identity().load_secrets()?;
+    let archive = node.config.archive.as_ref().map(|config| config.export_setup()).transpose()?;
     let address = NodeAddress { index: node_index, peer_address, client_url };
     check_address(&node, &address)?;
     // A replacement needs no majority, unless this node's directory still lists a removed node.
@@ -121,7 +122,7 @@ pub(super) async fn redeem_invitation(
     }
     publish_address(&node, address)?;
     invitations.remove(&token_hash);
-    Ok(Json(JoinResponse { node_index, secrets, directory: node.export_directory() }))
+    Ok(Json(JoinResponse { node_index, secrets, directory: node.export_directory(), archive }))
 }
 
 pub(super) async fn set_address(

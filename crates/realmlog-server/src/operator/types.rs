@@ -160,6 +160,21 @@ pub struct JoinResponse {
     pub node_index: NodeIndex,
     pub secrets: NodeSecrets,
     pub directory: DirectoryFile,
+    pub archive: Option<ArchiveSetup>,
+}
+
+/// The inviting node's archive.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ArchiveSetup {
+    /// The `[archive]` table, as TOML.
+    pub config_table: String,
+    /// The content of the file at [`Self::SECRET_PATH`].
+    pub secret_access_key: Option<String>,
+}
+
+impl ArchiveSetup {
+    /// Relative to the node's directory.
+    pub const SECRET_PATH: &str = "identity/archive.secret";
 }
 
 /// An item of `GET /operator/diagnostics`.

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use realmlog_client::files::write_private_file;
 use realmlog_server::operator::{
-    InvitationRequest, JoinRequest, JoinResponse, JoinToken, NodeStatus, OperatorClient,
-    derive_metrics_token,
+    ArchiveSetup, InvitationRequest, JoinRequest, JoinResponse, JoinToken, NodeStatus,
+    OperatorClient, derive_metrics_token,
 };
 use realmlog_server::provisioning::{
     NodeSetup, begin_move, check_directory_is_unused, finish_move,
@@ -142,17 +143,24 @@ async fn join_organization(token: JoinToken, node: &NewNodeArguments, json: bool
     let NodeAddress { peer_address, client_url, .. } = node.build_address(0)?;
 
     let inviter = OperatorClient::new(&token.url, &token.secret, Some(&token.ca_certificate_pem))?;
-    let JoinResponse { node_index, secrets, directory } =
+    let JoinResponse { node_index, secrets, directory, archive } =
         inviter.post("/join", &JoinRequest { peer_address, client_url }).await?;
+    let ArchiveSetup { config_table, secret_access_key } = archive.unwrap_or_default();
     let setup = NodeSetup {
         node_index,
         listen,
         secrets: &secrets,
         directory: &directory,
         initial_voters: &[],
-        extra_config: "",
+        extra_config: &config_table,
     };
     setup.write(&node.node_directory)?;
+    if let Some(secret) = secret_access_key {
+        write_private_file(
+            &node.node_directory.join(ArchiveSetup::SECRET_PATH),
+            secret.as_bytes(),
+        )?;
+    }
     let text = format!(
         "Joined as node {node_index}. Start it with `realmlog server --config {}`.",
         node.node_directory.display()

@@ -306,3 +306,25 @@ async fn organization_added_to_a_running_federation_replays_a_realm() {
         .unwrap();
     writer.finish_and_verify(&bob).await;
 }
+
+#[tokio::test]
+async fn joining_node_gets_the_archive_table_and_its_key() {
+    let mut deployment = Deployment::create().await;
+    deployment.add_organization("alpha").await;
+    let store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", store.local_addr().unwrap());
+    let path = deployment.cli.directory().join("alpha-0/node.toml");
+    let table = format!(
+        "\n[archive]\nurl = \"s3://bucket\"\nendpoint = \"{endpoint}\"\naccess_key_id = \"id\"\nsecret_access_key_file = \"key\"\ninterval = \"2m\"\n"
+    );
+    std::fs::write(path.with_file_name("key"), "secret").unwrap();
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + &table).unwrap();
+    deployment.servers.remove("alpha-0").unwrap().kill().await.unwrap();
+    deployment.start_server("alpha-0").await;
+
+    deployment.add_node("alpha-1", "--config alpha-0").await;
+
+    let archive = deployment.load_config("alpha-1").archive.unwrap();
+    assert_eq!((archive.endpoint, archive.interval.unwrap().0.as_secs()), (Some(endpoint), 120));
+    assert_eq!(std::fs::read(archive.secret_access_key_file.unwrap()).unwrap(), b"secret");
+}
