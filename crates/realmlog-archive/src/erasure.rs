@@ -46,9 +46,19 @@ pub(crate) struct Redaction {
 }
 
 impl Redaction {
-    pub fn from_event(event: &Event) -> Option<Self> {
-        let Action::MessageRedact(message) = event.action else { return None };
-        Some(Self { realm: event.realm, circle: event.circle, message })
+    /// Lists the redactions that may have taken effect with `event`.
+    pub fn list_for_event(governed: &realmlog_ledger::Ledger, event: &Event) -> Result<Vec<Self>> {
+        let build = |message| Self { realm: event.realm, circle: event.circle, message };
+        if let Action::MessageRedact(message) = event.action {
+            return Ok(vec![build(message)]);
+        }
+        // The author only serves to find edits, which a record value does not have.
+        let author = realmlog_protocol::Identity {
+            organization: Default::default(),
+            person: Default::default(),
+        };
+        let build_for_put = |post| build(MessageReference { author, post });
+        Ok(governed.list_deferred_targets(event)?.into_iter().map(build_for_put).collect())
     }
 }
 
@@ -132,8 +142,9 @@ impl Session {
                 let commits =
                     block.decode_commits(&volume, &bytes, &BodyStatus::Gone, |_, _| ())?;
                 let entries = commits.iter().flat_map(|commit| &commit.entries);
-                redactions
-                    .extend(entries.filter_map(|(entry, _)| Redaction::from_event(&entry.event)));
+                for (entry, _) in entries {
+                    redactions.extend(Redaction::list_for_event(&self.governed, &entry.event)?);
+                }
             }
         }
         self.erase_messages(&redactions).await?;
@@ -182,7 +193,9 @@ impl Session {
                     .into_result()
                     .map(|()| CatalogUpdate::FinishClosedRedactions { realm, count });
             }
-            let redactions = entries.iter().filter_map(|entry| Redaction::from_event(&entry.event));
+            let lists =
+                entries.iter().map(|entry| Redaction::list_for_event(&self.governed, &entry.event));
+            let redactions = lists.collect::<Result<Vec<_>>>()?.into_iter().flatten();
             damage.tolerate(self.erase_messages(&Vec::from_iter(redactions)).await)?;
             count += entries.len() as u64;
         }

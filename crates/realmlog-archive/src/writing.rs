@@ -360,9 +360,13 @@ impl<'a> VolumeBuilder<'a> {
 
     fn index_commit(&mut self, realm: RealmId, commit: &RemoteCommit) {
         self.index_entries.extend(list_commit_entries(&self.index_seed, realm, commit));
-        self.redactions.extend(
-            commit.entries.iter().filter_map(|(entry, _)| Redaction::from_event(&entry.event)),
-        );
+        for (entry, _) in &commit.entries {
+            match Redaction::list_for_event(&self.session.governed, &entry.event) {
+                Ok(redactions) => self.redactions.extend(redactions),
+                // `Session::repeat_redactions` reads them again, and reports a lasting error.
+                Err(_) => self.volume.has_deferred_erasure = true,
+            }
+        }
     }
 
     /// Ends the open block, and points to each extent of the blocks from `first_block` on.
