@@ -85,9 +85,13 @@ fn check_export(state: &RealmState, bundle: &VerifiedBundle) -> Result<(), Rejec
         Forbidden,
         "an export needs the admin role in the realm, and the reader is a {role}"
     );
-    state
-        .list_circles()
-        .try_for_each(|(circle, _)| state.check_scope(bundle, circle, Permission::Read))
+    let mut circles = state.list_circles();
+    require!(
+        circles.all(|(circle, _)| state.check_scope(bundle, circle, Permission::Read).is_ok()),
+        OutOfScope,
+        "an export needs a grant that allows `read` in every circle of the realm"
+    );
+    Ok(())
 }
 
 fn query_source<T>(

@@ -56,12 +56,13 @@ async fn get_status(state: State, LiveReader(reader): LiveReader) -> Json<Value>
     Json(status)
 }
 
-/// Filters each list whose key starts with `realms`. An item is an id or has a `realm` field.
+/// Filters the list items that have a `realm` field, and the ids in lists whose key has `realms`.
 fn remove_hidden_realms(status: &mut Value, is_visible: &impl Fn(RealmId) -> bool) {
     for (key, value) in status.as_object_mut().into_iter().flatten() {
         match value {
-            Value::Array(items) if key.starts_with("realms") => items.retain(|item| {
-                RealmId::deserialize(item.get("realm").unwrap_or(item)).is_ok_and(is_visible)
+            Value::Array(items) => items.retain(|item| {
+                let realm = item.get("realm").or(key.contains("realms").then_some(item));
+                realm.is_none_or(|realm| RealmId::deserialize(realm).is_ok_and(is_visible))
             }),
             _ => remove_hidden_realms(value, is_visible),
         }
@@ -123,5 +124,23 @@ mod tests {
             status,
             json!({ "a": { "realms": [{ "realm": visible }], "realms_behind": [], "peers": [1] } })
         );
+    }
+
+    #[test]
+    fn status_lists_name_only_visible_realms() {
+        let build_status = |realms: &[RealmId]| {
+            let items: Vec<_> = realms.iter().map(|realm| json!({ "realm": realm })).collect();
+            json!({
+                "links": [{ "peer": "beta" }],
+                "station": { "recovery": { "closed_realms": realms } },
+                "federation": { "realms": items, "refused_histories": items },
+            })
+        };
+        let realms = [RealmId::default()];
+        for visible_realms in [&realms[..], &[]] {
+            let mut status = build_status(&realms);
+            remove_hidden_realms(&mut status, &|realm| visible_realms.contains(&realm));
+            assert_eq!(status, build_status(visible_realms));
+        }
     }
 }
