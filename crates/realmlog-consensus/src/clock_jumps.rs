@@ -15,8 +15,10 @@ pub(crate) fn get_uptime_ms() -> u64 {
 /// reading is trusted, because a station may have been down for any time.
 #[derive(Default)]
 pub(crate) struct JumpFilter {
-    /// The highest accepted difference between the agreed time and the uptime.
+    /// The last accepted difference between the agreed time and the uptime, or `min_boot_time_ms`.
     boot_time_ms: Option<u64>,
+    /// The first such difference, or a higher one that station time has followed.
+    min_boot_time_ms: Option<u64>,
     /// How far the last reading was ahead of the time that the filter returned for it.
     pub ignored_jump_ms: u64,
 }
@@ -37,7 +39,11 @@ impl JumpFilter {
             return expected_ms;
         }
         self.ignored_jump_ms = 0;
-        self.boot_time_ms = self.boot_time_ms.max(Some(agreed_ms.saturating_sub(uptime_ms)));
+        let boot_ms = agreed_ms.saturating_sub(uptime_ms);
+        let committed_boot_ms = boot_ms.min(station_time_ms.saturating_sub(uptime_ms));
+        self.min_boot_time_ms =
+            Some(self.min_boot_time_ms.unwrap_or(boot_ms).max(committed_boot_ms));
+        self.boot_time_ms = self.min_boot_time_ms.max(Some(boot_ms));
         agreed_ms
     }
 }
@@ -62,6 +68,14 @@ mod tests {
         assert_eq!(filter.ignored_jump_ms, 2 * DAY_MS);
         assert_eq!(filter.filter_time(NOW_MS + 9, NOW_MS, 9), NOW_MS + 9);
         assert_eq!(filter.ignored_jump_ms, 0);
+    }
+
+    #[test]
+    fn corrected_jump_does_not_raise_the_limit() {
+        let mut filter = start_filter(NOW_MS);
+        filter.filter_time(NOW_MS + DAY_MS, NOW_MS, 0);
+        filter.filter_time(NOW_MS, NOW_MS, 0);
+        assert_eq!(filter.filter_time(NOW_MS + 2 * DAY_MS, NOW_MS, 0), NOW_MS);
     }
 
     #[test]
