@@ -12,7 +12,7 @@ use realmlog_client::{
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
-    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, Hash, Rejection, Scope,
+    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, Hash, PersonId, Rejection, Scope,
     SignedControlEvent, StationIdentity, Timestamp, VerifyingKey, require,
 };
 use realmlog_station::ClientId;
@@ -35,6 +35,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(submit_control_events))
         .routes(routes!(get_revocation_delivery))
         .routes(routes!(list_grants))
+        .routes(routes!(get_last_grant))
         .routes(routes!(get_chain))
 }
 
@@ -192,6 +193,24 @@ async fn list_grants(
         grants: grants.collect::<Result<_>>()?,
         next,
     }))
+}
+
+/// Returns the last grant of a person, even if it has ended, or null. Needs an administrator.
+#[utoipa::path(get, path = "/v1/persons/{person}/last-grant", params(("person" = String, Path)),
+    responses((status = OK, body = Option<GrantView>)))]
+async fn get_last_grant(
+    state: State,
+    LiveReader(reader): LiveReader,
+    Path(person): Path<PersonId>,
+) -> Result<Json<Option<GrantView>>> {
+    require!(reader.is_administrator(), Forbidden, "only an administrator can read ended grants");
+    let commit_count = state.station.read_control_state(get_basis).commit_number + 1;
+    let grant = state.station.find_last_person_grant(person, commit_count).await?;
+    let Some(grant) = grant else { return Ok(Json(None)) };
+    let scopes = list_chain_scopes(&state, grant.parent)?;
+    let scope = EffectiveScope::from_chain([&grant.scope].into_iter().chain(&scopes));
+    let (id, expiry) = (grant.compute_id(), grant.expires_at);
+    Ok(Json(Some(state.build_grant_view(id, grant, expiry, scope)?)))
 }
 
 /// Returns the scopes of `first_id` and of the grants above it.

@@ -11,6 +11,14 @@ use crate::{
 };
 
 impl Client {
+    /// Returns the last grant of `person`, even if it has ended. Only an administrator can call it.
+    pub async fn find_last_person_grant(
+        &self,
+        person: realmlog_protocol::PersonId,
+    ) -> Result<Option<GrantView>> {
+        self.get_json(&format!("/v1/persons/{person}/last-grant"), &()).await
+    }
+
     /// Issues grants below this client's own and returns their bundles in order.
     pub async fn issue_grants(&self, requests: Vec<GrantRequest>) -> Result<Vec<EvidenceBundle>> {
         let requests = &requests;

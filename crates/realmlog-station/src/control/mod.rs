@@ -3,6 +3,7 @@
 mod authority;
 mod credentials;
 mod events;
+mod grant_history;
 mod known_revocations;
 mod notices;
 

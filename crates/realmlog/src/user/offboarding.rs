@@ -130,18 +130,24 @@ pub async fn offboard_person(
     report.print_report(session)
 }
 
-/// Returns the person's live grants, or else those of an unfinished offboarding.
+/// Returns the person's live grants, or else those of an unfinished offboarding, or else their last one.
 async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
     let result = list_person_grants(client, reference).await;
     // After any other failure the person may have a live grant that the file lacks.
     let has_no_live_grant = result.as_ref().is_err_and(|error| {
         error.downcast_ref::<Rejection>().is_some_and(|reason| reason.code == ErrorCode::NotFound)
     });
-    match reference.parse().ok().map(get_pending_path).transpose()? {
-        Some(path) if has_no_live_grant && path.exists() => {
-            let grants: Vec<GrantView> = read_json_file(&path)?;
-            if grants.is_empty() { result } else { Ok(grants) }
-        }
+    let Some(person) = reference.parse().ok().filter(|_| has_no_live_grant) else { return result };
+    let path = get_pending_path(person)?;
+    let grants: Vec<GrantView> = if path.exists() { read_json_file(&path)? } else { Vec::new() };
+    if !grants.is_empty() {
+        return Ok(grants);
+    }
+    match client.find_last_person_grant(person).await {
+        // A temporary grant is that of an earlier offboarding.
+        Ok(Some(view)) if !is_temporary_grant(&view.grant) => Ok(vec![view]),
+        // An earlier release lacks the route.
+        Err(error) if error.code() != ErrorCode::NotFound => Err(error.into()),
         _ => result,
     }
 }
