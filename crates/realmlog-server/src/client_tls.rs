@@ -108,14 +108,21 @@ impl ClientTls {
     }
 }
 
-/// Returns the Unix time in seconds at which the certificate expires. Fails if the files cannot be
+/// Returns the Unix time in seconds of the chain's earliest expiry. Fails if the files cannot be
 /// served, because a running node then keeps an older certificate.
 pub(crate) fn read_certificate_expiry(files: &TlsConfig) -> Result<u64> {
     load_acceptor(files)?;
-    let encoded = CertificateDer::from_pem_file(&files.certificate_file)?;
-    let (_, certificate) = x509_parser::parse_x509_certificate(&encoded)
-        .context("cannot parse tls.certificate_file")?;
-    Ok(certificate.validity().not_after.timestamp().try_into().unwrap_or(0))
+    let mut expiry = i64::MAX;
+    for (index, encoded) in CertificateDer::pem_file_iter(&files.certificate_file)?.enumerate() {
+        let encoded = encoded?;
+        let (_, certificate) = x509_parser::parse_x509_certificate(&encoded)
+            .context("cannot parse tls.certificate_file")?;
+        // Clients use their own copy of a root.
+        if index == 0 || certificate.subject() != certificate.issuer() {
+            expiry = expiry.min(certificate.validity().not_after.timestamp());
+        }
+    }
+    Ok(expiry.try_into().unwrap_or(0))
 }
 
 fn read_modification_time(files: &TlsConfig) -> Option<SystemTime> {

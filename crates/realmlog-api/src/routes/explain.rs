@@ -6,7 +6,7 @@ use axum::Json;
 use realmlog_client::{ExplainRequest, Explanation};
 use realmlog_core::{CheckError, History, RealmState, VerifiedBundle};
 use realmlog_protocol::{
-    Action, BodyDigest, ErrorCode, Event, Hash, Permission, Rejection, Timestamp, reject,
+    Action, BodyDigest, ErrorCode, Event, Hash, Permission, RecordKey, Rejection, Timestamp, reject,
 };
 use utoipa_axum::routes;
 
@@ -77,6 +77,9 @@ fn check_request(
     )?;
     let read_verdict = state.check_read(bundle, &circle);
     let Some(action) = request.action.clone() else { return Ok(read_verdict?) };
+    // Clients send the zero key to ask about any record, so its absence is no denial.
+    let deletes_any_record =
+        matches!(action, Action::RecordDelete { key, .. } if key == RecordKey::ZERO);
     let event = Event {
         realm,
         circle,
@@ -87,7 +90,15 @@ fn check_request(
         action,
         body: Some(BodyDigest { hash: Hash::ZERO, length: 0 }),
     };
-    state.check_event(&event, bundle, time, history).map_err(|error| {
+    let result = match state.check_event(&event, bundle, time, history) {
+        Err(CheckError::Invalid(Rejection { code: ErrorCode::UnknownRecord, .. }))
+            if deletes_any_record =>
+        {
+            Ok(())
+        }
+        result => result,
+    };
+    result.map_err(|error| {
         ApiError(match error {
             CheckError::Pending(pending) => reject!(StorageUnavailable, "{pending}"),
             CheckError::Invalid(Rejection { code, .. })

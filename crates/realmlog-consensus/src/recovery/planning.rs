@@ -89,6 +89,13 @@ impl<'a> StationView<'a> {
             Some(voters) if is_settled || (is_first_attempt && voters.len() > 1) => {
                 self.decide_initialization(voters)
             }
+            // Every disk is empty, and no node may initialize the station.
+            None if is_settled
+                && is_first_attempt
+                && !self.reports.values().any(|report| report.has_init_marker) =>
+            {
+                Decision::WaitForOperator
+            }
             _ => Decision::Wait,
         }
     }
@@ -275,6 +282,25 @@ mod tests {
             let reports = (0..node_count).map(|index| (index, corrupt.clone())).collect();
             let view = StationView::new(0, &reports).unwrap();
             assert_eq!(view.decide(None, &[1, 2], true), expected, "{node_count} reports");
+        }
+    }
+
+    #[test]
+    fn empty_station_asks_for_an_operator_unless_a_node_is_absent_or_new() {
+        let empty = Report { is_recovering: true, ..Report::default() };
+        for (siblings, has_init_marker, expected) in [
+            (&[1][..], false, Decision::WaitForOperator),
+            (&[1][..], true, Decision::Wait),
+            (&[1, 2][..], false, Decision::Wait),
+        ] {
+            let reports = BTreeMap::from([
+                (0, empty.clone()),
+                (1, Report { has_init_marker, ..empty.clone() }),
+            ]);
+            assert_eq!(
+                StationView::new(0, &reports).unwrap().decide(None, siblings, true),
+                expected
+            );
         }
     }
 

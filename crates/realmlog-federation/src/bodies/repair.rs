@@ -83,11 +83,23 @@ impl Context {
     }
 
     pub fn list_body_failures(&self) -> Vec<(RealmId, String)> {
-        let repairs = self.body_repairs.lock();
-        repairs
+        let mut failures: Vec<_> = self
+            .body_repairs
+            .lock()
             .iter()
             .filter_map(|(realm, repair)| Some((*realm, repair.failure.clone()?)))
-            .collect()
+            .collect();
+        failures.retain(|(realm, _)| !self.is_mirror_copy_imported(realm));
+        failures
+    }
+
+    /// Returns whether this station governs `realm` and has every commit of the mirror's copy,
+    /// which then serves no read.
+    fn is_mirror_copy_imported(&self, realm: &RealmId) -> bool {
+        self.ledgers.governed.get_head(realm).is_some_and(|head| {
+            head.station == self.organization
+                && self.ledgers.mirror.get_head(realm).is_none_or(|copy| copy.number <= head.number)
+        })
     }
 
     /// Ends the backoff of the repairs for which `link` is the first source.

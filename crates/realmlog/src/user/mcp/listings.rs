@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use realmlog_client::{EventQuery, EventView, RealmList, RecordListQuery, RecordView};
-use realmlog_protocol::{RealmId, reject};
+use realmlog_protocol::{ErrorCode, RealmId, reject};
 use serde_json::{Value, json};
 
 use super::AgentTools;
@@ -38,7 +38,19 @@ impl AgentTools {
             })?;
         let (mut list, mut next) = (self.budget.start_list(), None);
         'realms: for realm in &realms[first_realm..] {
-            let views = self.client.list_circles(realm.id).await?.circles;
+            let views = match self.client.list_circles(realm.id).await {
+                Err(error) if realm.stop_reason.is_some() && !error.is_retryable() => {
+                    let item = json!({ "circle": realm.id, "readable": false, "error": error.to_rejection() });
+                    if list.items.len() == limit || !list.push_item(&item, None) {
+                        next = Some(format!("{}:0", realm.id));
+                        break;
+                    }
+                    Vec::new()
+                }
+                // The person has been removed since the realm was listed.
+                Err(error) if error.code() == ErrorCode::NotRealmMember => Vec::new(),
+                result => result?.circles,
+            };
             let paths = list_paths(&views).into_iter().enumerate();
             for (index, (path, view)) in paths.skip(std::mem::take(&mut first_circle)) {
                 let item = json!({ "circle": path, "role": view.role, "readable": view.readable });
