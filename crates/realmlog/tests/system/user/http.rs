@@ -51,6 +51,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         ("{circle}", tasks.to_string()),
         ("{event}", committed.event_id.to_string()),
         ("{count}", "0".to_owned()),
+        ("{person}", credential.identity().person.to_string()),
         ("enrolments/{id}", format!("enrolments/{}", code.derive_id())),
         ("{id}", committed.receipt.certificate.station_certificate.to_string()),
     ];
@@ -99,7 +100,11 @@ async fn every_operation_matches_the_openapi_document() {
             .fold(template.clone(), |path, (name, value)| path.replace(name, value));
         let path =
             if path.ends_with("/record") { format!("{path}?key=key&proof=true") } else { path };
-        let client = if path.contains("enrolments") { &administrator } else { &project.alice };
+        let client = if path.contains("enrolments") || path.ends_with("last-grant") {
+            &administrator
+        } else {
+            &project.alice
+        };
         let mut request = project.build_request(client, &method.to_uppercase(), &path);
         if let Some(body) = bodies.get(template).filter(|_| method == "post") {
             assert_matches_schema(
