@@ -100,6 +100,7 @@ impl Shared {
         let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
         let mut unloading = Schedule::new(self.options.idle_realm_timeout);
         let mut release_progress = ReleaseProgress::default();
+        let mut clock_behind_since = None;
         while !is_stopping.load(Ordering::Acquire) {
             let mut has_released = false;
             self.run_task("release", |content| {
@@ -109,7 +110,9 @@ impl Shared {
             let is_erasure_due = erasure.restart_if_due(false);
             if is_erasure_due {
                 self.run_task("erasure", Content::erase_queued_bodies);
-                self.run_task("retention", |content| self.expire_bodies(content));
+                self.run_task("retention", |content| {
+                    self.expire_bodies(content, &mut clock_behind_since)
+                });
             }
             if self.kind == LedgerKind::Mirror
                 && checkpoint.restart_if_due(

@@ -1,11 +1,17 @@
 //! Removes message bodies by a clock that the ledger's owner supplies.
 
 use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
 use realmlog_store::StoreError;
 
 use crate::content::Content;
 use crate::ledger::{Ledger, Shared};
+
+/// A clock that is further behind the newest commit, or that commit's timestamp, is wrong.
+const CLOCK_TOLERANCE_MS: u64 = 5_000;
+/// Bounds the delay that another station's wrong timestamp can cause.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(3_600);
 
 /// Returns bounds on the present Unix time in milliseconds, or `None` if none can be trusted now.
 /// It must not block.
@@ -20,10 +26,30 @@ impl Ledger {
 }
 
 impl Shared {
-    pub fn expire_bodies(&self, content: &Content) -> Result<(), StoreError> {
+    /// `behind_since` is the first of the consecutive calls whose clock was behind the newest commit.
+    pub fn expire_bodies(
+        &self,
+        content: &Content,
+        behind_since: &mut Option<Instant>,
+    ) -> Result<(), StoreError> {
         let Some(retention) = self.options.message_retention else { return Ok(()) };
         let Some(now) = self.retention_clock.get().and_then(|clock| clock()) else { return Ok(()) };
         let retention_ms = u64::try_from(retention.as_millis()).unwrap_or(u64::MAX);
-        content.store.expire_message_bodies(now, retention_ms)
+        let newest_commit_time = content
+            .changes
+            .lock()
+            .list_heads_after(0)
+            .map(|head| head.timestamp)
+            .max()
+            .unwrap_or(0);
+        // Bodies that are noted by a slow clock would expire early once it is corrected.
+        if now.end().saturating_add(CLOCK_TOLERANCE_MS) >= newest_commit_time {
+            *behind_since = None;
+        } else if behind_since.get_or_insert_with(Instant::now).elapsed()
+            < retention.min(MAX_POSTPONEMENT)
+        {
+            return Ok(());
+        }
+        content.store.expire_message_bodies(now, newest_commit_time, retention_ms)
     }
 }

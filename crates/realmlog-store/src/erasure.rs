@@ -84,15 +84,24 @@ impl Store {
     /// Notes that the checkpointed message bodies exist at the present time, which lies in `now`, and
     /// removes those noted at least `retention_ms` earlier. Ages have a resolution of a tenth of
     /// `retention_ms`, at most one hour, and are rounded so that no body is removed early.
-    pub fn expire_message_bodies(&self, now: RangeInclusive<u64>, retention_ms: u64) -> Result<()> {
+    ///
+    /// A note of a time after `now` is lowered, but not below `newest_commit_time`: it may be `now`
+    /// that is wrong.
+    pub fn expire_message_bodies(
+        &self,
+        now: RangeInclusive<u64>,
+        newest_commit_time: u64,
+        retention_ms: u64,
+    ) -> Result<()> {
         let (min_time, max_time) = now.into_inner();
         let log = BodyLog::Messages as usize;
         let mut manifest = self.manifest.lock();
         let (previous_start, end) = (manifest.logs[log].start, manifest.logs[log].end);
         let mut marks = manifest.age_marks.clone();
         // A clock that was ahead has written such a mark, which would hold up every later one.
-        let has_future_mark = marks.iter().any(|mark| mark.time > max_time);
-        marks.iter_mut().for_each(|mark| mark.time = mark.time.min(max_time));
+        let max_mark_time = max_time.max(newest_commit_time);
+        let has_future_mark = marks.iter().any(|mark| mark.time > max_mark_time);
+        marks.iter_mut().for_each(|mark| mark.time = mark.time.min(max_mark_time));
         let has_new_bodies = marks.last().map_or(previous_start, |mark| mark.end) < end;
         if has_new_bodies {
             let resolution_ms = (retention_ms / 10).clamp(1, MAX_AGE_RESOLUTION_MS);

@@ -1,0 +1,15 @@
+# A clock that was briefly behind expired mirrored messages
+
+**Found by** a model acting as tester: `server-leads/clock_behind_expires_mirror`. A regression of 4164e3a.
+
+**How it showed.** The clock of an idle organization was 31 days behind for 14 s. Mirrored messages that were a minute old then read `gone`.
+
+**Cause.** Age marks after the present were lowered to it, durably. The only floor was the own station's time, which says nothing about the mirror.
+
+**Fix.** No mark is lowered below the timestamp of the ledger's newest commit. While the clock is over 5 s behind that commit, retention neither notes nor removes bodies, for at most an hour or one retention period.
+
+**Cost.** Another station whose timestamps are ahead delays expiry in the mirror by that limit. Each pass reads all heads.
+
+**Test.** The case.
+
+**Not fixed.** By reading, bodies that arrive while a majority's clocks stay behind for longer than that limit are noted by those clocks, and expire early.
