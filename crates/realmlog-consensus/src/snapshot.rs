@@ -76,7 +76,7 @@ pub(crate) async fn send_snapshot(
     };
     match verification {
         Err(StateMachineError::Corrupt(reason)) => sender.handle_damage(reason)?,
-        result => result.map_err(io::Error::other)?,
+        result => result.map_err(|error| sender.handle_read_error(io::Error::other(error)))?,
     }
     match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await? {
         Response::SnapshotInstalled(vote) => Ok(vote),
@@ -98,6 +98,22 @@ impl Sender<'_> {
         if is_sent {
             return Ok(());
         }
+        self.start_handover();
+        Err(io::Error::other(reason))
+    }
+
+    /// Lets another voter lead, because this node cannot read its checkpoint. Returns `error`.
+    fn handle_read_error(&self, error: io::Error) -> io::Error {
+        tracing::error!(%error, "cannot read this node's snapshot");
+        let handover_count = self.replica.handover_counts.lock().get(&self.target).copied();
+        if handover_count < Some(MAX_HANDOVERS_PER_TARGET) {
+            self.start_handover();
+        }
+        error
+    }
+
+    fn start_handover(&self) {
+        let target = self.target;
         if let Some(running) = self.replica.node.get_running() {
             tokio::spawn(async move {
                 if hand_over_term(&running).await.is_ok() {
@@ -105,7 +121,6 @@ impl Sender<'_> {
                 }
             });
         }
-        Err(io::Error::other(reason))
     }
 
     /// Keeps the target from discarding the transfer as idle, with empty chunks of a file that it
@@ -132,7 +147,8 @@ impl Sender<'_> {
                 content: content.into(),
             })
         };
-        self.send_step(run_blocking(read_chunk).await?).await
+        let step = run_blocking(read_chunk).await.map_err(|error| self.handle_read_error(error))?;
+        self.send_step(step).await
     }
 
     /// Repeats `step` until it is answered, for as long as the target is reachable. It is not

@@ -20,8 +20,8 @@ pub(crate) struct StateVerification {
     /// The ids that were on offer when the last successful verification began.
     admissible_ids: BTreeSet<RaftId>,
     is_running: bool,
-    /// The verifications that have found damage since the last successful one.
-    damage_count: u32,
+    /// The verifications that have failed since the last successful one.
+    failure_count: u32,
 }
 
 /// Returns whether the state has been verified since `offered_id` was offered. If not, it starts a
@@ -43,9 +43,8 @@ async fn verify_state(replica: Arc<Replica>) {
         Err(error) => {
             tracing::error!(%error, "a recovering node keeps its data until a leader's copy is intact");
             let is_damaged = matches!(error, StateMachineError::Corrupt(_));
-            verification.lock().damage_count += u32::from(is_damaged);
-            let hands_over =
-                is_damaged && verification.lock().damage_count <= MAX_HANDOVERS_PER_TARGET;
+            verification.lock().failure_count += 1;
+            let hands_over = verification.lock().failure_count <= MAX_HANDOVERS_PER_TARGET;
             if hands_over
                 && let Some(running) = replica.node.get_running()
                 && let Err(error) = hand_over_term(&running).await
