@@ -22,7 +22,7 @@ import {
   RULES_VERSION,
   ZERO_HASH,
 } from "./protocol.js";
-import { completeViews, fetchRealmList } from "./realm-lists.js";
+import { completeRealmList, fetchRealmList } from "./realm-lists.js";
 import { acceptInvitation, type RealmView, resolveRealm } from "./realms.js";
 import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
@@ -92,9 +92,9 @@ export class Client {
 
   /** Like `listRealms`, and says whether the node may have omitted any. */
   async getRealmList(): Promise<RealmList> {
-    const { realms, is_incomplete } = await fetchRealmList(this.connection, this.#signer);
+    const list = await fetchRealmList(this.connection, this.#signer);
     const getSession = (realmId: string) => this.#getWriter(realmId).session;
-    return { realms: await completeViews(realms, this.#writers.keys(), getSession), is_incomplete };
+    return completeRealmList(list, this.#writers.keys(), getSession);
   }
 
   /** Returns the cursors with which `subscribeToAllRealms` starts now. */

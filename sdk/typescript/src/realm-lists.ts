@@ -24,8 +24,15 @@ export async function fetchRealmList(connection: Connection, signer: Signer): Pr
 async function readView(session: RealmSession): Promise<Realm | undefined> {
   const { minCommit } = session;
   try {
+    // A station knows its own realms without a wait, which for a lost realm would never end.
+    if (session.station === session.signer.getCredential().identity.organization) {
+      await session.refreshHead();
+    }
     return await session.fetchJson<Realm>("");
   } catch (error) {
+    if (error instanceof RealmlogError && error.code === "replica_behind") {
+      session.unavailableCommit = minCommit;
+    }
     if (!(error instanceof RealmlogError && REFUSAL_CODES.includes(error.code))) throw error;
     session.refusedCommit = minCommit;
     return undefined;
@@ -39,23 +46,34 @@ function compareViews(left: Realm, right: Realm): number {
 }
 
 /** Reads each realm again that is listed before the client's position, or known and unlisted. */
-export async function completeViews(
-  listedViews: Realm[],
+export async function completeRealmList(
+  list: RealmList,
   knownIds: Iterable<string>,
   getSession: (realmId: string) => RealmSession,
-): Promise<Realm[]> {
-  const views = new Map<string, Realm | undefined>();
-  for (const view of listedViews) {
+): Promise<RealmList> {
+  const views: (Realm | undefined)[] = [];
+  const outdatedSessions: RealmSession[] = [];
+  let { is_incomplete } = list;
+  for (const view of list.realms) {
     const session = getSession(view.id);
     session.observeHead(view.head);
     const isBehind = computeMinCommit(view.head) < (session.minCommit ?? 0);
     // The node applies no later commit of a stopped realm.
-    views.set(view.id, isBehind && !view.stop_reason ? await readView(session) : view);
+    if (isBehind && !view.stop_reason) outdatedSessions.push(session);
+    else views.push(view);
   }
-  for (const session of [...knownIds].filter((id) => !views.has(id)).map(getSession)) {
-    if (session.minCommit !== undefined && session.minCommit !== session.refusedCommit) {
-      views.set(session.realmId, await readView(session));
+  // The node cannot serve the realms that an incomplete list omits.
+  if (!is_incomplete) {
+    const listedIds = new Set(list.realms.map((view) => view.id));
+    for (const session of [...knownIds].filter((id) => !listedIds.has(id)).map(getSession)) {
+      if (session.minCommit !== undefined && session.minCommit !== session.refusedCommit) {
+        outdatedSessions.push(session);
+      }
     }
   }
-  return [...views.values()].filter((view) => view !== undefined).sort(compareViews);
+  for (const session of outdatedSessions) {
+    if (session.minCommit === session.unavailableCommit) is_incomplete = true;
+    else views.push(await readView(session));
+  }
+  return { realms: views.filter((view) => view !== undefined).sort(compareViews), is_incomplete };
 }

@@ -41,6 +41,8 @@ export class RealmSession {
   minCommit?: number;
   /** The `minCommit` at which a node has refused to show the realm to the signer. */
   refusedCommit?: number;
+  /** The `minCommit` for which a realm list's wait has timed out. */
+  unavailableCommit?: number;
   station = ZERO_HASH;
   readonly seenVersions = new SeenVersions();
   readonly #clock = new OrganizationClock(() =>
@@ -230,9 +232,13 @@ export class RealmSession {
 
   /** Ignores a failure: a token of the old generation then gets an error and another attempt. */
   async #refreshGeneration(): Promise<void> {
+    await this.refreshHead().catch(() => undefined);
+  }
+
+  /** Reads the node's head without `min_commit`. */
+  async refreshHead(): Promise<void> {
     const request = { ...this.createRequest("/head", {}), query: {} };
-    const head = await this.signer.fetchJson<Head>(this.connection, request).catch(() => undefined);
-    if (head) this.observeHead(head);
+    this.observeHead(await this.signer.fetchJson<Head>(this.connection, request));
   }
 
   /** A receipt names no generation. Only a recovery starts one, always under a new key. */

@@ -25,7 +25,8 @@ impl Client {
     pub async fn get_realm_list(&self) -> Result<RealmList> {
         match self.fetch_realm_list(RealmListQuery::default()).await {
             Err(error) if error.code() == ErrorCode::UpgradeRequired => {
-                Ok(RealmList { realms: self.list_realms().await?, ..RealmList::default() })
+                let realms = self.get_json("/v1/realms", &()).await?;
+                self.complete_realm_list(RealmList { realms, ..RealmList::default() }).await
             }
             result => result,
         }
@@ -58,34 +59,47 @@ impl Client {
 
     async fn fetch_realm_list(&self, query: RealmListQuery) -> Result<RealmList> {
         let result = self.get_json("/v1/realm-list", &query).await;
-        let list: RealmList = result.map_err(explain_missing_route)?;
-        Ok(RealmList { realms: self.complete_views(list.realms).await?, ..list })
+        self.complete_realm_list(result.map_err(explain_missing_route)?).await
     }
 
-    /// Like [`Self::refresh_views`], and adds the realms that this client knows and `views` lacks.
-    pub(super) async fn complete_views(&self, views: Vec<RealmView>) -> Result<Vec<RealmView>> {
-        let listed_realms = HashSet::from_iter(views.iter().map(|view| view.id));
-        let mut views = self.refresh_views(views).await?;
-        for realm in self.list_known_realms() {
-            if !listed_realms.contains(&realm) {
-                views.extend(self.read_view(realm).await?);
+    /// Reads each realm again that is listed before this client's position, or known and unlisted.
+    async fn complete_realm_list(&self, mut list: RealmList) -> Result<RealmList> {
+        let listed_realms = HashSet::from_iter(list.realms.iter().map(|view| view.id));
+        let outdated_views = list.realms.extract_if(.., |view| !self.observe_view(view));
+        let mut outdated_realms = Vec::from_iter(outdated_views.map(|view| view.id));
+        // The node cannot serve the realms that an incomplete list omits.
+        if !list.is_incomplete {
+            let known_realms = self.list_known_realms().into_iter();
+            outdated_realms.extend(known_realms.filter(|realm| !listed_realms.contains(realm)));
+        }
+        for realm in outdated_realms {
+            let min_commit = self.get_min_commit(realm);
+            if self.state.lock().unavailable_commits.get(&realm) == Some(&min_commit) {
+                list.is_incomplete = true;
+            } else {
+                list.realms.extend(self.read_view(realm).await?);
             }
         }
-        views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
-        Ok(views)
+        list.realms.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
+        Ok(list)
+    }
+
+    /// Returns `false` if another read can give a view that reflects this client's position better.
+    fn observe_view(&self, view: &RealmView) -> bool {
+        self.observe_head(view.id, &view.head);
+        // The node applies no later commit of a stopped realm.
+        view.stop_reason.is_some()
+            || Some(view.head.get_min_commit()) >= self.get_min_commit(view.id)
     }
 
     /// Reads each of `views` again that precedes this client's position. A list has no `min_commit`.
     pub(super) async fn refresh_views(&self, views: Vec<RealmView>) -> Result<Vec<RealmView>> {
         let mut current_views = Vec::with_capacity(views.len());
         for view in views {
-            self.observe_head(view.id, &view.head);
-            let is_behind = Some(view.head.get_min_commit()) < self.get_min_commit(view.id);
-            // The node applies no later commit of a stopped realm.
-            if is_behind && view.stop_reason.is_none() {
-                current_views.extend(self.read_view(view.id).await?);
-            } else {
+            if self.observe_view(&view) {
                 current_views.push(view);
+            } else {
+                current_views.extend(self.read_view(view.id).await?);
             }
         }
         Ok(current_views)
@@ -95,7 +109,20 @@ impl Client {
     async fn read_view(&self, realm: RealmId) -> Result<Option<RealmView>> {
         use ErrorCode::{NotRealmMember, OutOfScope, UnknownRealm};
         let min_commit = self.get_min_commit(realm);
-        match self.get_realm(realm).await {
+        let read = async {
+            // A station knows its own realms without a wait, which for a lost realm would never end.
+            let station = self.get_position(realm).map(|position| position.station);
+            if station == Some(self.credential().organization_id()) {
+                let head = self.get_json(&format!("/v1/realms/{realm}/head"), &()).await?;
+                self.observe_head(realm, &head);
+            }
+            self.get_realm(realm).await
+        };
+        match read.await {
+            Err(error) if error.code() == ErrorCode::ReplicaBehind => {
+                self.state.lock().unavailable_commits.insert(realm, min_commit);
+                Err(error)
+            }
             Err(error) if matches!(error.code(), NotRealmMember | OutOfScope | UnknownRealm) => {
                 self.state.lock().refused_commits.insert(realm, min_commit);
                 Ok(None)

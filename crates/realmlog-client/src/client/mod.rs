@@ -55,6 +55,8 @@ struct ClientState {
     streamed_commits: HashMap<RealmId, u64>,
     /// The `min_commit` at which a node has refused to show a realm to this client.
     refused_commits: HashMap<RealmId, Option<u64>>,
+    /// The `min_commit` for which a realm list's wait has timed out.
+    unavailable_commits: HashMap<RealmId, Option<u64>>,
     secrets: HashMap<CircleId, CircleSecret>,
 }
 

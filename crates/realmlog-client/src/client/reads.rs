@@ -24,7 +24,7 @@ impl Client {
     /// Returns the realms of this client's person that its scope includes. A node omits those that
     /// it cannot serve yet, which [`Self::get_realm_list`] reports.
     pub async fn list_realms(&self) -> Result<Vec<RealmView>> {
-        self.complete_views(self.get_json("/v1/realms", &()).await?).await
+        Ok(self.get_realm_list().await?.realms)
     }
 
     /// Like [`Self::list_realms`], but only those that `reference` resolves to: by id prefix, or by

@@ -25,7 +25,7 @@ from .protocol import (
     Fields,
     hash_name,
 )
-from .realm_lists import complete_views, fetch_realm_list
+from .realm_lists import complete_realm_list, fetch_realm_list
 from .realms import accept_invitation, resolve_realm
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
@@ -85,8 +85,7 @@ class Client:
     async def get_realm_list(self) -> RealmList:
         """Like `list_realms`, and say whether the node may have omitted any."""
         result = await fetch_realm_list(self.connection, self._signer)
-        result["realms"] = await complete_views(result["realms"], self._realms, self._get_session)
-        return result
+        return await complete_realm_list(result, self._realms, self._get_session)
 
     async def get_current_cursors(self) -> dict[str, str]:
         """Return the cursors with which `subscribe_to_all_realms` starts now."""

@@ -28,28 +28,46 @@ async def read_view(session: RealmSession) -> Realm | None:
     """Return `None` if the signer may not see the realm as of the session's position."""
     min_commit = session.min_commit
     try:
+        # A station knows its own realms without a wait, which for a lost realm would never end.
+        if session.station == session.signer.get_credential().identity["organization"]:
+            await session.refresh_head()
         view: Realm = await session.fetch_json("")
         return view
     except RealmlogError as error:
+        if error.code == "replica_behind":
+            session.unavailable_commit = min_commit
         if error.code not in REFUSAL_CODES:
             raise
         session.refused_commit = min_commit
         return None
 
 
-async def complete_views(
-    listed_views: list[Realm], known_ids: Iterable[str], get_session: Callable[[str], RealmSession]
-) -> list[Realm]:
+async def complete_realm_list(
+    realm_list: RealmList, known_ids: Iterable[str], get_session: Callable[[str], RealmSession]
+) -> RealmList:
     """Read each realm again that is listed before the client's position, or known and unlisted."""
-    views: dict[str, Realm | None] = {}
-    for view in listed_views:
+    views: list[Realm | None] = []
+    outdated_sessions = []
+    is_incomplete = realm_list["is_incomplete"]
+    for view in realm_list["realms"]:
         session = get_session(view["id"])
         session.observe_head(view["head"])
         is_behind = compute_min_commit(view["head"]) < (session.min_commit or 0)
         # The node applies no later commit of a stopped realm.
-        is_outdated = is_behind and not view["stop_reason"]
-        views[view["id"]] = await read_view(session) if is_outdated else view
-    for session in map(get_session, set(known_ids) - views.keys()):
-        if session.min_commit not in (None, session.refused_commit):
-            views[session.realm_id] = await read_view(session)
-    return sorted(filter(None, views.values()), key=lambda view: (view["name"] or "", view["id"]))
+        if is_behind and not view["stop_reason"]:
+            outdated_sessions.append(session)
+        else:
+            views.append(view)
+    # The node cannot serve the realms that an incomplete list omits.
+    if not is_incomplete:
+        unlisted_ids = set(known_ids) - {view["id"] for view in realm_list["realms"]}
+        for session in map(get_session, unlisted_ids):
+            if session.min_commit not in (None, session.refused_commit):
+                outdated_sessions.append(session)
+    for session in outdated_sessions:
+        if session.min_commit == session.unavailable_commit:
+            is_incomplete = True
+        else:
+            views.append(await read_view(session))
+    realms = sorted(filter(None, views), key=lambda view: (view["name"] or "", view["id"]))
+    return {"realms": realms, "is_incomplete": is_incomplete}

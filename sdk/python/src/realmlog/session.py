@@ -40,6 +40,8 @@ class RealmSession:
         self.min_commit: int | None = None
         # The `min_commit` at which a node has refused to show the realm to the signer.
         self.refused_commit: int | None = None
+        # The `min_commit` for which a realm list's wait has timed out.
+        self.unavailable_commit: int | None = None
         # A subscription raises `min_commit`, but gives no basis.
         self._basis_token: int | None = None
         self.station = ZERO_HASH
@@ -137,9 +139,13 @@ class RealmSession:
 
     async def _refresh_generation(self) -> None:
         """Ignore a failure: an old token then gets an error, which leads here again."""
-        request = replace(self.create_request("/head"), query={})
         with suppress(RealmlogError):
-            self.observe_head(await self.signer.fetch_json(self.connection, request))
+            await self.refresh_head()
+
+    async def refresh_head(self) -> None:
+        """Read the node's head without `min_commit`."""
+        request = replace(self.create_request("/head"), query={})
+        self.observe_head(await self.signer.fetch_json(self.connection, request))
 
     def observe_head(self, head: Head) -> None:
         generation = Generation.from_head(head)
