@@ -87,7 +87,7 @@ class Node:
     def write_configuration(self, tables):
         """Replace the tables that follow the generated keys of node.toml."""
         path = self.directory / "node.toml"
-        self.base_configuration = self.base_configuration or path.read_text()
+        self.base_configuration = self.base_configuration or path.read_text().split("[archive]")[0]
         path.write_text(f"{self.base_configuration}worker_threads = 2\n{tables}")
 
     def start_server(self, **options):

@@ -111,7 +111,7 @@ class Node:
     def write_settings(self, settings):
         """Replace the tables that follow the generated keys of node.toml."""
         path, marker = self.directory / "node.toml", "\n# Test settings\n"
-        path.write_text(path.read_text().split(marker)[0] + marker + settings)
+        path.write_text(path.read_text().split(marker)[0].split("[archive]")[0] + marker + settings)
 
     def enable_faketime(self):
         """From the next start, give this node's wall clock the offset of `set_clock_offset`."""
