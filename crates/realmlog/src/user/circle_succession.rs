@@ -34,7 +34,7 @@ pub async fn hand_over_circles(
     }
     Err(ClientError::Refused(reject!(
         LastOwner,
-        "the person is the only admin of circles that have other members: {}",
+        "the person is the only admin of circles that have other members, and the new owner must be one of them: {}",
         unmanaged_circles.join(", ")
     )))
 }

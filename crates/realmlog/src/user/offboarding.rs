@@ -233,19 +233,29 @@ async fn leave_realm(
 ) -> realmlog_client::Result<()> {
     let send_action =
         async |action| person.send(realm, realm.get_root_circle(), action, "").await.map(drop);
-    match hand_over_circles(person, realm, new_owner).await {
-        Err(error) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
-        result => result?,
+    let role = Role::Owner;
+    let appoint_owner = async |member| match send_action(Action::MemberAdd { member, role }).await {
+        Err(error) if error.code() == ErrorCode::AlreadyMember => {
+            send_action(Action::MemberSetRole { member, role }).await
+        }
+        result => result,
+    };
+    match (hand_over_circles(person, realm, new_owner).await, new_owner) {
+        (Err(error), _) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
+        // The person stays a member, but the realm needs an owner who has a key.
+        (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
+            let members = person.list_members(realm, realm.get_root_circle()).await?.members;
+            let owners = members.iter().filter(|view| view.role == role);
+            if owners.map(|view| view.member.get_identity()).eq([person.credential().identity()]) {
+                appoint_owner(member).await?;
+            }
+            return Err(error);
+        }
+        (result, _) => result?,
     }
     match (send_action(Action::MemberLeave).await, new_owner) {
         (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
-            let role = Role::Owner;
-            match send_action(Action::MemberAdd { member, role }).await {
-                Err(error) if error.code() == ErrorCode::AlreadyMember => {
-                    send_action(Action::MemberSetRole { member, role }).await?
-                }
-                result => result?,
-            }
+            appoint_owner(member).await?;
             send_action(Action::MemberLeave).await
         }
         // The node has not yet applied an earlier removal.
