@@ -98,16 +98,25 @@ impl Node {
             tokio::time::sleep(HEDGE_DELAY * index).await;
             let session = self.transport.connect(Link::Bulk(node), CONNECT_TIMEOUT).await.ok()?;
             let call = session.call_with_idle_timeout(HEADS_CHANNEL, &[], CALL_TIMEOUT);
-            decode::<Option<StationHeads>>(&call.await.ok()?).ok()?
+            Some(call.await)
         };
         let nodes = self.list_nodes_to_call(&station).into_iter().zip(0u32..);
         let mut calls = FuturesUnordered::from_iter(nodes.map(call_node));
-        while let Some(heads) = calls.next().await {
-            if heads.is_some() {
-                return heads;
+        let mut is_older_build = false;
+        while let Some(result) = calls.next().await {
+            is_older_build |= matches!(result, Some(Err(TransportError::NoResponse)));
+            if let Some(Ok(response)) = result
+                && let Ok(Some(heads)) = decode(&response)
+            {
+                return Some(heads);
             }
         }
-        None
+        if !is_older_build {
+            return None;
+        }
+        let heads = self.ledgers.mirror.list_heads().into_iter();
+        let realms = heads.filter(|head| head.station == station).map(|head| head.realm).collect();
+        self.probe_station_heads(station, realms).await
     }
 
     /// Asks the nodes of `station` in turn. A build that lacks the call is asked about `realms` only.
@@ -135,7 +144,16 @@ impl Node {
                 Err(error) => is_older_build |= error == TransportError::NoResponse,
             }
         }
-        let peers = self.peers.get().filter(|_| is_older_build)?;
+        if is_older_build { self.probe_station_heads(station, realms).await } else { None }
+    }
+
+    /// Finds the heads of `realms` at a `station` whose build lacks [`HEADS_CHANNEL`].
+    async fn probe_station_heads(
+        &self,
+        station: OrganizationId,
+        realms: Vec<RealmId>,
+    ) -> Option<StationHeads> {
+        let peers = self.peers.get()?;
         let probe = async |realm| {
             let head = self.ledgers.get_head(&realm).filter(|head| head.station == station)?;
             Some((realm, peers.probe_commit_count(&self.transport, head).await?))
