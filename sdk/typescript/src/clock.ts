@@ -30,7 +30,7 @@ export class OrganizationClock {
   async #measureOffset(): Promise<void> {
     const sentAt = Date.now();
     const { time } = await this.fetchTime().catch((error) => {
-      // A node of an earlier release lacks the route.
+      // The station reports no time, or a node of an earlier release lacks the route.
       if (error instanceof RealmlogError && error.code === "not_found") return { time: sentAt };
       throw error;
     });

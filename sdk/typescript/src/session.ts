@@ -46,7 +46,7 @@ export class RealmSession {
   station = ZERO_HASH;
   readonly seenVersions = new SeenVersions();
   readonly #clock = new OrganizationClock(() =>
-    this.signer.fetchJson(this.connection, { path: "/v1/time" }),
+    this.signer.fetchJson(this.connection, { path: "/v1/time", query: { realm: this.realmId } }),
   );
   #commitTime = 0;
   #generation?: Generation;

@@ -10,8 +10,9 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use crate::error::Result;
-use crate::extract::{Path, State};
+use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
+use crate::views::build_head;
 use crate::{ApiState, access};
 
 pub(super) fn list_routes() -> Routes {
@@ -37,10 +38,38 @@ async fn get_node(state: State) -> Json<NodeInfo> {
     })
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct TimeQuery {
+    /// Asks this realm's station, which judges its holds. Gives `not_found` if it reports no time.
+    #[param(value_type = Option<String>)]
+    realm: Option<RealmId>,
+}
+
 /// Returns a time that a majority of the organization's clocks has reached.
-#[utoipa::path(get, path = "/v1/time", responses((status = OK, body = OrganizationTime)))]
-async fn get_time(state: State, reader: Reader) -> Result<Json<OrganizationTime>> {
-    Ok(Json(OrganizationTime { time: reader.authorize(&state).await?.get_time() }))
+#[utoipa::path(get, path = "/v1/time", params(TimeQuery), responses((status = OK, body = OrganizationTime)))]
+async fn get_time(
+    state: State,
+    reader: Reader,
+    Query(query): Query<TimeQuery>,
+) -> Result<Json<OrganizationTime>> {
+    let own_time = reader.authorize(&state).await?.get_time();
+    let Some(realm) = query.realm else { return Ok(Json(OrganizationTime { time: own_time })) };
+    let read_station = |state: &RealmState| {
+        access::check_realm(state, &reader.bundle)?;
+        Ok(build_head(state)?.station)
+    };
+    let station =
+        RealmSource::open(&state, realm).and_then(|source| source.read_state(read_station));
+    let time = match station {
+        Ok(station) if station == state.organization => Some(own_time),
+        Ok(station) => state.station.fetch_station_time(station).await,
+        Err(_) => None,
+    };
+    let time =
+        time.ok_or_else(|| reject!(NotFound, "the station of realm {realm} reports no time"))?;
+    Ok(Json(OrganizationTime { time }))
 }
 
 /// Returns station health, counters and peer lag. It names only the caller's realms.

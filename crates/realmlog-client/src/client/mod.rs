@@ -57,6 +57,7 @@ struct ClientState {
     refused_commits: HashMap<RealmId, Option<u64>>,
     /// The `min_commit` for which a realm list's wait has timed out.
     unavailable_commits: HashMap<RealmId, Option<u64>>,
+    station_clocks: HashMap<RealmId, Arc<crate::connection::OrganizationClock>>,
     secrets: HashMap<CircleId, CircleSecret>,
 }
 

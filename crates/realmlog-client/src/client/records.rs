@@ -80,7 +80,7 @@ impl Client {
         let content = encode(&RecordBody { key: key.to_owned(), value: value.into() });
         let key = self.hash_record_key(realm, circle, key).await?;
         if hold.is_some() {
-            self.synchronize_clock().await?;
+            self.synchronize_realm_clock(realm).await?;
         }
         let action = Action::RecordPut {
             key,
@@ -120,20 +120,36 @@ impl Client {
     }
 
     /// Returns the time that holds are measured from: the local clock as of the latest
-    /// [`Self::synchronize_clock`], or the time of the newest commit seen if that is later.
+    /// [`Self::synchronize_realm_clock`], or the time of the newest commit seen if that is later.
     pub fn get_realm_time(&self, realm: RealmId) -> Timestamp {
         let commit_time = self.get_position(realm).map_or(0, |position| position.timestamp);
-        self.connection.clock().get_time().max(commit_time)
+        let station_clock = self.state.lock().station_clocks.get(&realm).cloned();
+        station_clock.as_deref().unwrap_or(self.connection.clock()).get_time().max(commit_time)
     }
 
-    /// Measures the local clock against the organization's, unless that was done recently. Claims
-    /// and writes with a hold call it.
+    /// Measures the local clock against the organization's, unless that was done recently. The result
+    /// applies to realms for which [`Self::synchronize_realm_clock`] has not been called.
     pub async fn synchronize_clock(&self) -> Result<()> {
-        let (clock, sent_at) = (self.connection.clock(), get_current_time());
+        self.measure_clock(self.connection.clock(), &[]).await
+    }
+
+    /// Measures the local clock against the station of `realm`, unless that was done recently. Claims
+    /// and writes with a hold call it.
+    pub async fn synchronize_realm_clock(&self, realm: RealmId) -> Result<()> {
+        let clock = self.state.lock().station_clocks.entry(realm).or_default().clone();
+        self.measure_clock(&clock, &[("realm", realm)]).await
+    }
+
+    async fn measure_clock(
+        &self,
+        clock: &crate::connection::OrganizationClock,
+        query: &[(&str, RealmId)],
+    ) -> Result<()> {
+        let sent_at = get_current_time();
         if clock.needs_measurement() {
-            let time = match Box::pin(self.get_json("/v1/time", &())).await {
+            let time = match Box::pin(self.get_json("/v1/time", &query)).await {
                 Ok(OrganizationTime { time }) => time,
-                // A node of an earlier release lacks the route.
+                // The station reports no time, or a node of an earlier release lacks the route.
                 Err(error) if error.code() == ErrorCode::NotFound => sent_at,
                 Err(error) => return Err(error),
             };
@@ -168,7 +184,7 @@ impl Client {
         };
         let current_hold =
             current.filter(|view| view.version == version).and_then(|view| view.hold);
-        self.synchronize_clock().await?;
+        self.synchronize_realm_clock(realm).await?;
         if current_hold.is_some_and(|hold| hold.until > self.get_realm_time(realm)) {
             return Ok(None);
         }

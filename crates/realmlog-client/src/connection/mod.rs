@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 pub use self::attempts::{Attempts, needs_retry};
 use self::backlog::Backlog;
 use self::batcher::Batcher;
-use self::clock::OrganizationClock;
+pub(crate) use self::clock::OrganizationClock;
 pub(crate) use self::control::Issuer;
 use self::flow::SendWindow;
 pub(crate) use self::submit::Order;

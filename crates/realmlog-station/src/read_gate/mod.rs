@@ -11,6 +11,7 @@ mod floors;
 mod head_requests;
 mod lost_floors;
 mod station_heads;
+mod station_time;
 mod tenures;
 
 use std::io;
@@ -101,6 +102,7 @@ impl ReadGate {
 
 pub(crate) fn start_read_gate(node: &Arc<Node>, files: GateFiles, tasks: &mut JoinSet<()>) {
     station_heads::register_heads_handler(node);
+    station_time::register_time_handler(node);
     tasks.spawn(tenures::replicate_tenures(node.clone()));
     tasks.spawn(floors::run_floor_syncs(node.clone(), files.file));
     tasks.spawn(lost_floors::supervise_floors(node.clone(), files.is_first_start));

@@ -35,7 +35,7 @@ class OrganizationClock:
         try:
             time = (await self._fetch_time())["time"]
         except RealmlogError as error:
-            # A node of an earlier release lacks the route.
+            # The station reports no time, or a node of an earlier release lacks the route.
             if error.code != "not_found":
                 raise
             time = sent_at

@@ -49,7 +49,8 @@ class RealmSession:
         # A station certificate that was issued before the generation was read.
         self._certificate_id = ZERO_HASH
         self.seen_versions = SeenVersions()
-        self._clock = OrganizationClock(lambda: signer.fetch_json(connection, Request("/v1/time")))
+        time_request = Request("/v1/time", {"realm": realm_id})
+        self._clock = OrganizationClock(lambda: signer.fetch_json(connection, time_request))
         self._commit_time = 0
         self._basis = ZERO_BASIS
         self._observed_at = float("-inf")
