@@ -12,4 +12,4 @@
 
 **Test.** The case.
 
-**Not fixed.** By reading, `person offboard` still selects the holds to release by its own organization's time.
+**Not fixed.** By reading, `person offboard` still selects the holds to release by its own organization's time. So does the check of an existing hold in `record claim`, which can give a false conflict.
