@@ -207,11 +207,7 @@ impl Node {
                 let commit_counts = [(realm, head.number + 1)].into_iter().collect();
                 self.start_generations(commit_counts, &members, &[]).await?;
             }
-            if self.is_awaiting_archive(&realm) {
-                self.maintenance.request_work();
-            } else {
-                self.replicate_command(Command::CompleteImport(realm), Priority::High).await?;
-            }
+            self.replicate_command(Command::CompleteImport(realm), Priority::High).await?;
             tracing::info!(%realm, "the station has recovered the commits that it awaited");
         }
         if MarkKind::Awaited.has_mark(governed, &realm) {

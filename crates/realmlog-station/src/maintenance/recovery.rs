@@ -162,7 +162,10 @@ impl Node {
         };
         // A station that signs takes over a transferred realm only with its acceptance and all bodies.
         let is_live_transfer = |head: &RealmHead| {
-            self.shared_state.mode.borrow().is_operational && self.is_incoming_transfer(head)
+            self.shared_state.mode.borrow().is_operational
+                && head.station == self.organization
+                && self.ledgers.mirror.read_state(&head.realm, RealmState::needs_handoff)
+                    == Some(true)
         };
         let mut heads = self.list_mirrors_ahead(has_unknown_tenure);
         heads.retain(|head| !is_live_transfer(head));

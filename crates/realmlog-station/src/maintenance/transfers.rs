@@ -87,7 +87,18 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
             "the former station has not sent all bodies of realm {realm}"
         ));
     }
-    node.import_realm(mirror_head).await?;
+    // A restored station can still have its copy from before the realm left, with erased bodies.
+    let find_former_station = |state: &RealmState| state.find_station_at(mirror_head.number);
+    if let Some(former_station) =
+        node.ledgers.mirror.read_state(&realm, find_former_station).flatten()
+    {
+        let numbers = 0..node.count_commits_before_departure(&realm);
+        node.supplement_archive(former_station, realm, numbers).await?;
+    }
+    let awaits_archive = node.maintenance.archive.get().is_some()
+        && node.count_commits_before_departure(&realm) > 0
+        && node.read_state().recovery.is_none();
+    node.import_pages(mirror_head, !awaits_archive).await?;
     tracing::info!(%realm, commit_number = mirror_head.number, "this station has taken over a realm");
     Ok(())
 }
@@ -108,17 +119,11 @@ impl Node {
         heads
     }
 
-    /// Returns whether the mirror of the realm of `mirror_head` ends in a transfer to this station.
-    pub(super) fn is_incoming_transfer(&self, mirror_head: &RealmHead) -> bool {
-        mirror_head.station == self.organization
-            && self.ledgers.mirror.read_state(&mirror_head.realm, RealmState::needs_handoff)
-                == Some(true)
-    }
-
     /// Returns whether `realm` is imported through its transfer to this station, and still closed.
-    pub(super) fn is_awaiting_archive(&self, realm: &RealmId) -> bool {
+    fn is_awaiting_archive(&self, realm: &RealmId) -> bool {
         let (head, state) = (self.ledgers.governed.get_head(realm), self.read_state());
-        state.incomplete_realms.contains_key(realm)
+        state.recovery.is_none()
+            && state.incomplete_realms.contains_key(realm)
             && state.handoffs.contains_key(realm)
             && head.is_some_and(|head| {
                 head.station == self.organization
@@ -153,24 +158,9 @@ impl Node {
         Ok(())
     }
 
-    /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies. A realm
-    /// that returns to this station stays closed until [`Self::open_returned_realms`].
+    /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies.
     pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
-        if !self.is_incoming_transfer(&mirror_head) {
-            return self.import_pages(mirror_head, true).await;
-        }
-        let realm = mirror_head.realm;
-        // A restored station can still have its copy from before the realm left, with erased bodies.
-        let find_former_station = |state: &RealmState| state.find_station_at(mirror_head.number);
-        if let Some(former_station) =
-            self.ledgers.mirror.read_state(&realm, find_former_station).flatten()
-        {
-            let numbers = 0..self.count_commits_before_departure(&realm);
-            self.supplement_archive(former_station, realm, numbers).await?;
-        }
-        let awaits_archive = self.maintenance.archive.get().is_some()
-            && self.count_commits_before_departure(&realm) > 0;
-        self.import_pages(mirror_head, !awaits_archive).await
+        self.import_pages(mirror_head, true).await
     }
 
     pub(super) async fn import_pages(
@@ -180,8 +170,10 @@ impl Node {
     ) -> Result<(), Rejection> {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
-        // Also in a recovery, to which the former station may have reported before the transfer.
-        let requires_bodies = self.is_incoming_transfer(&mirror_head);
+        // A recovery asks each peer for the missing bodies afterwards.
+        let requires_bodies = self.read_state().recovery.is_none()
+            && mirror_head.station == self.organization
+            && self.ledgers.mirror.read_state(&realm, RealmState::needs_handoff) == Some(true);
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
             let first_number = self.ledgers.governed.get_commit_count(&realm);
