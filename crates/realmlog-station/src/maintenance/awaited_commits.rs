@@ -65,7 +65,7 @@ impl Node {
     }
 
     /// Returns the commit that an import of `realm` must reach.
-    fn find_awaited_number(&self, realm: RealmId) -> Result<Option<u64>, Rejection> {
+    pub(super) fn find_awaited_number(&self, realm: RealmId) -> Result<Option<u64>, Rejection> {
         let value = RecordKey::AwaitedCommit(realm).read_value(&self.ledgers.governed);
         let recorded =
             value.map_err(convert_ledger_error)?.map(|value| decode(&value)).transpose()?;
@@ -207,12 +207,15 @@ impl Node {
                 let commit_counts = [(realm, head.number + 1)].into_iter().collect();
                 self.start_generations(commit_counts, &members, &[]).await?;
             }
-            self.replicate_command(Command::CompleteImport(realm), Priority::High).await?;
+            if !self.is_awaiting_archive(&realm) {
+                self.replicate_command(Command::CompleteImport(realm), Priority::High).await?;
+            }
             tracing::info!(%realm, "the station has recovered the commits that it awaited");
         }
         if MarkKind::Awaited.has_mark(governed, &realm) {
             let command = Command::RemoveRealmMarks(MarkKind::Awaited, vec![realm]);
             self.replicate_command(command, Priority::High).await?;
+            self.maintenance.request_work();
         }
         Ok(())
     }

@@ -162,16 +162,20 @@ impl Node {
         };
         // A station that signs takes over a transferred realm only with its acceptance and all bodies.
         let is_live_transfer = |head: &RealmHead| {
-            self.shared_state.mode.borrow().is_operational
-                && head.station == self.organization
-                && self.ledgers.mirror.read_state(&head.realm, RealmState::needs_handoff)
-                    == Some(true)
+            self.shared_state.mode.borrow().is_operational && self.is_incoming_transfer(head)
         };
         let mut heads = self.list_mirrors_ahead(has_unknown_tenure);
         heads.retain(|head| !is_live_transfer(head));
+        let mut transfer_result = Ok(());
         for head in heads {
             self.recover_own_frontier(&head.realm).await?;
-            self.import_realm(head).await?;
+            let result = self.import_realm(head).await;
+            // A transfer needs its former station, so its failure delays only that station's report.
+            if !self.is_incoming_transfer(&head) {
+                result?;
+            } else if self.find_certifying_station(&head) == Some(peer) {
+                transfer_result = transfer_result.and(result);
+            }
             let awaits_next_station =
                 self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);
             if head.station != self.organization && awaits_next_station == Some(false) {
@@ -195,6 +199,7 @@ impl Node {
                 "{node} has not returned this station's commits"
             ));
         }
+        transfer_result?;
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 

@@ -8,12 +8,14 @@ use realmlog_core::RealmState;
 use realmlog_ledger::{
     AppliedBatch, HistoryPage, HistoryRequest, OversizedRun, RealmHead, allow_remote_wait,
 };
-use realmlog_protocol::{CertifiedRun, Commit, RealmId, Rejection, Transfer, reject};
+use realmlog_protocol::{
+    CertifiedRun, Commit, OrganizationId, RealmId, Rejection, Transfer, reject,
+};
 
 use super::import_room::ImportPacer;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, Proposal, StationState};
+use crate::machine::{Command, MarkKind, Proposal, StationState};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 
@@ -87,18 +89,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
             "the former station has not sent all bodies of realm {realm}"
         ));
     }
-    // A restored station can still have its copy from before the realm left, with erased bodies.
-    let find_former_station = |state: &RealmState| state.find_station_at(mirror_head.number);
-    if let Some(former_station) =
-        node.ledgers.mirror.read_state(&realm, find_former_station).flatten()
-    {
-        let numbers = 0..node.count_commits_before_departure(&realm);
-        node.supplement_archive(former_station, realm, numbers).await?;
-    }
-    let awaits_archive = node.maintenance.archive.get().is_some()
-        && node.count_commits_before_departure(&realm) > 0
-        && node.read_state().recovery.is_none();
-    node.import_pages(mirror_head, !awaits_archive).await?;
+    node.import_realm(mirror_head).await?;
     tracing::info!(%realm, commit_number = mirror_head.number, "this station has taken over a realm");
     Ok(())
 }
@@ -119,11 +110,29 @@ impl Node {
         heads
     }
 
+    /// Returns whether the mirror of the realm of `mirror_head` ends in a transfer to this station,
+    /// after which no commit is known. The former station deletes its copy at such a commit.
+    pub(super) fn is_incoming_transfer(&self, mirror_head: &RealmHead) -> bool {
+        let is_later = |number: Option<u64>| number > Some(mirror_head.number);
+        mirror_head.station == self.organization
+            && !self.find_awaited_number(mirror_head.realm).is_ok_and(is_later)
+            && self.ledgers.mirror.read_state(&mirror_head.realm, RealmState::needs_handoff)
+                == Some(true)
+    }
+
+    /// Returns the station that has certified `mirror_head`.
+    pub(super) fn find_certifying_station(
+        &self,
+        mirror_head: &RealmHead,
+    ) -> Option<OrganizationId> {
+        let find_station = |state: &RealmState| state.find_station_at(mirror_head.number);
+        self.ledgers.mirror.read_state(&mirror_head.realm, find_station)?
+    }
+
     /// Returns whether `realm` is imported through its transfer to this station, and still closed.
-    fn is_awaiting_archive(&self, realm: &RealmId) -> bool {
+    pub(super) fn is_awaiting_archive(&self, realm: &RealmId) -> bool {
         let (head, state) = (self.ledgers.governed.get_head(realm), self.read_state());
-        state.recovery.is_none()
-            && state.incomplete_realms.contains_key(realm)
+        state.incomplete_realms.contains_key(realm)
             && state.handoffs.contains_key(realm)
             && head.is_some_and(|head| {
                 head.station == self.organization
@@ -140,7 +149,10 @@ impl Node {
     /// station deletes its copy at the first commit, and the realm's departure has erased the bodies
     /// that earlier backups list.
     async fn open_returned_realms(&self, realms: &[RealmId]) -> Result<(), Rejection> {
-        let realms = Vec::from_iter(realms.iter().filter(|realm| self.is_awaiting_archive(realm)));
+        let mut realms =
+            Vec::from_iter(realms.iter().filter(|realm| self.is_awaiting_archive(realm)));
+        // The import of awaited commits removes the mark once it has started a generation.
+        realms.retain(|realm| !MarkKind::Awaited.has_mark(&self.ledgers.governed, realm));
         if let Some(archive) = self.maintenance.archive.get().filter(|_| !realms.is_empty())
             && let Err(Rejection { message, .. }) = self.write_round(archive).await
         {
@@ -158,9 +170,21 @@ impl Node {
         Ok(())
     }
 
-    /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies.
+    /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies. A realm
+    /// that returns to this station stays closed until [`Self::open_returned_realms`].
     pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
-        self.import_pages(mirror_head, true).await
+        if !self.is_incoming_transfer(&mirror_head) {
+            return self.import_pages(mirror_head, true).await;
+        }
+        let realm = mirror_head.realm;
+        // A restored station can still have its copy from before the realm left, with erased bodies.
+        if let Some(former_station) = self.find_certifying_station(&mirror_head) {
+            let numbers = 0..self.count_commits_before_departure(&realm);
+            self.supplement_archive(former_station, realm, numbers).await?;
+        }
+        let awaits_archive = self.maintenance.archive.get().is_some()
+            && self.count_commits_before_departure(&realm) > 0;
+        self.import_pages(mirror_head, !awaits_archive).await
     }
 
     pub(super) async fn import_pages(
@@ -170,10 +194,8 @@ impl Node {
     ) -> Result<(), Rejection> {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
-        // A recovery asks each peer for the missing bodies afterwards.
-        let requires_bodies = self.read_state().recovery.is_none()
-            && mirror_head.station == self.organization
-            && self.ledgers.mirror.read_state(&realm, RealmState::needs_handoff) == Some(true);
+        // Also in a recovery, to which the former station may have reported before the transfer.
+        let requires_bodies = self.is_incoming_transfer(&mirror_head);
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
             let first_number = self.ledgers.governed.get_commit_count(&realm);
