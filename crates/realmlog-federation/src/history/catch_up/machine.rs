@@ -296,7 +296,16 @@ impl CatchUpMachine {
             self.add_claim(source, head.number, is_large, now);
         }
         self.claims.retain(|claim| {
-            claim.last_number >= observation.next_number && observation.accepts_source(claim.source)
+            let is_unmet = claim.last_number >= observation.next_number;
+            let is_accepted = observation.accepts_source(claim.source);
+            // A recovery closes a realm to peers until it has imported the transfer, and the
+            // source does not repeat the head of an idle realm.
+            let exceeds_import =
+                observation.governed_number.is_some_and(|number| number < claim.last_number);
+            if is_unmet && !is_accepted && exceeds_import {
+                actions.push(Action::RequestHeads(claim.source));
+            }
+            is_unmet && is_accepted
         });
         let pull_deadline = match self.pull.take_if(|pull| pull.result.is_some()) {
             None if self.pull.is_some() => self.supervise_pull(observation, now, &mut actions),

@@ -409,6 +409,23 @@ fn a_long_retired_tenure_is_replayed_without_its_former_station() {
 }
 
 #[test]
+fn heads_are_requested_again_if_a_partial_import_cancels_a_claim() {
+    let (mut machine, now) = (CatchUpMachine::default(), Instant::now());
+    let source =
+        Link::Organization(realmlog_protocol::OrganizationId(realmlog_protocol::Hash::ZERO));
+    let observation = Observation {
+        is_closed_to_peers: true,
+        governed_number: Some(HEAD_NUMBER - 1),
+        ..Observation::default()
+    };
+
+    machine.handle(Input::Claim { source, last_number: HEAD_NUMBER, is_large: false }, now);
+    let actions = machine.handle(Input::Observation(observation), now);
+
+    assert!(actions.contains(&Action::RequestHeads(source)), "{actions:?}");
+}
+
+#[test]
 fn a_failed_claim_of_a_sibling_is_kept_unless_its_commits_are_not_needed() {
     type Configure = fn(&mut Observation);
     let configurations: [(Configure, bool); 4] = [
