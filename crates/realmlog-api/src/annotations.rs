@@ -13,6 +13,7 @@ use crate::ApiState;
 use crate::error::Result;
 
 /// The variant order is part of the stored keys. Values are JSON.
+/// `ArchivedGrant::compute_name_keys` computes the keys of the first two variants.
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub(crate) enum AnnotationKey {
     /// The text behind a `name_hash`.

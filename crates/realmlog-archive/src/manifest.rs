@@ -39,8 +39,20 @@ pub struct VolumeSigner {
 pub struct ArchivedGrant {
     /// The grant, signed by its issuer.
     pub grant: Signed<Grant>,
-    /// Its bundle, unless the station can build that again from the live grants.
+    /// The bundle that its holder presents, if the station has built one.
     pub credential: Option<EvidenceId>,
+    /// The annotations under [`Self::compute_name_keys`].
+    pub names: [Option<Vec<u8>>; 2],
+}
+
+impl ArchivedGrant {
+    /// Returns the annotation keys of the name of `grant` and of the name of its person.
+    pub fn compute_name_keys(grant: &Grant) -> [Hash; 2] {
+        [
+            Domain::Annotation.hash(&(0u8, grant.name_hash)),
+            Domain::Annotation.hash(&(1u8, grant.person)),
+        ]
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -199,9 +199,10 @@ impl Node {
     /// Returns the damage that has kept the round from erasing a body.
     pub async fn write_round(&self, archive: &Arc<Archive>) -> Result<Option<String>, Rejection> {
         let mut round = self.begin_round().await?;
-        let (grants, mut grant_end) =
+        let (grants, grant_listing) =
             self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?;
         round.set_grants(grants);
+        let mut grant_listing = Some(grant_listing);
         loop {
             let _guard = self.maintenance.archive_lock.lock().await;
             self.require_leadership()?;
@@ -220,8 +221,8 @@ impl Node {
             // It must pass on a full disk, which it relieves.
             self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                 .await?;
-            if let Some(end) = grant_end.take().filter(|_| !round.has_write_error()) {
-                archive.archived_grant_end.store(end, Ordering::Relaxed);
+            if let Some(listing) = grant_listing.take().filter(|_| !round.has_write_error()) {
+                self.confirm_archived_grants(archive, listing);
             }
         }
     }

@@ -170,10 +170,12 @@ impl Machine {
             state.control.commit_recovered_grants(time, grants.iter().map(|item| &item.grant));
         let commit = commit.map_err(|rejection| convert_history_error(&self.ledger, rejection))?;
         let Some(commit) = commit else { return Ok(()) };
-        let credentials = grants.iter().filter_map(|ArchivedGrant { grant, credential }| {
-            let id = Some(grant.compute_id()).filter(|id| state.control.get_grant(id).is_some())?;
-            Some((RecordKey::Credential(id), encode(&(*credential)?).into()))
-        });
+        let credentials =
+            grants.iter().filter_map(|ArchivedGrant { grant, credential, .. }| {
+                let id =
+                    Some(grant.compute_id()).filter(|id| state.control.get_grant(id).is_some())?;
+                Some((RecordKey::Credential(id), encode(&(*credential)?).into()))
+            });
         self.put_records(batch, &Vec::from_iter(credentials))?;
         let content = ControlContent::RecoveredGrants(&commit.new_grants);
         Ok(self.store_control_commit(batch, &mut state, &commit, content)?)

@@ -43,6 +43,7 @@ pub(crate) struct Maintenance {
     pub round_failures: archive_access::RoundFailures,
     adoption: archive_adoption::AdoptionProgress,
     archive_gaps: archived_bodies::ArchiveGaps,
+    incomplete_grants: archived_grants::IncompleteGrants,
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
     head_checks: Arc<Semaphore>,
@@ -59,6 +60,7 @@ impl Default for Maintenance {
             round_failures: Default::default(),
             adoption: Default::default(),
             archive_gaps: Default::default(),
+            incomplete_grants: Default::default(),
             transfer_failures: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
             observations: Default::default(),

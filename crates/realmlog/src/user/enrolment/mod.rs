@@ -19,7 +19,7 @@ use realmlog_client::{
 use realmlog_protocol::{ErrorCode, GrantKind, SigningKey, reject, require};
 use serde_json::json;
 
-use self::roster::{Roster, RosterEntry, Status};
+use self::roster::{Roster, RosterEntry, Status, fetch_person_grants};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
 use super::context::add_context;
@@ -112,10 +112,16 @@ async fn check_no_live_grant(client: &Client, entry: &RosterEntry) -> Result<()>
         Err(error) if error.code() == ErrorCode::NotFound => None,
         result => result?.bundle,
     };
+    // A recovery can return the grant without the record of its approval.
+    let unrecorded_grant = match bundle {
+        Some(_) => None,
+        None => fetch_person_grants(client).await?.remove(&entry.compute_name_hash()),
+    };
     let grants = bundle.iter().flat_map(|bundle| bundle.list_grants());
     for person in grants
         .filter(|grant| grant.kind == GrantKind::Person)
         .map(|grant| grant.person)
+        .chain(unrecorded_grant.map(|grant| grant.person))
         .collect::<Vec<_>>()
     {
         let query = GrantQuery { person: Some(person), ..GrantQuery::default() };
@@ -176,7 +182,7 @@ async fn offer_codes(
     lifetime: Duration,
 ) -> Result<Vec<RosterEntry>> {
     let mut roster = Roster::load_for_update(client)?;
-    let statuses = roster.fetch_statuses(client.connection()).await?;
+    let statuses = roster.fetch_statuses(client).await?;
     let (mut pending, mut offers) = (Vec::new(), Vec::new());
     for person in people {
         match statuses.get(&person.email) {
@@ -202,7 +208,7 @@ async fn list_enrolments(session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let roster = Roster::load(&client)?;
     let (mut people, mut rows) = (Vec::new(), Vec::new());
-    for (email, status) in roster.fetch_statuses(client.connection()).await? {
+    for (email, status) in roster.fetch_statuses(&client).await? {
         let (name, public_key) =
             (roster.entries[&email].person.name.clone(), status.get_public_key());
         people.push(json!({ "email": email, "name": name, "status": status.get_name(), "public_key": public_key }));
@@ -222,7 +228,7 @@ async fn list_enrolments(session: &Session) -> Result<()> {
 async fn approve_enrolments(emails: &[String], session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let roster = Roster::load(&client)?;
-    let mut statuses = roster.fetch_statuses(client.connection()).await?;
+    let mut statuses = roster.fetch_statuses(&client).await?;
     let emails = Vec::from_iter(emails.iter().map(|email| email.to_lowercase()));
     for email in &emails {
         require!(

@@ -7,10 +7,12 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_client::files::{FileLock, lock_file, read_json_file, write_json_file};
 use realmlog_client::{
-    Client, Connection, EnrolmentCode, GrantRequest, SaltedName, get_current_time,
+    Client, Connection, EnrolmentCode, GrantQuery, GrantRequest, SaltedName, get_current_time,
     get_home_directory,
 };
-use realmlog_protocol::{ErrorCode, GrantKind, GrantTerms, PublicKey, Timestamp, require};
+use realmlog_protocol::{
+    ErrorCode, Grant, GrantKind, GrantTerms, Hash, PublicKey, Timestamp, require,
+};
 use serde::{Deserialize, Serialize};
 
 use super::spreadsheet::Person;
@@ -97,20 +99,36 @@ impl Roster {
     }
 
     /// Returns the status of each entry, by email address.
-    pub async fn fetch_statuses(
-        &self,
-        connection: &Connection,
-    ) -> Result<BTreeMap<String, Status>> {
+    pub async fn fetch_statuses(&self, client: &Client) -> Result<BTreeMap<String, Status>> {
         let progress = create_progress_bar(self.entries.len());
         let requests = self.entries.iter().map(|(email, entry)| async move {
-            Ok((email.clone(), entry.fetch_status(connection).await?))
+            anyhow::Ok((email.clone(), entry.fetch_status(client.connection()).await?))
         });
-        stream::iter(requests)
+        let mut statuses: BTreeMap<String, Status> = stream::iter(requests)
             .buffer_unordered(MAX_CONCURRENT_REQUESTS)
             .inspect(|_| progress.inc(1))
             .try_collect()
-            .await
+            .await?;
+        // A recovery takes grants from the archive, which holds no redemptions.
+        if statuses.values().any(|status| status.get_public_key().is_none()) {
+            let grants = fetch_person_grants(client).await?;
+            for (email, status) in &mut statuses {
+                if status.get_public_key().is_none()
+                    && let Some(grant) = grants.get(&self.entries[email].compute_name_hash())
+                {
+                    *status = Status::Approved(grant.subject_key);
+                }
+            }
+        }
+        Ok(statuses)
     }
+}
+
+/// Returns the live grants of persons by their `name_hash`.
+pub async fn fetch_person_grants(client: &Client) -> Result<BTreeMap<Hash, Grant>> {
+    let query = GrantQuery { kind: Some(GrantKind::Person), ..GrantQuery::default() };
+    let views = client.list_grants(query).await?;
+    Ok(views.into_iter().map(|view| (view.grant.name_hash, view.grant)).collect())
 }
 
 impl RosterEntry {
@@ -124,8 +142,17 @@ impl RosterEntry {
         }
     }
 
+    fn build_name(&self) -> SaltedName {
+        SaltedName { salt: self.name_salt, text: self.person.email.clone() }
+    }
+
+    /// Returns the `name_hash` of the grant that approves this entry.
+    pub fn compute_name_hash(&self) -> Hash {
+        self.build_name().compute_hash()
+    }
+
     pub fn create_grant_request(&self, subject_key: PublicKey) -> GrantRequest {
-        let name = SaltedName { salt: self.name_salt, text: self.person.email.clone() };
+        let name = self.build_name();
         let (name_hash, nonce) = (name.compute_hash(), self.grant_nonce);
         let terms = GrantTerms {
             name_hash,

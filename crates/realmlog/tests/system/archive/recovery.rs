@@ -1,6 +1,6 @@
 //! Recovery from a backup that is older than the archive.
 
-use realmlog_client::EventOrder;
+use realmlog_client::{EventOrder, GrantRequest};
 use realmlog_protocol::Action;
 use realmlog_testkit::partition_nodes;
 use serde_json::json;
@@ -434,4 +434,24 @@ async fn grants_after_the_backup_return_from_the_archive_unless_they_were_revoke
     create_new_client(&partners, &newcomer).create_realm("new", station.id()).await.unwrap();
     let refusal = leaver.create_realm("revived", station.id()).await.unwrap_err();
     assert_eq!(refusal.code(), ErrorCode::GrantRevoked, "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn name_that_is_stored_after_its_grant_was_archived_returns() {
+    let (_directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (owner, key) = (&partners.persons[0], realmlog_protocol::SigningKey::generate());
+    partners.run_station_command(0, "backup backup.bin").await;
+    let request = GrantRequest::agent("reader", key.public_key());
+    let unnamed_request = GrantRequest { name: None, ..request.clone() };
+    let credential = owner.issue_credential(key, unnamed_request).await.unwrap();
+    wait_until_archived(&partners).await;
+    owner.issue_grants(vec![request]).await.unwrap();
+    wait_until_archived(&partners).await;
+
+    restore_station(&partners).await;
+
+    let agent = Client::new(connect_to_node(partners.organizations[0].node(0)), credential);
+    let own_grant = agent.get_own_chain().await.unwrap().pop().unwrap();
+    assert_eq!(own_grant.name.as_deref(), Some("reader"));
 }
